@@ -3,6 +3,8 @@
 //! A driver gives a [`Node`] each [`Input`] with the time, and carries out its [`Output`]s. The
 //! runtime and the simulator are two such drivers. docs/protocol.md explains the protocol.
 
+#[macro_use]
+mod trial;
 mod census;
 mod conduct;
 mod context;
@@ -10,6 +12,7 @@ mod event;
 mod freshness;
 mod io;
 mod justice;
+mod lots;
 mod mesh;
 mod node;
 mod settings;

@@ -87,7 +87,11 @@ impl Mesh {
         let crossed = self.links_to(&peer).find(|(_, link)| dialled && is_new(link));
         if let Some(id) = crossed.map(|(id, _)| id) {
             let is_choice = !self.calls_as_stranded(&peer);
-            self.update(id, |link| link.chosen |= is_choice);
+            let is_near = self.calls_as_near(&peer);
+            self.update(id, |link| {
+                link.is_near |= is_near && !link.chosen;
+                link.chosen |= is_choice;
+            });
             return Some(CloseReason::Rewiring);
         }
         if !dialled && !self.make_room_for_caller(cx, &peer) {
@@ -100,6 +104,12 @@ impl Mesh {
     /// whatever we have dialled them for.
     fn calls_as_stranded(&self, peer: &PeerId) -> bool {
         self.dialler.want_of(peer) == Some(Want::Stranded) || self.book.is_unasked(peer)
+    }
+
+    /// Nor may those that were named as near pass for random ones.
+    fn calls_as_near(&self, peer: &PeerId) -> bool {
+        let want = self.dialler.want_of(peer);
+        want == Some(Want::Near) || (want != Some(Want::Seeder) && self.book.is_only_near(peer))
     }
 
     /// Returns the neighbour if it is let in.
@@ -160,14 +170,17 @@ impl Mesh {
         if self.is_first_in_line(id) {
             self.line.spared = Some(id);
         }
-        let want = self.dialler.linked(cx, &peer);
-        self.update(id, |link| link.is_near = want == Some(Want::Near));
+        let is_near = dialled && role == Role::Player && self.calls_as_near(&peer);
+        self.update(id, |link| link.is_near = is_near);
+        self.dialler.linked(cx, &peer);
         self.origins.record(cx.now, &peer, Outcome::Linked);
         if role != Role::Origin {
             cx.conduct.let_in(cx.now, peer);
         }
         if dialled && role != Role::Origin && self.is_isolated(cx) {
             cx.send(id, Message::GetPeers);
+        } else if self.links[&id].is_local && cx.role == Role::Player {
+            self.ask_for_near(cx, id);
         }
         cx.report(Event::Linked { peer });
         self.neighbour(id)

@@ -6,6 +6,7 @@ mod eviction;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use patchswarm_trust::PeerId;
 
@@ -44,8 +45,10 @@ pub(super) struct Entry {
     pub(super) contact: Contact,
     slot: Slot,
     pub(super) history: History,
-    /// An origin has named it as near to us.
-    pub(super) is_near: bool,
+    /// It was named as near to us, and we expect it within about this round trip.
+    pub(super) near: Option<Duration>,
+    /// It was never named otherwise, so it is not part of our random sample of the swarm.
+    pub(super) is_only_near: bool,
     /// An origin has named it at all, so it can reach one.
     pub(super) is_known_to_origin: bool,
     /// Whose word this is. Ourselves, once we have met it.
@@ -202,7 +205,8 @@ impl Book {
             contact,
             slot,
             history,
-            is_near: false,
+            near: None,
+ is_only_near: false,
             is_known_to_origin,
             introducer,
             is_gossip: introducer != cx.id && !is_known_to_origin,
@@ -285,8 +289,23 @@ impl Book {
         self.entries_of(peer).for_each(|entry| entry.history.record(now, outcome));
     }
 
-    pub(super) fn mark_near(&mut self, peer: &PeerId) {
-        self.entries.entry((*peer, Slot::Main)).and_modify(|entry| entry.is_near = true);
+    /// A contact from an introduction, which may have named it as `near`.
+    pub(super) fn insert_named(
+        &mut self,
+        cx: &mut Context,
+        contact: Contact,
+        introducer: PeerId,
+        near: Option<Duration>,
+    ) {
+        let is_only_near = near.is_some() && self.entries_of(&contact.peer).all(|it| it.is_only_near);
+        self.insert(cx, contact, introducer);
+        for entry in self.entries_of(&contact.peer) {
+            (entry.near, entry.is_only_near) = (entry.near.into_iter().chain(near).min(), is_only_near);
+        }
+    }
+
+    pub(super) fn is_only_near(&self, peer: &PeerId) -> bool {
+        self.entries.get(&(*peer, Slot::Main)).is_some_and(|it| it.is_only_near)
     }
 
     pub(super) fn remove(&mut self, peer: &PeerId) {

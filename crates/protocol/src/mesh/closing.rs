@@ -166,6 +166,7 @@ impl Mesh {
             self.admitted().filter(|(id, l)| l.role != Some(Role::Origin) && spent(id, l));
         let is_way_out = |link: &Link| link.isolated && !link.chosen && self.is_scarce(cx, link);
         let candidates = candidates.filter(|&(id, link)| !awaits(cx, id) && !is_way_out(link));
+        let candidates = candidates.filter(|(_, link)| needs.starved || !self.joins_regions(link));
         if let Some((id, _)) = candidates.min_by_key(|(_, link)| link.gave_at) {
             self.close(cx, id, CloseReason::Rewiring);
         }

@@ -10,7 +10,7 @@ use super::book::Entry;
 use super::full_seeders::{FullSeeders, Shortage};
 use super::gossip::DIAL_BYTES;
 use super::history::{Outcome, Urgency};
-use super::introductions::NEAR_NAMED;
+use super::nearness::NEAR_NAMED;
 use super::places::Priority;
 use super::{LINKS_MIN, Link, Mesh};
 use crate::conduct::TAKERS;
@@ -83,7 +83,7 @@ pub(crate) struct Needs {
 pub(super) enum Want {
     Seeder,
     Player,
-    /// A player whose address is close to ours.
+    /// A player of our own region, or of our own home.
     Near,
     /// A way to an origin, for us or for the other end.
     Route,
@@ -136,13 +136,18 @@ impl Dialler {
     }
 
     /// A dial that gains a link which we lacked does not count against the pace.
-    pub(super) fn linked(&mut self, cx: &Context, peer: &PeerId) -> Option<Want> {
-        let want = self.pending.remove(peer)?.0?;
+    pub(super) fn linked(&mut self, cx: &Context, peer: &PeerId) {
+        let Some((Some(want), _)) = self.pending.remove(peer) else { return };
         if !matches!(want, Want::Route | Want::Stranded) {
             self.pace.give_back(cx.now, period(cx) / DIALS);
             self.ask_pause = ASK_PAUSE_MIN.max(self.ask_pause / 2);
         }
-        Some(want)
+    }
+
+    /// How many dials for this purpose we still count on.
+    pub(super) fn hopes(&self, cx: &Context, want: Want) -> usize {
+        let pending = self.pending.iter().filter(|(_, (its_want, _))| *its_want == Some(want));
+        pending.filter(|(peer, _)| self.is_hopeful(cx, peer)).count()
     }
 
     pub(super) fn want_of(&self, peer: &PeerId) -> Option<Want> {
@@ -221,6 +226,9 @@ impl Mesh {
                 passes = 0;
             }
             is_short |= lacks && !dialled && !matches!(want, Want::Near | Want::Stranded);
+            if want == Want::Near && lacks && !dialled {
+                self.search_region(cx, self.dialler.hopes(cx, want), needs.takers);
+            }
             if want == Want::Player {
                 let is_small = cx.role != Role::Origin && !self.origins.any_is_full();
                 self.dialler.is_lonely = lacks && !dialled && is_small;
@@ -234,7 +242,7 @@ impl Mesh {
     fn lacks(&self, cx: &Context, want: Want, needs: Needs, urgency: Urgency) -> bool {
         let count = |want, role, chosen_only: bool| {
             let links = self.links.values().filter(|link| {
-                link.role == Some(role) && (!chosen_only || link.is_near == (want == Want::Near))
+                link.role == Some(role) && (!chosen_only || !link.is_near)
             });
             // A relayed link that we take no blocks from counts for half. Not for nothing, or a
             // peer that can reach few directly would dial for ever.
@@ -244,10 +252,7 @@ impl Mesh {
                 Link { relayed: true, .. } if !needs.relays => 1,
                 _ => 2,
             });
-            let pending =
-                self.dialler.pending.iter().filter(|(_, (its_want, _))| *its_want == Some(want));
-            halves.sum::<usize>() / 2
-                + pending.filter(|(peer, _)| self.dialler.is_hopeful(cx, peer)).count()
+            halves.sum::<usize>() / 2 + self.dialler.hopes(cx, want)
         };
         let seeders = |chosen_only| count(Want::Seeder, Role::Seeder, chosen_only);
         let players = |chosen_only| count(Want::Player, Role::Player, chosen_only);
@@ -263,10 +268,10 @@ impl Mesh {
             Want::Seeder => false,
             Want::Player if needs.starved => players(true) < PLAYERS_WANTED_STARVED,
             Want::Player if needs.blocks => {
-                players(true) < PLAYERS_WANTED || players(false) < needs.takers
+                players(true) < PLAYERS_WANTED || players(false) < needs.takers + self.dialled_as_near().saturating_sub(NEAR_NAMED)
             }
             Want::Player => players(false) + seeders(false) < LINKS_MIN,
-            Want::Near => needs.blocks && count(want, Role::Player, true) < NEAR_NAMED,
+            Want::Near => needs.blocks && (self.lacks_near_players(self.dialler.hopes(cx, want), needs.takers) || self.lacks_housemates(self.dialler.hopes(cx, want))),
             Want::Route => urgency > Urgency::Calm || self.dialler.is_lonely,
             Want::Stranded => self.is_small(cx) && self.has_room_for_a_visit(cx),
         }
@@ -302,8 +307,8 @@ impl Mesh {
         };
         let linked: BTreeSet<PeerId> =
             self.links.values().filter(stands).map(|link| link.peer).collect();
-        let chosen = self.admitted().filter(|(_, link)| link.chosen).count();
-        let is_sated = self.is_crowded(cx) && chosen >= CHOSEN_ENOUGH;
+        let chosen = |is_near| self.admitted().filter(|(_, it)| it.chosen && it.is_near == is_near).count();
+        let is_sated = self.is_crowded(cx) && chosen(false) + chosen(true).min(NEAR_NAMED) >= CHOSEN_ENOUGH;
         let may_relay = match want {
             // A route through an origin's relay is no better than our link to an origin.
             Want::Route => !self.admitted().any(|(_, link)| link.role == Some(Role::Origin)),
@@ -312,17 +317,19 @@ impl Mesh {
             Want::Seeder | Want::Player => needs.relays,
         };
         let explores = want == Want::Stranded && self.explores(cx);
-        let suits = |cx: &Context, entry @ Entry { contact, history, is_near, .. }: &Entry| {
+        let is_for_region = want == Want::Near && self.lacks_near_players(self.dialler.hopes(cx, want), needs.takers);
+        let suits = |cx: &Context, entry @ Entry { contact, history, near, .. }: &Entry| {
             let is_silent = history.outcome == Outcome::Silent;
             let has_use = match want {
                 Want::Route if urgency == Urgency::Calm => is_silent && history.reachable,
                 Want::Route => is_silent || !is_sated,
-                Want::Near => *is_near && history.outcome == Outcome::Untried,
+                Want::Near => near.is_some_and(|it| is_for_region || it.is_zero()) && !contact.seeder && history.outcome == Outcome::Untried,
                 Want::Stranded if entry.calls_owed > 0 => true,
                 Want::Stranded => {
                     explores && !entry.is_known_to_origin && history.outcome == Outcome::Untried
                 }
-                _ => contact.seeder == (want == Want::Seeder),
+                Want::Player => !contact.seeder && (!entry.is_only_near || needs.starved),
+                Want::Seeder => contact.seeder,
             };
             has_use
                 && (may_relay || contact.address.can_meet(self.home))
@@ -332,9 +339,11 @@ impl Mesh {
                 && !cx.conduct.is_banned(cx.now, &contact.peer)
         };
         let ticket = self.ticket.as_ref().filter(|_| want == Want::Seeder);
+        let seeks_near = want == Want::Near || (want == Want::Seeder && self.lacks_near_seeders(cx, self.dialler.hopes(cx, want)));
         let order = |entry: &Entry| {
             let priority = ticket.map(|ticket| Priority::of(ticket, &entry.contact.peer));
-            (!entry.contact.address.can_meet(self.home), entry.is_near, priority)
+            let distance = seeks_near.then(|| entry.near.unwrap_or(Duration::MAX));
+            (!entry.contact.address.can_meet(self.home), distance, entry.is_only_near, priority)
         };
         let drawn = match want {
             Want::Route => self.book.draw_in_turn(cx, urgency.max(Urgency::Urgent), suits),
@@ -363,7 +372,7 @@ impl Mesh {
             return;
         }
         for id in asked {
-            self.update(id, |link| link.may_introduce = true);
+            self.update(id, |link| (link.may_introduce, link.was_asked_for_near) = (true, false));
             cx.send(id, Message::GetPeers);
         }
         // The way to an origin may be a peer that has only just come, and that a neighbour has met.

@@ -51,6 +51,8 @@ struct Entry {
     first_ip: Option<IpAddr>,
     payload: u8,
     listed_at: Time,
+    /// From us to it, or zero if it has not called since we started.
+    round_trip: Duration,
     /// It has hung up, or has been expelled, and has not called since.
     has_left: bool,
 }
@@ -83,6 +85,7 @@ impl Directory {
             first_ip,
             payload,
             listed_at: cx.now,
+            round_trip: Duration::ZERO,
             has_left: false,
         });
     }
@@ -95,6 +98,16 @@ impl Directory {
     pub(super) fn left(&mut self, peer: &PeerId) {
         let entries = self.seeders.get_mut(peer).into_iter().chain(self.players.get_mut(peer));
         entries.for_each(|entry| entry.has_left = true);
+    }
+
+    pub(super) fn set_round_trip(&mut self, peer: &PeerId, time: Duration) {
+        let entries = self.seeders.get_mut(peer).into_iter().chain(self.players.get_mut(peer));
+        entries.for_each(|entry| entry.round_trip = time);
+    }
+
+    pub(super) fn round_trip(&self, contact: &Contact) -> Option<Duration> {
+        let list = if contact.seeder { &self.seeders } else { &self.players };
+        Some(list.entries[list.numbers.get(&contact.peer)? - list.dropped].round_trip)
     }
 
     /// So many of the seeders at which this ticket ranks best. Asking again may bring others.

@@ -7,6 +7,7 @@ use patchswarm_trust::PeerId;
 use rand::seq::SliceRandom;
 
 use super::gossip::Scope;
+use super::nearness::{self, HOUSEMATES_MAX};
 use super::{Link, Mesh};
 use crate::context::Context;
 use crate::wire::{Contact, Message};
@@ -16,8 +17,8 @@ use crate::{LinkId, Role};
 const SEEDERS_NAMED: usize = 6;
 const PLAYERS_NAMED: usize = 18;
 
-/// Players near the asker that an origin names besides.
-pub(super) const NEAR_NAMED: usize = 2;
+/// No honest introduction is longer, unless it is a housemate's.
+const READ_MAX: usize = SEEDERS_NAMED + PLAYERS_NAMED + nearness::NAMED_MAX;
 
 /// Of those players, how many may be fetching another of a release's payloads than the asker.
 const OTHER_PAYLOADS_MAX: usize = 2;
@@ -46,17 +47,21 @@ impl Mesh {
             self.book.greeted_by(link.peer);
         }
         let scope = link.scope(cx);
-        let mut is_near = false;
-        for mut contact in contacts.into_iter().take(SEEDERS_NAMED + PLAYERS_NAMED + NEAR_NAMED + 1)
-        {
-            is_near |= contact.peer == cx.id && link.role == Some(Role::Origin);
+        let wants_only_near = std::mem::take(&mut link.was_asked_for_near);
+        // Our own contact, once we have come to it. The near ones follow.
+        let mut own = None;
+        for mut contact in contacts.into_iter().take(if link.is_local { READ_MAX + HOUSEMATES_MAX } else { READ_MAX }) {
+            own = own.or((contact.peer == cx.id).then_some(contact));
+            // Where a seeder is whoever says so, a player could steer us to its friends.
+            let is_doubtful = own.is_some() && contact.seeder && link.role == Some(Role::Player);
+            if (wants_only_near && own.is_none()) || is_doubtful {
+                continue;
+            }
             let is_out_of_scope =
                 contact.address.direct.take_if(|it| Scope::of(*it) < scope).is_some();
             if !is_out_of_scope || contact.address.home.is_some() {
-                self.book.insert(cx, contact, link.peer);
-                if is_near {
-                    self.book.mark_near(&contact.peer);
-                }
+                let near = own.map(|own| nearness::guess(link, &own, &contact));
+                self.book.insert_named(cx, contact, link.peer, near);
             }
         }
     }
@@ -79,7 +84,7 @@ impl Mesh {
             _ => self.neighbours_worth_naming(cx),
         };
         known.sort_by_key(|(contact, _)| !contact.address.can_meet(asker.address.home));
-        let near = self.near_players(cx, asker);
+        let near = self.near_contacts(asker, &known, self.hoarders(cx));
         let Some(Link { peer, payload, named, .. }) = self.links.get_mut(&to) else { return };
         named.retain(|&(_, at)| cx.now - at < cx.interval * NAMED_FOR);
         let (mut seeders, mut players, mut others) = (Vec::new(), Vec::new(), 0);
@@ -102,25 +107,6 @@ impl Mesh {
         if !contacts.is_empty() {
             cx.send(to, Message::Peers(contacts));
         }
-    }
-
-    /// Starts with the asker itself, which marks where they begin. Only an origin knows of any.
-    fn near_players(&self, cx: &Context, asker: &Link) -> Vec<Contact> {
-        let Some(address) = asker.address.direct else { return Vec::new() };
-        let hoards = self.hoarders(cx);
-        let suits = |(contact, payload): &(Contact, u8)| {
-            let is_housemate = contact.address.direct.is_some_and(|it| it.ip() == address.ip());
-            contact.peer != asker.peer
-                && !hoards(&contact.peer)
-                && *payload == asker.payload
-                && (is_housemate || contact.address.can_meet(asker.address.home))
-        };
-        let near = self.directory.players_near(address).into_iter().filter(suits);
-        let mut near: Vec<Contact> = near.map(|(contact, _)| contact).take(NEAR_NAMED).collect();
-        if !near.is_empty() {
-            near.insert(0, Contact { peer: asker.peer, address: asker.address, seeder: false });
-        }
-        near
     }
 
     /// Tells the keys that have held a place with us and not used it. In a small launch they can be

@@ -28,6 +28,10 @@ pub(super) struct Link {
     pub(super) is_local: bool,
     /// As the transport last reported it.
     pub(super) round_trip: Duration,
+    /// The least that it has reported, which is the path's own without queues. Zero until then.
+    pub(super) shortest_trip: Duration,
+    /// It is in another region, as the other parts were last told.
+    pub(super) is_far: bool,
     /// It says that no origin answers it.
     pub(super) isolated: bool,
     /// Goes with each of its blocks, since a proof needs it. Origins have none.
@@ -53,6 +57,8 @@ pub(super) struct Link {
     pub(super) took_at: Time,
     /// Introductions are taken only when asked for, so that nobody can flood the address book.
     pub(super) may_introduce: bool,
+    /// Then only its near contacts are taken. A neighbour must not get to name our random ones too.
+    pub(super) was_asked_for_near: bool,
     pub(super) has_introduced: bool,
     pub(super) introductions: Allowance,
     /// Whom we have lately introduced to it, and when.
@@ -80,6 +86,8 @@ impl Link {
             relayed: false,
             is_local: false,
             round_trip: Duration::ZERO,
+            shortest_trip: Duration::ZERO,
+            is_far: false,
             isolated: false,
             ticket: None,
             role: None,
@@ -95,6 +103,7 @@ impl Link {
             gave_at: now,
             took_at: now,
             may_introduce: dialled,
+            was_asked_for_near: false,
             has_introduced: false,
             introductions: Allowance::default(),
             named: Vec::new(),

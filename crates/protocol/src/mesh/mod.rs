@@ -14,6 +14,7 @@ mod link;
 mod nearness;
 mod origins;
 mod places;
+mod region;
 mod stranded;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +32,7 @@ use self::line::Line;
 use self::link::Link;
 use self::origins::Origins;
 use self::places::GuestQueue;
+use self::region::Region;
 use self::stranded::Stranded;
 use crate::context::Context;
 use crate::time::Allowance;
@@ -55,6 +57,7 @@ pub(crate) struct Mesh {
     queue: GuestQueue,
     line: Line,
     stranded: Stranded,
+    region: Region,
     ticket: Option<Ticket>,
     /// How we are reached, if we are behind a NAT.
     home: Option<Home>,
@@ -107,6 +110,7 @@ impl Mesh {
             queue: GuestQueue::default(),
             line: Line::new(),
             stranded: Stranded::default(),
+            region: Region::default(),
             ticket: settings.ticket.clone(),
             home: None,
             departed: Vec::new(),
@@ -149,7 +153,12 @@ impl Mesh {
     }
 
     pub(crate) fn set_round_trip(&mut self, link: LinkId, time: Duration) {
-        self.links.entry(link).and_modify(|link| link.round_trip = time);
+        self.update(link, |link| {
+            link.round_trip = time;
+            if link.shortest_trip.is_zero() || time < link.shortest_trip {
+                link.shortest_trip = time;
+            }
+        });
     }
 
     pub(crate) fn set_local(&mut self, link: LinkId) {
@@ -247,6 +256,7 @@ impl Mesh {
         self.book.met(cx, contact, dialled);
         if cx.role == Role::Origin {
             self.directory.called(cx, contact, self.links[&id].payload);
+            self.directory.set_round_trip(&contact.peer, self.links[&id].shortest_trip);
         }
     }
 

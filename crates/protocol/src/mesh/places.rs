@@ -127,7 +127,7 @@ impl Mesh {
             return true;
         }
         let spare = self.places_for_players(cx).filter(|_| role == Role::Player);
-        if self.count() - guests < self.places + self.extra_links && spare.is_none_or(|it| it > 0) {
+        if self.count() - guests < self.all_places() && spare.is_none_or(|it| it > 0) {
             return true;
         }
         if spare.is_some_and(|it| it < 0)

@@ -181,6 +181,7 @@ impl Node {
         self.upload.shares.set_expected_wait(cx, link, status.expected_wait_ms);
         let may_ask = status.serving && !cx.conduct.is_on_probation(cx.now, &neighbour.peer);
         self.download.set_serving(link, may_ask);
+        self.download.set_takers(link, status.takers);
         self.mesh.set_takers(link, status.takers);
         self.mesh.set_home_of(cx, link, status.home);
         if let Some(release) = &status.key {

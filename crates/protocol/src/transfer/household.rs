@@ -1,33 +1,138 @@
 //! Players behind one router share a downlink, so each fetches its own part of the patch through it,
 //! and takes the rest from the others.
 //!
-//! This only orders the requests. A player whose own part is done asks outside for the rest, so a
-//! housemate that is slow or hostile costs it nothing.
+//! Each generation puts the housemates in an order of its own, and the first fetches it. Those who
+//! have begun it lead, and the rest is drawn from their keys. So they agree without a word, and one that comes or goes moves only its own part.
+//! A player waits for the others only while they bring it more than it got from outside. Otherwise it
+//! takes on the generations for which it is second, then up to fourth, and so on. A housemate that
+//! is slow or hostile thus costs a few intervals, and only one of the rest steps in for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use patchswarm_trust::PeerId;
 
+use super::FULL;
+use super::recent::Recent;
 use super::supplier::Supplier;
+use crate::context::Context;
+use crate::{LinkId, Time, lots};
 
-pub(super) struct Household<'a> {
-    housemates: Vec<&'a Supplier>,
-    /// Our place among all of us, in the order of our keys.
-    place: usize,
+/// A housemate can offer a block within so many intervals of getting it: one for the key, and one to say so.
+const PATIENCE_INTERVALS: u32 = 2;
+
+/// It is also given the time that so many generations take us from outside, up to so many intervals.
+const PATIENCE_GENERATIONS: (u32, u32) = (1, 30);
+
+/// With so many housemates, only whole generations are taken from them. Each fetches so slowly that
+/// every block would otherwise need a request and a tag page of its own, and the pages cross the router.
+const PARTY_MIN: usize = 4;
+
+/// An honest housemate seldom has nothing new for so many requests in a row.
+const MISSES_MAX: u32 = 8;
+
+#[derive(Default)]
+pub(super) struct Household {
+    own: u64,
+    /// Those that we count on, and what each one's lots are drawn from.
+    housemates: Vec<(LinkId, u64)>,
+    /// Those that owed or refused us blocks while we were kept waiting.
+    slow: BTreeSet<LinkId>,
+    /// How often we have doubled our part, and when we last did or lived alone.
+    doublings: u32,
+    doubled_at: Time,
+    /// The rest would come sooner from outside than a housemate could pass it on.
+    is_ending: bool,
+    from_housemates: Recent,
+    /// Blocks from outside, and for how long any have been owed.
+    from_outside: (u32, Duration),
+    ticked_at: Time,
 }
 
-impl<'a> Household<'a> {
-    /// `None` if we live alone.
-    pub(super) fn among(
-        suppliers: impl Iterator<Item = &'a Supplier>,
-        own: PeerId,
-    ) -> Option<Self> {
-        let housemates: Vec<_> = suppliers.filter(|supplier| supplier.is_local).collect();
-        let place = housemates.iter().filter(|housemate| housemate.peer < own).count();
-        (!housemates.is_empty()).then_some(Self { housemates, place })
+impl Household {
+    pub(super) fn count_block(&mut self, now: Time, sender: &Supplier) {
+        match sender.is_local {
+            true => self.from_housemates.add(now),
+            false => self.from_outside.0 = self.from_outside.0.saturating_add(1),
+        }
     }
 
-    /// Whether it is ours to fetch from outside: our turn, unless a housemate has begun it.
-    pub(super) fn is_ours(&self, generation: u32, held: u8) -> bool {
-        generation as usize % (self.housemates.len() + 1) == self.place
-            && self.housemates.iter().all(|housemate| housemate.rank(generation) <= held)
+    /// Says whether our part may have grown, if so many blocks are `missing`.
+    pub(super) fn tick(&mut self, cx: &Context, suppliers: &BTreeMap<LinkId, Supplier>, missing: u32) -> bool {
+        let is_fetching = suppliers.values().any(|it| !it.is_local && it.owed() > 0 && !it.is_cancelled());
+        let span = cx.now - std::mem::replace(&mut self.ticked_at, cx.now);
+        self.from_outside.1 += span * u32::from(is_fetching);
+        let (blocks, time) = self.from_outside;
+        let fetching = time * PATIENCE_GENERATIONS.0 * FULL.into() / blocks.max(1);
+        let patience = cx.interval * PATIENCE_INTERVALS + fetching.min(cx.interval * PATIENCE_GENERATIONS.1);
+        self.from_housemates.keep(cx.now, patience);
+        let from_outside_in = |span: Duration| f64::from(blocks) * span.div_duration_f64(time.max(cx.interval / 20));
+
+        if self.housemates.is_empty() || missing == 0 {
+            self.doubled_at = cx.now;
+        }
+        let is_kept_waiting = !is_fetching
+            && cx.now - self.doubled_at >= patience
+            && f64::from(self.from_housemates.count()) <= from_outside_in(patience);
+        if is_kept_waiting {
+            self.doublings = self.doublings.saturating_add(1);
+            self.doubled_at = cx.now;
+            let is_slow = |it: &Supplier| it.is_local && (it.owed() > 0 || it.misses >= MISSES_MAX);
+            self.slow.extend(suppliers.iter().filter(|(_, it)| is_slow(it)).map(|(link, _)| link));
+        }
+        self.slow.retain(|link| suppliers.contains_key(link));
+
+        let counted = suppliers.iter().filter(|(link, it)| {
+            it.is_local && it.serving && it.stalls == 0 && !self.slow.contains(link)
+        });
+        let housemates = Vec::from_iter(counted.map(|(&link, it)| (link, seed(&it.peer))));
+        let is_ending = f64::from(missing) <= from_outside_in(cx.interval);
+        let has_changed = is_kept_waiting || housemates != self.housemates || is_ending != self.is_ending;
+        if trial!("T_DBG", 0) > 0.0 && (has_changed || cx.now.millis() as u64 / 2000 != (cx.now.millis() as u64).saturating_sub(span.as_millis() as u64) / 2000) { eprintln!("{}", format!("HH {:04x} t={} mates={} local={} slow={} dbl={} end={} out={} missing={} fetching={} got={} gens={}", seed(&cx.id) & 0xffff, cx.now.millis(), housemates.len(), suppliers.values().filter(|it| it.is_local).count(), self.slow.len(), self.doublings, is_ending, blocks, missing, is_fetching, self.from_housemates.count(), cx.generations())); } //DBG
+        let was_shared = !self.housemates.is_empty();
+        (self.own, self.housemates, self.is_ending) = (seed(&cx.id), housemates, is_ending);
+        has_changed && was_shared
     }
+
+    /// What this supplier may be asked for, in the order to try. `None` stands for anything.
+    pub(super) fn parts(&self, supplier: &Supplier) -> impl Iterator<Item = Option<Part<'_>>> {
+        let outside = |places| Part::Outside { household: self, places };
+        let (count, places) = (self.housemates.len(), 1 << self.doublings.min(u16::BITS));
+        let last = match supplier.is_local {
+            _ if self.is_ending => None,
+            true => (count >= PARTY_MIN && places <= PARTY_MIN).then_some(Part::Whole),
+            false => (places <= 2 * count).then(|| outside(places)),
+        };
+        let has_first = !supplier.is_local && count > 0 && (places > 1 || self.is_ending);
+        has_first.then(|| Some(outside(1))).into_iter().chain([last])
+    }
+}
+
+/// Some of the generations.
+#[derive(Clone, Copy)]
+pub(super) enum Part<'a> {
+    /// Those that no housemate holds whole, and for which we are in one of the first so many places.
+    Outside { household: &'a Household, places: usize },
+    /// Those that the supplier holds whole.
+    Whole,
+}
+
+impl Part<'_> {
+    /// Whether to ask this supplier for the generation, which we may have `begun`.
+    pub(super) fn contains(self, suppliers: &BTreeMap<LinkId, Supplier>, supplier: &Supplier, generation: u32, begun: bool) -> bool {
+        let Self::Outside { household: Household { own, housemates, .. }, places } = self else {
+            return supplier.rank(generation) == FULL;
+        };
+        let place = |seed: u64, begun: bool| (!begun, lots::mix(seed ^ u64::from(generation)));
+        let (own, mut ahead) = (place(*own, begun), 0);
+        housemates.iter().all(|(link, seed)| {
+            let rank = suppliers.get(link).map_or(0, |it| it.rank(generation));
+            ahead += usize::from(place(*seed, rank > 0) < own);
+            rank < FULL && ahead < places
+        })
+    }
+}
+
+fn seed(peer: &PeerId) -> u64 {
+    lots::first_word(&peer.0)
 }

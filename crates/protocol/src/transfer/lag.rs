@@ -132,6 +132,10 @@ impl Usual {
         self.wait.max(solo) * LAG_MAX
     }
 
+    pub(super) fn lag(&self, taker: Forecast) -> f64 {
+        taker.wait / (taker.solo * self.slack.max(trial!("T_SLACK", 0))).max(self.common) / self.stretch
+    }
+
     /// A taker's share of the uplink, where 1 is the usual. Past [`Self::wait_max`] it falls again:
     /// one who really takes that long needs little at a time. But it falls no lower than the least,
     /// since liars who are the majority decide what is usual.

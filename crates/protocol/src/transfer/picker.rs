@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 
-use super::household::Household;
+use super::household::{Household, Part};
 use super::partial::Partial;
 use super::supplier::{Supplier, are_sources_scarce};
 use super::{FULL, Inventory};
@@ -26,7 +26,7 @@ pub(super) struct Picker<'a> {
     /// A generation that the hash gate wants from one sender only.
     pub(super) reserved: Option<u32>,
     /// If it is set, only our own part of the patch is picked.
-    pub(super) household: Option<&'a Household<'a>>,
+    pub(super) part: Option<Part<'a>>,
 }
 
 /// Up to this many blocks of this generation.
@@ -37,11 +37,8 @@ pub(super) struct Pick {
 }
 
 impl Picker<'_> {
-    pub(super) fn pick(&self, cx: &mut Context, supplier: &Supplier) -> Option<Pick> {
-        let household = Household::among(self.suppliers.values(), cx.id);
-        let household = household.as_ref().filter(|_| !supplier.is_local);
-        let own = household.and_then(|_| Picker { household, ..*self }.best(cx, supplier));
-        own.or_else(|| self.best(cx, supplier))
+    pub(super) fn pick(&self, cx: &mut Context, supplier: &Supplier, household: &Household) -> Option<Pick> {
+        household.parts(supplier).find_map(|part| Picker { part, ..*self }.best(cx, supplier))
     }
 
     /// Finishes what is started where it can. A source's uplink is the only way in for what the
@@ -115,7 +112,7 @@ impl Picker<'_> {
     fn may_pick(&self, supplier: &Supplier, generation: u32, held: u8) -> bool {
         self.reserved != Some(generation)
             && (!self.inventory.is_doubted(generation) || supplier.rank(generation) == FULL)
-            && self.household.is_none_or(|household| household.is_ours(generation, held))
+            && self.part.is_none_or(|part| part.contains(self.suppliers, supplier, generation, held > 0))
     }
 
     /// How many blocks the supplier might add to an open generation.
@@ -132,7 +129,9 @@ impl Picker<'_> {
         // Otherwise it depends on the subspaces, which the request's gaps let the sender compare.
         // They say nothing of blocks still on their way from another partial holder.
         let untried = rank.saturating_sub(supplier.drained.get(&generation).copied().unwrap_or(0));
-        if untried <= sure || self.is_recoding(generation) {
+        // Housemates mostly hold the very same blocks, and trying all of them would be most of the work.
+        let is_in_vain = supplier.is_local && supplier.misses > 0;
+        if untried <= sure || is_in_vain || self.is_recoding(generation) {
             return sure;
         }
         // Each gap is 32 bytes, so one that has just had nothing is asked for little.

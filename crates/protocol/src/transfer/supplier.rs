@@ -42,6 +42,9 @@ pub(super) struct Supplier {
     pub(super) relayed: bool,
     /// It is behind our own router.
     pub(super) is_local: bool,
+    pub(super) is_far: bool,
+    pub(super) is_spared: bool,
+    pub(super) takers: u8,
     /// What it named last, if it is a source.
     pub(super) unsent: Option<(u32, u8)>,
     /// Requests in a row that it had nothing new for.
@@ -107,6 +110,8 @@ impl Supplier {
             serving: false,
             relayed: neighbour.relayed,
             is_local: neighbour.is_local,
+            is_far: false,
+            is_spared: false, takers: 0,
             unsent: None,
             misses: 0,
             warm: Hint::default(),

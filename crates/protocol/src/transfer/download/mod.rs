@@ -4,6 +4,7 @@
 //! standing as its own deliveries have earned, so its credit follows its own speed and round trip.
 //! The transport, not this module, keeps the downlink's queue short.
 
+mod far;
 mod long_paths;
 mod narrows;
 mod outlook;
@@ -16,6 +17,7 @@ mod turns;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::household::Household;
 use super::supplier::{Pending, Supplier};
 use super::warm::Hint;
 use super::{FULL, Inventory, lag};
@@ -41,6 +43,7 @@ pub(crate) struct Download {
     /// See [`super::picker::Picker::supply`].
     supply: Vec<u32>,
     outlook: Outlook,
+    household: Household,
     pub(crate) narrows: narrows::Narrows,
     /// How long a request may take a player, and a source, if it is to be made larger.
     horizons: [Duration; 2],
@@ -52,6 +55,7 @@ pub(crate) struct Download {
     cheated_at: Option<Time>,
     /// See [`Self::is_by_turns`].
     letdowns: u32,
+    far: far::Sparing,
     /// What we tell the senders that we ask.
     pub(crate) expected_wait_ms: u32,
 }
@@ -63,6 +67,7 @@ impl Download {
             suppliers: BTreeMap::new(),
             supply,
             outlook: Outlook::new(),
+            household: Household::default(),
             narrows: Default::default(),
             horizons: Default::default(),
             direct: DirectSupply::new(cx.now),
@@ -70,6 +75,7 @@ impl Download {
             gained_at: cx.now,
             cheated_at: None,
             letdowns: 0,
+ far: Default::default(),
             expected_wait_ms: 0,
         }
     }
@@ -126,6 +132,14 @@ impl Download {
 
     pub(crate) fn set_serving(&mut self, link: LinkId, serving: bool) {
         self.update(link, |supplier| supplier.serving = serving);
+    }
+
+    pub(crate) fn set_far(&mut self, link: LinkId, is_far: bool) {
+        self.update(link, |supplier| supplier.is_far = is_far);
+    }
+
+    pub(crate) fn set_takers(&mut self, link: LinkId, takers: u8) {
+        self.update(link, |supplier| supplier.takers = takers);
     }
 
     pub(crate) fn set_round_trip(&mut self, link: LinkId, time: Duration) {
@@ -221,6 +235,7 @@ impl Download {
         let request = supplier.settle(generation, 1)?;
         let kept = supplier.requests.len() < before;
         supplier.deliver(cx.now);
+        self.household.count_block(cx.now, supplier);
         if !supplier.relayed {
             self.direct.count(cx.now, cx.blocks_in_mib(1));
         }
