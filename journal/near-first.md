@@ -78,3 +78,5 @@ The result, three times each on 32 cores, with 96 MiB and 50 Mbit/s:
 
 Processor time fell by 36%. The target of 1.25 is missed. In the run with 1.35 above, the blocks came to 1.10 copies. The rest is headers, and thirty peers' keys, pages and announcements,
 with a key every half second. Fetching pages through a housemate would be the next step. The router could carry one copy in 17 s, so it is also idle for about a third of the wait.
+
+The trial in which senders give far neighbours smaller shares is commit 1fb4ce18.
