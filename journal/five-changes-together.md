@@ -50,3 +50,15 @@ None of this has been traced.
 - `tail`'s score rises by 7 to 9%, and its median wait by 5%, for two fifths less from the studio.
 - `kestrel-real`'s slowest 1% wait about 1% longer, though its score and median are better.
 - `launch-100` misses its score of 1.17 on two seeds, against one before. Three runs cannot tell that from chance.
+
+## Near first is what slowed `slow-last`
+
+We simulated the commits just before and just after it, on the same three seeds.
+
+| | `d398447a` | `735e8eb4` |
+| --- | --- | --- |
+| score | 1.620, 1.646, 1.648 | 1.811, 1.763, 1.800 |
+| the slow lines' median wait, in the east; in the west | 100 s; 99 to 100 | 107 s; 107 to 108 |
+| slowest expulsion, in key intervals | 1.82, 1.42, 1.61 | **2.06**, 1.42, 1.52 |
+
+The servers are all in the west, and slow players lose as much there. So it is not the far servers that they miss. The further links, or the sparing of far players by a full downlink, are the suspects. This is not mended.
