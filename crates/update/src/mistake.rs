@@ -11,6 +11,11 @@ pub enum Mistake {
          them out with --exclude: {}", .0.join(", ")
     )]
     Played(Vec<String>),
+    #[error(
+        "the old build {name} seems to be a played copy, and players' own files would be moved away \
+         from these paths; if they are a tester's, leave them out with --exclude: {}", .saves.join(", ")
+    )]
+    PlayedOldBuild { name: String, saves: Vec<String> },
     #[error("the old build {0} has no files, so nobody could use a delta from it; check --from")]
     EmptyOldBuild(String),
     #[error(

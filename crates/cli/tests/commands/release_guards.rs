@@ -244,3 +244,30 @@ fn a_key_that_lies_in_an_old_build_is_not_named_to_players() {
     let index = index_in(&launch, "r2");
     assert!(index.dropped.is_empty() && index.payloads[1].from.find("publisher.key").is_none());
 }
+
+#[test]
+fn a_played_copy_with_no_record_is_asked_about_if_a_dropped_file_has_a_saves_name_or_came_late() {
+    let launch = Launch::new(0, "");
+    let kept = ["game.exe", "data/a.pak", "data/b.pak", "data/c.pak", "ui/open.png"];
+    let dropped = ["old/intro.bik", "ui/save.png"];
+    let saves = ["Profile.dat", "Game/Saved/a.bin", "saves/1", "data/hero.SAV", "data/world.db"];
+    build(&launch, "v2", &kept);
+    build(&launch, "v1", &[&kept[..], &dropped].concat());
+    release(&launch, "v2", "--from v1 --open --out clean");
+
+    build(&launch, "v1", &saves);
+    let an_hour_on = std::time::SystemTime::now() + std::time::Duration::from_secs(3600);
+    let world = fs::File::options().write(true).open(launch.path("v1/data/world.db"));
+    world.unwrap().set_modified(an_hour_on).unwrap();
+    let said = refused(&launch, "v2 --from v1", "seems to be a played copy");
+    assert!(saves.iter().all(|it| said.contains(it)), "{said}");
+    assert!(!dropped.iter().any(|it| said.contains(it)), "{said}");
+
+    let excluded = saves.map(|it| format!("--exclude {it}")).join(" ");
+    release(&launch, "v2", &format!("--from v1 --open --out r2 {excluded}"));
+    launch.copy("v1", "game");
+    build(&launch, "game", &saves);
+    install(&launch, "r2", "game");
+    assert!(saves.iter().all(|it| launch.has(&format!("game/{it}"))));
+    assert!(!dropped.iter().any(|it| launch.has(&format!("game/{it}"))));
+}

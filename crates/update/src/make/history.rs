@@ -8,6 +8,7 @@ use patchswarm_trust::ENTRIES_MAX;
 use super::Recipe;
 use super::listing::Unhashed;
 use super::patterns::Patterns;
+use super::played::seeming_saves;
 use super::tree::Tree;
 use crate::format::{Build, DROPPED_MAX, Entry, Index, Kind};
 use crate::{Error, Mistake, Release};
@@ -140,13 +141,22 @@ impl Recipe {
 
     /// See [`Index::unproven`].
     pub(super) fn unproven(&self, dropped: &[Build], old: &[Tree]) -> BTreeSet<String> {
-        let was_released = |path: &str| {
-            self.predecessor().is_some_and(|it| it.build.has_leaf(path) || it.once_had(path))
-                || old.iter().filter_map(|it| it.recorded.as_ref()).any(|it| it.has_leaf(path))
-        };
+        let was_released = |path| self.was_released(path, old);
         let entries = dropped.iter().flat_map(Build::entries);
         let unproven = entries.filter(|it| it.kind != Kind::Folder && !was_released(&it.path));
         unproven.map(|entry| entry.path.clone()).collect()
+    }
+
+    /// A mistake if `tree`, which is one of the `old` builds, seems to hold a tester's saves.
+    pub(super) fn played(&self, tree: &Tree, new: &Build, old: &[Tree]) -> Option<Mistake> {
+        let saves = seeming_saves(tree, new, |path| self.was_released(path, old));
+        (!saves.is_empty()).then(|| Mistake::PlayedOldBuild { name: tree.name.clone(), saves })
+    }
+
+    /// Whether the last release or a record shows that the game has had a file or a link here.
+    fn was_released(&self, path: &str, old: &[Tree]) -> bool {
+        self.predecessor().is_some_and(|it| it.build.has_leaf(path) || it.once_had(path))
+            || old.iter().filter_map(|it| it.recorded.as_ref()).any(|it| it.has_leaf(path))
     }
 
     /// Adds the wanted entries of every earlier build that is known, newest first.

@@ -9,6 +9,7 @@ mod packer;
 mod parts;
 mod patterns;
 mod payload;
+mod played;
 mod sealing;
 mod tree;
 
@@ -164,7 +165,9 @@ impl Recipe {
         self.check_index_len(Index::least_len(new.build.entries(), &entries, piece_len))?;
         let kept = self.kept(&keep, &new.build)?;
         refuse(&self.build, Vec::from_iter(parts.overlap(&new.build)))?;
-        self.refuse_unless_forced(parts.mistakes(&new.build, self.last_made()))?;
+        let mut mistakes = parts.mistakes(&new.build, self.last_made());
+        mistakes.extend(old.iter().filter_map(|it| self.played(it, &new.build, &old)));
+        self.refuse_unless_forced(mistakes)?;
 
         files::create_folder(output)?;
         let on_servers = self.base.iter().flat_map(|it| it.release.manifest().objects()).collect();

@@ -5,6 +5,7 @@ use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use patchswarm_runtime::files::FileContext;
 use patchswarm_trust::Digest;
@@ -177,6 +178,10 @@ impl Tree {
 
     pub(super) fn file(&self, piece: &Piece) -> Arc<Path> {
         self.root.join(&self.build.entries()[piece.entry].path).into()
+    }
+
+    pub(super) fn written_at(&self, path: &str) -> Option<SystemTime> {
+        self.root.join(path).symlink_metadata().and_then(|it| it.modified()).ok()
     }
 
     /// What the players of this build were given.
