@@ -14,5 +14,8 @@ The tests are `a_lone_origin_with_an_empty_disk_says_no_yes_once_its_channel_has
 
 **Cost.** A channel that nobody renews stops all updates.
 
+**Why the rest cannot be mended.** An origin's first start and its start on a new disk have the same command, the same files and the same answers from the network. The first must say yes, so the second does.
+Only the time differs, and going by that is an expiry. An option that vouched for a first start would end up in the script that makes both.
+
 **Still open.** An origin that has missed a withdrawal, or has lost its whole disk, says yes if no other origin, seeder or mirror that it reaches knows of it. If the origin or the player follows a channel, that ends when the channel expires. Put the statement's file beside its manifest.
 The expected failure is `a_lone_origin_with_an_empty_disk_and_nobody_to_ask_says_no_yes`.

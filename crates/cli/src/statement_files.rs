@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use patchswarm_runtime::files::{self, FileContext, Readers};
-use patchswarm_runtime::{Error, read_with_servers, servers_location, statement_location};
+use patchswarm_runtime::{
+    Error, read_with_servers, servers_location, statement_location, withdrawal_location,
+};
 use patchswarm_trust::{Change, Identity, Manifest, Statement};
 use patchswarm_update::Release;
 
@@ -39,12 +41,26 @@ pub(crate) fn write_statements(
     {
         tracing::warn!(%error, "the last list of servers was not kept");
     }
-    // Only an update needs a yes, so a patch that is no release has no use for one.
-    let is_current = manifest.withdrawal().is_none()
-        && manifest.index().is_some()
-        && manifest.has_current_statement();
+    let is_current = manifest.withdrawal().is_none() && is_confirmed_by_a_file(manifest);
     let current = is_current.then(|| current_at(path, manifest, publisher)).transpose()?;
-    write(path, Statement::to_file(manifest.statement().into_iter().chain(&current).chain(rest)))
+    write(path, Statement::to_file(manifest.statement().into_iter().chain(&current).chain(rest)))?;
+    if let Some(copy) = second_copy(path, manifest)
+        && let Err(error) = write(&copy, Statement::to_file(manifest.statement()))
+    {
+        tracing::warn!(%error, "the withdrawal has no second copy");
+    }
+    Ok(())
+}
+
+/// Where the statement at this path or URL belongs too, if it withdraws a release.
+pub(crate) fn second_copy(statement: &Path, manifest: &Manifest) -> Option<PathBuf> {
+    (manifest.withdrawal().is_some() && is_confirmed_by_a_file(manifest))
+        .then(|| withdrawal_location(statement, manifest.id()))
+}
+
+/// Only an update needs a yes, so a patch that is no release has no use for one.
+fn is_confirmed_by_a_file(manifest: &Manifest) -> bool {
+    manifest.index().is_some() && manifest.has_current_statement()
 }
 
 /// The files beside the `manifest` and in the keys' folders that say that it is current, but for `path`.

@@ -1,5 +1,6 @@
 //! `patchswarm withdraw` and `patchswarm amend`: the publisher's word during a launch.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
@@ -20,7 +21,9 @@ use crate::failure::Failure;
 use crate::log;
 use crate::payloads::{listed_mirror_urls, mirror_urls};
 use crate::screen::print;
-use crate::statement_files::{amended_in, saying_yes, statements_in, write_statements};
+use crate::statement_files::{
+    amended_in, saying_yes, second_copy, statements_in, write_statements,
+};
 
 /// Time for two commands that wait in vain for an origin.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -430,7 +433,9 @@ impl StatementArgs {
                 );
             }
         }
-        urls.iter().for_each(|url| upload(path, statement_location(url.as_ref())));
+        let places = Vec::from_iter(urls.iter().map(|url| statement_location(url.as_ref())));
+        let copies = BTreeSet::from_iter(places.iter().filter_map(|it| second_copy(it, latest)));
+        places.into_iter().chain(copies).for_each(|place| upload(path, place));
         if latest.withdrawal().is_some() && latest.index().is_some() {
             print(format_args!(
                 "still yes  each of those URLs until then, and any other copy of the public folder on the \

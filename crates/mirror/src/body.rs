@@ -27,6 +27,9 @@ const TLS_HANDSHAKE: usize = 4_500;
 /// An answer that has just passed through several caches may have an `Age` of this much.
 const AGE_MAX: Duration = Duration::from_secs(5);
 
+/// The headers in which caches tell of a hit: that of RFC 9211, and the usual ones.
+const CACHE_STATUSES: [&str; 4] = ["cache-status", "x-cache", "x-cache-status", "cf-cache-status"];
+
 type Chunks = BoxStream<'static, io::Result<Bytes>>;
 
 pub(crate) struct Body {
@@ -182,8 +185,13 @@ impl Body {
 }
 
 /// Whether a cache says that it has not asked the server lately (RFC 9111, section 5.1). Each cache on
-/// the way may add an `Age`, and one that cannot be read counts as old.
+/// the way may add an `Age`. One that cannot be read counts as old, and so does a hit that has none.
 pub(crate) fn is_old(headers: &HeaderMap) -> bool {
+    if !headers.contains_key(AGE) {
+        let said = CACHE_STATUSES.iter().flat_map(|name| headers.get_all(*name));
+        let mut words = said.flat_map(|it| it.as_bytes().split(|it| b" ,;_".contains(it)));
+        return words.any(|word| word.eq_ignore_ascii_case(b"hit"));
+    }
     let is_young =
         |age: &str| age.trim().parse().is_ok_and(|age| Duration::from_secs(age) <= AGE_MAX);
     !headers.get_all(AGE).iter().all(|it| it.to_str().is_ok_and(|it| it.split(',').all(is_young)))

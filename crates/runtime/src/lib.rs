@@ -98,6 +98,7 @@ pub use state::{
 };
 pub use statements::{
     Asker, read_statements, read_with_servers, servers_location, statement_location,
+    withdrawal_location,
 };
 pub use totals::Totals;
 

@@ -91,7 +91,7 @@ fn amended(
         let answer = match as_url(beside) {
             None => read_beside(beside)?,
             Some(url) => on_the_web(url, controls, tell, async |client, throttle| {
-                fetch(url, client, throttle, FIRST_TRIES).await
+                fetch(url, manifest.id(), client, throttle, FIRST_TRIES).await
             })?,
         };
         let place = place_of(beside);

@@ -11,7 +11,7 @@ use crate::harness::{Launch, MIB, PATIENCE, Process, free_port};
 use crate::statements::{NOT_ALL_TOLD, announce};
 use crate::updates::{self, MANIFEST, assert_holds, released};
 use crate::uploads::site;
-use crate::web::{reply, scripted};
+use crate::web::{Nginx, reply, scripted};
 
 const AS_PUBLISHER: &str = "pub2/public/release.manifest --publisher-key pub2/publisher.key";
 const CURRENT: &str = "pub2/public/release.manifest.statement";
@@ -178,6 +178,42 @@ fn a_cache_that_ignores_queries_says_no_yes() {
     let line =
         format!("update copy --install v2 --mirror {} --ask-for 1s", cache_with(before, None));
     assert_eq!(waits(launch.start(&line)), "cached");
+}
+
+/// Real nginx, with a key that has no query. It sends no `Age`, and a `Date` of its own. One player
+/// installs through it, and then the release is withdrawn. Returns nginx, and the next player.
+fn withdrawn_behind_nginx(launch: &Launch, caching: &str) -> Option<(Nginx, Process)> {
+    let settings = format!(
+        "location / {{ root {:?}; }}
+         location /cdn/ {{
+             proxy_pass http://127.0.0.1:PORT/pub2/public/; proxy_cache patches;
+             proxy_cache_key $uri; {caching}
+         }}",
+        launch.path("")
+    );
+    let nginx = Nginx::with(launch, &settings)?;
+    let mirror = format!("--mirror {}", nginx.http("cdn"));
+    copy_manifest(launch);
+    launch.start(&format!("update copy --install v2 {mirror} --unconfirmed")).expect_success();
+    withdrawn_with_no_origin(launch);
+    Some((nginx, update(launch, &format!("{mirror} --ask-for 1s"))))
+}
+
+#[test]
+fn a_cache_that_keeps_the_current_statement_and_hides_its_age_has_not_seen_the_withdrawals_name() {
+    let launch = released("--open");
+    let behind = withdrawn_behind_nginx(&launch, "proxy_cache_valid 1d;");
+    let Some((_nginx, mut player)) = behind else { return };
+    player.expect_failure(11, "crashes");
+    assert_holds(&launch, "game", "v1");
+}
+
+#[test]
+fn a_cache_that_keeps_404s_too_says_no_yes_if_it_tells_of_a_hit() {
+    let launch = released("--open");
+    let caching = "proxy_cache_valid any 1d; add_header X-Cache-Status $upstream_cache_status;";
+    let Some((_nginx, player)) = withdrawn_behind_nginx(&launch, caching) else { return };
+    assert_eq!(waits(player), "cached");
 }
 
 /// See journal/bugs/a-cache-that-ignores-queries-says-yes.md.

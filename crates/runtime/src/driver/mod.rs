@@ -133,7 +133,7 @@ impl Driver {
         let asker = options.asker.clone().unwrap_or_default();
         let mut driver = Self {
             workers: workers.map_err(Error::System)?,
-            lookups: Lookups::new(mirrors.client.clone()),
+            lookups: Lookups::new(mirrors.client.clone(), links.manifest().id()),
             mirrors,
             goal: None,
             saving: Saving::new(custody, settings.stored, found, asker.clone()),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use patchswarm_mirror::{Client, FetchError, Miss, Throttle, Wanted, without_password};
 use patchswarm_protocol::statements::{Answer, Place};
-use patchswarm_trust::{Channel, Statement, StatementError, WebUrl};
+use patchswarm_trust::{Change, Channel, PatchId, Statement, StatementError, WebUrl};
 use tokio::time::timeout;
 
 use crate::Error;
@@ -30,6 +30,16 @@ pub fn servers_location(statement: &Path) -> PathBuf {
     with_suffix(statement, ".servers")
 }
 
+/// Where a release's withdrawal lies once more, in the folder of the `statement`'s file. A cache may keep
+/// the current statement that a withdrawal replaces, but no file has had this name before.
+pub fn withdrawal_location(statement: &Path, patch: PatchId) -> PathBuf {
+    let name = format!("withdrawn-{patch:.16}.statement");
+    match as_url(statement).map(WebUrl::parse) {
+        Some(Ok(url)) => url.beside(&name).to_string().into(),
+        _ => statement.with_file_name(name),
+    }
+}
+
 /// The statements in a file, unchecked, or none if there is no such file.
 pub fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
     let Answer::File { bytes, .. } = read(&path)? else { return Ok(Vec::new()) };
@@ -51,6 +61,7 @@ pub(crate) fn read_beside(manifest: &Path) -> Result<Answer, Error> {
 /// What lies beside this URL. An error is [`Answer::Silent`], with its cause.
 pub(crate) async fn fetch(
     beside: &str,
+    patch: PatchId,
     client: &Client,
     throttle: &Throttle,
     tries: u32,
@@ -84,7 +95,7 @@ pub(crate) async fn fetch(
     let get = async |url: &Path| ask(url).await.map(|(answer, _)| answer);
     let (first, is_old) = ask(&url).await?;
     let with_its_age = |answer| if is_old { Answer::Cached(Box::new(answer)) } else { answer };
-    let bytes = match first {
+    let mut bytes = match first {
         Ok(bytes) => bytes,
         Err(answer) => return Ok(with_its_age(answer)),
     };
@@ -98,6 +109,13 @@ pub(crate) async fn fetch(
             Err(Answer::Refused) if !bytes.is_empty() => return Ok(Answer::Refused),
             _ => {}
         }
+    }
+    let is_current = |it: &Statement| matches!(it.change, Change::Current { .. });
+    if Statement::from_file(&bytes).is_ok_and(|all| all.iter().any(is_current))
+        && let Ok(withdrawal) = get(&withdrawal_location(&url, patch)).await?
+        && Statement::begins_as_withdrawal(&withdrawal)
+    {
+        bytes = withdrawal;
     }
     let mut servers = Vec::new();
     if Statement::begins_as_withdrawal(&bytes)

@@ -8,7 +8,7 @@ use std::time::Duration;
 use patchswarm_mirror::{LazyClient, Throttle};
 use patchswarm_net::{spare_addresses, usable_addresses};
 use patchswarm_protocol::statements::{Answer, Heard, Place};
-use patchswarm_trust::{Manifest, Origin};
+use patchswarm_trust::{Manifest, Origin, PatchId};
 use tokio::net::lookup_host;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
@@ -26,18 +26,19 @@ const ADDRESSES_MAX: usize = 64;
 /// The machine has one request at most for each place and each name.
 pub(crate) struct Lookups {
     client: LazyClient,
+    patch: PatchId,
     running: JoinSet<Heard>,
     /// The places whose trouble has been logged.
     troubled: BTreeSet<Place>,
 }
 
 impl Lookups {
-    pub(crate) fn new(client: LazyClient) -> Self {
-        Self { client, running: JoinSet::new(), troubled: BTreeSet::new() }
+    pub(crate) fn new(client: LazyClient, patch: PatchId) -> Self {
+        Self { client, patch, running: JoinSet::new(), troubled: BTreeSet::new() }
     }
 
     pub(crate) fn fetch(&mut self, place: Place) {
-        let client = self.client.clone();
+        let (client, patch) = (self.client.clone(), self.patch);
         self.running.spawn(async move {
             let answer = async {
                 match place.clone() {
@@ -51,7 +52,9 @@ impl Lookups {
                         Some(fetch_channel(location.to_str()?, client.get().await.ok()?).await)
                     }
                     Place::Site(url) | Place::Mirror(url) => {
-                        fetch(&url, client.get().await.ok()?, &Throttle::default(), 1).await.ok()
+                        fetch(&url, patch, client.get().await.ok()?, &Throttle::default(), 1)
+                            .await
+                            .ok()
                     }
                 }
             };
@@ -102,7 +105,7 @@ mod tests {
     /// With no brackets, `::1` is resolved as a name is, and to an IPv6 address alone.
     #[tokio::test]
     async fn an_origin_whose_name_has_only_an_ipv6_address_is_in_reach() {
-        let mut lookups = Lookups::new(LazyClient::default());
+        let mut lookups = Lookups::new(LazyClient::default(), PatchId([0; 32]));
         let origin = Origin { key: PeerId([1; 32]), address: "::1:7400".into() };
         lookups.look_up(origin, ([0; 4], 0).into());
         let Heard::Addresses(_, found) = lookups.next().await else { panic!("no addresses") };

@@ -15,7 +15,9 @@ pub(crate) use asker::Question;
 pub(crate) use fetch::{
     FIRST_TRIES, damage_at, fetch, fetch_channel, read, read_beside, with_suffix,
 };
-pub use fetch::{read_statements, read_with_servers, servers_location, statement_location};
+pub use fetch::{
+    read_statements, read_with_servers, servers_location, statement_location, withdrawal_location,
+};
 pub(crate) use lookups::Lookups;
 
 use crate::Report;
