@@ -135,7 +135,7 @@ class Month:
         self.studio.promote("1.3", "beta")
         self.daily.update_to("1.2.1")
         for self.tester.channel, version in [("beta", "1.3"), ("live", "1.2.1"), ("beta", "1.3")]:
-            self.tester.update_to(version)
+            self.tester.update_to(version, "--allow-older")
             self.tester.play()
         self.studio.promote("1.3")
         self.daily.update_to("1.3")

@@ -96,6 +96,11 @@ pub enum Error {
     )]
     OlderChannel { seen: u64, offered: u64 },
     #[error(
+        "the installed version {installed} did not come by this channel, which may be behind in naming \
+         {offered}; try again later, or add --allow-older if you mean to change to this channel"
+    )]
+    OtherChannel { installed: String, offered: String },
+    #[error(
         "the channel has expired, so it may no longer name the right release; the game is unchanged; \
          check this computer's clock, and try again once the publisher has renewed the channel"
     )]
@@ -199,6 +204,7 @@ impl Error {
             | Self::OtherGame { .. }
             | Self::EmptyRelease { .. }
             | Self::OlderChannel { .. }
+            | Self::OtherChannel { .. }
             | Self::RetiredKey { .. }
             | Self::Older { .. } => Code::Manifest,
             Self::ChannelExpired | Self::Superseded(_) | Self::Sealed(_) => Code::Unconfirmed,

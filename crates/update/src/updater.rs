@@ -229,6 +229,7 @@ fn update_or_finish(options: &Options, pace: &Pace) -> Result<Served, Error> {
             error,
             Error::Older { .. }
                 | Error::OlderChannel { .. }
+                | Error::OtherChannel { .. }
                 | Error::ChannelExpired
                 | Error::RetiredKey { .. }
                 | Error::SealedMidway { .. }

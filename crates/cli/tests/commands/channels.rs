@@ -118,6 +118,8 @@ fn assert_a_player_follows(is_on_the_web: bool) {
     }
     launch.succeed(&promotion(3, "betas/beta.channel"));
     assert_gives(&launch, &at("betas/beta.channel"), "v3");
+    update(&launch, &at(LIVE), "").expect_failure(3, "--allow-older");
+    update(&launch, &at(LIVE), "--allow-older").expect_success();
     assert_gives(&launch, &at(LIVE), "v1");
     launch.succeed(&format!("verify {} --install game", at(LIVE)));
 

@@ -314,7 +314,6 @@ fn the_wait_for_a_key_tells_of_its_channels_expiry_and_goes_on_after_a_renewal()
 }
 
 #[test]
-#[should_panic(expected = "known issue: serials do not order two channels")]
 fn a_stale_live_channel_does_not_undo_what_the_preloads_channel_has_installed() {
     let launch = studio();
     let _origin = origin(&launch, "r2/public", "--also r1/public");
@@ -326,6 +325,27 @@ fn a_stale_live_channel_does_not_undo_what_the_preloads_channel_has_installed() 
     launch.succeed(&format!("unlock {LIVE} {UNLOCK}"));
     assert_gives(&launch, "next.channel", "v2");
     replace(&launch, LIVE, &stale);
-    update(&launch, LIVE, "").end();
-    assert!(launch.has("game/dragon"), "known issue: serials do not order two channels");
+    update(&launch, LIVE, "").expect_failure(3, "did not come by this channel");
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn nor_does_one_that_names_a_hotfix_made_after_the_preload() {
+    let launch = studio();
+    launch.write("v1/fix", "a hotfix");
+    release(&launch, "v1", "--open --out r3 --keys r1");
+    let _origin = origin(&launch, "r2/public", "--also r1/public --also r3/public");
+    launch.succeed(&format!(
+        "promote {SEALED} --channel next.channel --publisher-key r1/publisher.key"
+    ));
+    promote(&launch, 3, "");
+    launch.succeed(&format!("unlock next.channel {UNLOCK}"));
+    assert_gives(&launch, "next.channel", "v2");
+    launch.write("game/.patchswarm/arrivals", "rot");
+    update(&launch, LIVE, "").expect_failure(3, "did not come by this channel");
+    assert_holds(&launch, "game", "v2");
+
+    // A copy that was signed after the install is not stale.
+    launch.succeed(&format!("renew {LIVE} --key r1/publisher.key"));
+    assert_gives(&launch, LIVE, "v1");
 }

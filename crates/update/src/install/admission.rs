@@ -21,11 +21,13 @@ impl Job<'_> {
                 self.correct_stray_pin()?;
             }
             is_its_game?;
+            self.check_arrival(wishes)?;
             self.check_not_older(wishes)?;
         }
         if let Some(channel) = self.release.manifest().channel() {
             Seen::note(self.disk, channel)?;
         }
+        self.keep_arrival()?;
         self.keep_pin(wishes.is_pinned)?;
         self.keep_choice(wishes.parts.as_ref())
     }

@@ -94,6 +94,10 @@ impl Seen {
         disk.keep_twice(COPIES, &(FORMAT, seen))
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.channels.is_empty()
+    }
+
     pub(super) fn named(&self, name: &str) -> Option<Channel> {
         self.channels
             .iter()
@@ -108,8 +112,7 @@ impl Job<'_> {
     pub(super) fn channel_may_go_back(&self) -> Result<bool, Error> {
         let Some(channel) = self.release.manifest().channel() else { return Ok(false) };
         let installed = self.record.state.version().map_or(0, |it| it.number);
-        Ok(installed <= channel.grant().highest_number
-            || !Seen::read(self.disk)?.channels.is_empty())
+        Ok(installed <= channel.grant().highest_number || !Seen::read(self.disk)?.is_empty())
     }
 }
 

@@ -15,6 +15,7 @@
 mod admission;
 mod ahead;
 mod appliers;
+mod arrivals;
 mod aside;
 mod changes;
 mod channels;
