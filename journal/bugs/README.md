@@ -11,7 +11,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A cache that ignores both `no-cache` and queries says yes to a withdrawn release](a-cache-that-ignores-queries-says-yes.md) | new | partly mended |
 | S1 | [A delta from a played copy that has no record takes saves from their place](a-played-copy-with-no-record-sets-saves-aside.md) | new | partly mended |
 | S1 | [A lone origin with an empty disk says yes to a withdrawn release](a-lone-origin-with-an-empty-disk-says-yes.md) | new | partly mended |
-| S1 | [A stale channel takes back what another channel has installed](a-stale-channel-undoes-another.md) | new | open |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | new | partly mended |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | new | no fix is possible |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
@@ -99,6 +98,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A slow `amend` overwrote a withdrawal's file](a-slow-amendment-overwrote-a-withdrawal.md) | new | mended |
 | S1 | [A slow mirror hid a withdrawal from an update](a-slow-mirror-hid-a-withdrawal.md) | new | mended |
 | S1 | [A source at `--listen [::]:PORT` was no longer reached over IPv4](a-source-at-every-ipv6-address-lost-ipv4.md) | new | mended |
+| S1 | [A stale channel takes back what another channel has installed](a-stale-channel-undoes-another.md) | new | mended |
 | S1 | [A umask hid a withdrawal from the web server](a-umask-hid-a-withdrawal.md) | new | mended |
 | S1 | [A volume that dropped out for a moment made an origin overwrite its sound file](an-outage-passed-for-rot.md) | new | mended |
 | S1 | [A withdrawal that was made by URL was overwritten by an amendment by path](statements-by-url-and-by-path-did-not-meet.md) | new | mended |
