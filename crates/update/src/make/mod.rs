@@ -2,6 +2,7 @@
 
 mod anchors;
 mod base;
+mod grouping;
 mod history;
 mod listing;
 mod matcher;
