@@ -118,18 +118,6 @@ impl<'a> Anchors<'a> {
         self.ranges(best.into_iter().map(|(block, _)| block).collect())
     }
 
-    /// The hash and the length of the short chunks of `bytes` that the old build lacks. Only about
-    /// `one_in` are looked at, which are the same wherever they lie.
-    pub(super) fn lacked(
-        &self,
-        bytes: &[u8],
-        one_in: u32,
-    ) -> impl Iterator<Item = ([u32; 2], u32)> {
-        let sample = self.chunks(bytes).filter(move |(hash, _)| hash[1] % one_in == 0);
-        let lacked = sample.filter(|(hash, _)| self.find(*hash, 0).is_none());
-        lacked.map(|(hash, range)| (hash, range.len() as u32))
-    }
-
     /// These blocks, with neighbours joined.
     pub(super) fn ranges(&self, mut blocks: Vec<u64>) -> Vec<Range<u64>> {
         blocks.sort_unstable();

@@ -2,7 +2,6 @@
 
 mod anchors;
 mod base;
-mod grouping;
 mod history;
 mod listing;
 mod matcher;

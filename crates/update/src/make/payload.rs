@@ -5,10 +5,9 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 use super::anchors::Anchors;
-use super::grouping::{Novelty, alike_together};
 use super::packer::Packer;
 use super::tree::Tree;
-use super::{Progress, matcher, size_of_all};
+use super::{Progress, matcher};
 use crate::Error;
 use crate::format::segment::{self, Cover};
 use crate::format::{Piece, Segment};
@@ -16,9 +15,6 @@ use crate::format::{Piece, Segment};
 /// Segments for each thread between two writes. More would keep the threads a little busier, and
 /// take more memory.
 const SEGMENTS_PER_THREAD: usize = 4;
-
-/// Of a larger change, a sample of this size shows which chunks are alike. That takes about 30 MB.
-const SAMPLED_LEN: u64 = 256 << 20;
 
 pub(super) struct Encoder<'a> {
     pub(super) new: &'a Tree,
@@ -36,29 +32,15 @@ impl Encoder<'_> {
         packer: &mut Packer,
         progress: &Progress,
     ) -> Result<Vec<Segment>, Error> {
-        let groups = alike_together(chunks, self.novelties(chunks)?, self.segment_len);
-        let len_max = packer.object_len_max();
+        let (groups, len_max) = (group(chunks, self.segment_len), packer.object_len_max());
         for batch in groups.chunks(SEGMENTS_PER_THREAD * rayon::current_num_threads()) {
-            let encode = |chunks: &Vec<Piece>| self.encode_within(len_max, chunks, progress);
+            let encode = |chunks: &&[Piece]| self.encode_within(len_max, chunks, progress);
             let encoded: Result<Vec<_>, _> = batch.par_iter().with_max_len(1).map(encode).collect();
             for (segment, body) in encoded?.into_iter().flatten() {
                 packer.add(segment, &body)?;
             }
         }
         packer.end_payload()
-    }
-
-    /// None for the whole build, whose segments are too short to gain by them.
-    fn novelties(&self, chunks: &[Piece]) -> Result<Vec<Novelty>, Error> {
-        let Some((_, anchors, _)) = &self.old else { return Ok(Vec::new()) };
-        let one_in = size_of_all(chunks).div_ceil(SAMPLED_LEN) as u32;
-        let of_chunk = |(place, piece): (usize, &Piece)| {
-            let bytes = self.new.read_pieces(&[*piece])?;
-            let novelty = |(hash, len)| Novelty { hash, chunk: place as u32, len: len * one_in };
-            Ok(anchors.lacked(&bytes, one_in).map(novelty).collect())
-        };
-        let all: Result<Vec<Vec<_>>, Error> = chunks.par_iter().enumerate().map(of_chunk).collect();
-        Ok(all?.concat())
     }
 
     /// One segment, or several if one would be longer than an object. A single chunk never is.
@@ -75,8 +57,8 @@ impl Encoder<'_> {
         }
         let made_max = segment.made() * len_max as u64 / body.len() as u64;
         let mut encoded = Vec::new();
-        for fewer in alike_together(chunks, self.novelties(chunks)?, made_max as usize) {
-            encoded.extend(self.encode_within(len_max, &fewer, progress)?);
+        for fewer in group(chunks, made_max as usize) {
+            encoded.extend(self.encode_within(len_max, fewer, progress)?);
         }
         Ok(encoded)
     }
@@ -99,6 +81,20 @@ impl Encoder<'_> {
         let makes = chunks.iter().map(Piece::chunk).collect();
         Ok((Segment { offset: 0, len: body.len() as u32, makes, reads, key: None }, body))
     }
+}
+
+/// Rows of at most `made_max` bytes, which no chunk exceeds.
+fn group(mut chunks: &[Piece], made_max: usize) -> Vec<&[Piece]> {
+    let mut groups = Vec::new();
+    while !chunks.is_empty() {
+        let mut made = 0;
+        let fits = |chunk: &&Piece| {
+            made += chunk.len as usize;
+            made <= made_max
+        };
+        groups.extend(chunks.split_off(..chunks.iter().take_while(fits).count()));
+    }
+    groups
 }
 
 /// Leaves out the blocks that no cover uses. The player then reads less, and damage to them does
