@@ -1,5 +1,6 @@
 //! How the owner of a running peer changes its mind.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -11,10 +12,16 @@ use crate::{Goal, Limits, Manners};
 
 /// Steers a [`Peer`](crate::Peer) from any thread. No call waits, and after the end none matters.
 #[derive(Clone, Debug)]
-pub struct Controls(watch::Sender<Wishes>, WantedProofs, Arc<Mutex<Vec<Ticket>>>);
+pub struct Controls(watch::Sender<Wishes>, Arc<Mutex<WantedProofs>>, Arc<Mutex<Vec<Ticket>>>);
 
-/// Culprits whose proofs have been asked for since the peer last looked.
-type WantedProofs = Arc<Mutex<Vec<PeerId>>>;
+/// Culprits whose proofs have been asked for.
+#[derive(Debug, Default)]
+struct WantedProofs {
+    /// Since the peer last looked.
+    new: BTreeSet<PeerId>,
+    /// A peer may be replaced before its proof comes, so the next is asked for all of these.
+    ever: BTreeSet<PeerId>,
+}
 
 /// What the owner wants now. Only the latest counts, so there is no queue of commands.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -55,7 +62,7 @@ impl Controls {
             stop: false,
             discard: false,
         };
-        Self(watch::Sender::new(wishes), WantedProofs::default(), Arc::default())
+        Self(watch::Sender::new(wishes), Arc::default(), Arc::default())
     }
 
     /// Stops fetching and serving blocks. Links stay up, so that resuming is quick.
@@ -94,11 +101,18 @@ impl Controls {
     /// reported as [expelled](crate::Report::Expelled). A player otherwise hurries for a proof only
     /// when its culprit calls, and collects the others slowly. Each is reported once, when it comes.
     pub fn fetch_proof(&self, culprit: PeerId) {
-        self.wanted_proofs().push(culprit);
+        let mut wanted = self.wanted_proofs();
+        wanted.new.insert(culprit);
+        wanted.ever.insert(culprit);
+        drop(wanted);
         self.0.send_modify(|_| ());
     }
 
-    pub(crate) fn wanted_proofs(&self) -> MutexGuard<'_, Vec<PeerId>> {
+    pub(crate) fn take_wanted_proofs(&self) -> BTreeSet<PeerId> {
+        std::mem::take(&mut self.wanted_proofs().new)
+    }
+
+    fn wanted_proofs(&self) -> MutexGuard<'_, WantedProofs> {
         self.1.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -178,7 +192,8 @@ impl Controls {
     }
 
     fn give(&self, mut ours: Wishes, other: &Self) {
-        let culprits = std::mem::take(&mut *self.wanted_proofs());
+        let (mut culprits, given) = (self.take_wanted_proofs(), other.wanted_proofs().ever.clone());
+        culprits.extend(self.wanted_proofs().ever.difference(&given));
         culprits.into_iter().for_each(|culprit| other.fetch_proof(culprit));
         self.tickets().into_iter().for_each(|ticket| other.set_ticket(ticket));
         other.0.send_if_modified(|theirs| {
@@ -220,4 +235,21 @@ pub fn on_stop_signal(stop: impl FnOnce() + Send + 'static) -> std::io::Result<(
         stop();
     };
     std::thread::Builder::new().name("signals".into()).spawn(wait).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_of_an_owners_peers_is_asked_once_for_a_proof() {
+        let (owner, culprit) = (Controls::default(), PeerId([1; 32]));
+        owner.fetch_proof(culprit);
+        for peer in [Controls::default(), Controls::default()] {
+            owner.copy_to(&peer);
+            assert_eq!(peer.take_wanted_proofs(), [culprit].into());
+            owner.copy_to(&peer);
+            assert_eq!(peer.take_wanted_proofs(), [].into());
+        }
+    }
 }

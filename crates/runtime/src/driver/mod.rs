@@ -328,7 +328,7 @@ impl Driver {
         self.limit_mirrors();
         let allow = self.allow();
         self.inputs.push(allow);
-        self.inputs.extend(self.controls.wanted_proofs().drain(..).map(Input::FetchProof));
+        self.inputs.extend(self.controls.take_wanted_proofs().into_iter().map(Input::FetchProof));
     }
 
     fn watch_for_stall(&mut self) {
