@@ -361,6 +361,9 @@ fn work(
     }
 }
 
+/// A peer that has failed, as on a passing fault of the disk, is started again after each of these.
+const RESTART_PAUSES_S: [u64; 4] = [0, 1, 2, 4];
+
 /// The download is a file of its own, so the game can run meanwhile.
 fn serve(
     manifest: &Manifest,
@@ -371,20 +374,33 @@ fn serve(
 ) -> Result<(), Error> {
     let since = Instant::now();
     swarm.note_ready();
-    if !linger.is_zero()
-        && !swarm.is_running()
-        && let Some(download) = Download::leftover(disk, manifest)?
-    {
-        swarm.finish()?;
-        swarm.start(&download, &Download::folder(disk))?;
+    let lasts = || since.elapsed() < linger && !pace.controls.is_stopped();
+    let wait_while = |condition: &dyn Fn() -> bool| {
+        while lasts() && condition() {
+            thread::sleep(POLL);
+        }
+    };
+    let mut serve_once = || {
+        if !swarm.is_running() {
+            let Some(download) = Download::leftover(disk, manifest)? else {
+                (pace.tell)(Report::NothingToShare);
+                return Ok(());
+            };
+            swarm.finish()?;
+            swarm.start(&download, &Download::folder(disk))?;
+        }
+        wait_while(&|| swarm.is_running());
+        swarm.finish()
+    };
+    let mut served: Result<(), Error> = if linger.is_zero() { Ok(()) } else { serve_once() };
+    for pause in RESTART_PAUSES_S.map(Duration::from_secs) {
+        if served.as_ref().is_err_and(|it| it.code() != runtime::Code::Withdrawn) {
+            let failed_at = Instant::now();
+            wait_while(&|| failed_at.elapsed() < pause);
+            served = if lasts() { serve_once() } else { served };
+        }
     }
-    if !linger.is_zero() && !swarm.is_running() && Download::leftover(disk, manifest)?.is_none() {
-        (pace.tell)(Report::NothingToShare);
-    }
-    while since.elapsed() < linger && swarm.is_running() && !pace.controls.is_stopped() {
-        thread::sleep(POLL);
-    }
-    Ok(())
+    served
 }
 
 /// The first thing that an update does, so that the pin outlasts whatever becomes of the run.

@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use patchswarm_runtime::files;
 
-use crate::harness::{Launch, Process};
-use crate::update_faults::{can_run, copy, held_at, under, update};
+use crate::harness::{Launch, Process, free_port};
+use crate::update_faults::{can_run, copy, fetch_everything, held_at, under, update};
 use crate::updates::{self, MANIFEST, assert_holds, released};
 use crate::web::{reply, scripted};
 
@@ -102,6 +102,25 @@ fn a_ready_game_is_a_success_though_a_peer_that_was_not_needed_has_failed() {
     let listen = taken.local_addr().unwrap();
     launch.succeed(&format!("update {MANIFEST} --install game --listen {listen}"));
     assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn an_update_lingers_with_a_new_peer_after_one_has_failed() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    fetch_everything(&launch, "");
+    let _origin = updates::origin(&launch, "");
+    let taken = UdpSocket::bind(("127.0.0.1", free_port())).unwrap();
+    let options = format!("--json --linger 1h --listen {}", taken.local_addr().unwrap());
+    let mut player =
+        Process::spawn(launch.command(&format!("update {MANIFEST} --install game {options}")));
+    player.expect("saved");
+    // Time for the first peer to fail.
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    drop(taken);
+    player.expect("started");
 }
 
 #[test]
