@@ -8,7 +8,7 @@ use url::{Host, Url};
 const URL_LEN_MAX: usize = 2000;
 
 /// The commands write these beside a patch, so a URL that ends in one was copied from the wrong line.
-const NOT_PATCHES: [&str; 2] = ["patch.manifest", "release.manifest"];
+const NOT_PATCHES: [&str; 4] = ["/patch.manifest", "/release.manifest", ".channel", ".statement"];
 
 /// An `http://` or `https://` URL.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,11 +30,17 @@ pub enum UrlError {
     Character(char),
     #[error("it cannot be parsed: {0}")]
     Malformed(url::ParseError),
-    #[error("nobody can connect to port 0, or to an address of only zeros")]
+    #[error("nobody can connect to port 0, to an address of only zeros, or to that of a group")]
     Nowhere,
+    #[error("each part of a host's name, between its dots, must have 1 to 63 characters")]
+    HostName,
+    #[error("it holds a second http:// or https://; give each mirror an option of its own")]
+    Several,
     #[error("what follows '#' is never sent to a server; leave it out, or write the '#' as %23")]
     Fragment,
-    #[error("it names the manifest; give the URL of the patch, or of a release's public folder")]
+    #[error(
+        "it names the manifest, a channel or a statement; give the URL of the patch, or of a release's public folder"
+    )]
     Manifest,
 }
 
@@ -50,16 +56,24 @@ impl WebUrl {
     pub fn parse_mirror(text: &str) -> Result<Self, UrlError> {
         check_printable(text)?;
         let url = Self::parse(text)?;
-        let is_unspecified = match url.0.host() {
-            Some(Host::Ipv4(address)) => address.is_unspecified(),
-            Some(Host::Ipv6(address)) => address.is_unspecified(),
+        let is_nobody = match url.0.host() {
+            Some(Host::Ipv4(it)) => it.is_unspecified() || it.is_multicast() || it.is_broadcast(),
+            Some(Host::Ipv6(it)) => it.is_unspecified() || it.is_multicast(),
             _ => false,
         };
-        if is_unspecified || url.0.port() == Some(0) {
+        let name = url.0.domain().map(|it| it.strip_suffix('.').unwrap_or(it));
+        let is_a_list = [",http://", ",https://"].iter().any(|it| url.0.path().contains(it));
+        if is_nobody || url.0.port() == Some(0) {
             Err(UrlError::Nowhere)
+        } else if is_a_list
+            || name.is_some_and(|it| matches!(it, "http" | "https") || it.contains(','))
+        {
+            Err(UrlError::Several)
+        } else if name.is_some_and(|it| it.split('.').any(|part| !(1..64).contains(&part.len()))) {
+            Err(UrlError::HostName)
         } else if url.0.fragment().is_some() {
             Err(UrlError::Fragment)
-        } else if NOT_PATCHES.contains(&url.file_name()) {
+        } else if NOT_PATCHES.iter().any(|end| url.0.path().ends_with(end)) {
             Err(UrlError::Manifest)
         } else {
             Ok(url)
@@ -186,6 +200,13 @@ mod tests {
             ("http://cdn:99999/a", "invalid port"),
             ("http://cdn:0/a", "port 0"),
             ("http://0.0.0.0/a", "zeros"),
+            ("http://224.0.0.1/a", "a group"),
+            ("http://255.255.255.255/a", "a group"),
+            ("https://.example.com/a", "between its dots"),
+            ("https://https://cdn/a", "a second"),
+            ("https://cdn/a,https://other/a", "a second"),
+            ("https://cdn,https://other", "a second"),
+            ("https://cdn/live.channel", "a channel"),
             ("http://[::1/a", "IPv6"),
             ("http://10.0.0.256/a", "IPv4"),
             ("http://me@/a", "empty host"),
