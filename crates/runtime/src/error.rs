@@ -24,8 +24,8 @@ pub enum Error {
     )]
     WrongPublisher { signer: PeerId, pinned: PeerId },
     #[error(
-        "anyone on the way to {0} could swap the patch for another; use its https:// address, or \
-         give the publisher's key with --publisher"
+        "anyone on the way to {0} could swap the patch for another; use its https:// address or \
+         a copy that you trust, or give the publisher's key with --publisher if the command takes that"
     )]
     UnpinnedUrl(String),
     #[error("{url} {reason}; check the address, the connection and any proxy")]

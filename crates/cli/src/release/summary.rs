@@ -90,7 +90,8 @@ impl<'a> Summary<'a> {
         if self.base_bytes > 0 {
             answer(format_args!("new        {}", HumanBytes(self.new_bytes)))?;
             answer(format_args!(
-                "base       {} more are in the base, so copy this public folder over the base's",
+                "base       {} more are in the base, so copy this public folder over the base's, or \
+                 use `promote --copy`",
                 HumanBytes(self.base_bytes)
             ))?;
         }
