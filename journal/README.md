@@ -135,6 +135,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [An independent check](an-independent-check.md)
 - [Reading the replaced tests](reading-the-replaced-tests.md)
 - [Attacking the yes, the spool and the install's state](attacking-the-yes.md)
+- [Wrong answers that nothing tells apart](what-cannot-be-told-apart.md)
 - [Attacking channels, hotfixes and the install pipeline](attacking-a-live-game.md)
 - [Checking every promise](checking-every-promise.md)
 - [Checking the yes on real processes](checking-the-yes.md)

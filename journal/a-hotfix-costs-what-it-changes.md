@@ -49,8 +49,12 @@ Players one, two and three engines behind received 4.5, 8.6 and 12.3 MB, and one
 | as a tar | 5.13 | 5.15 | 5.14 | 1.00 |
 | as a zip | 34.49 | 35.41 | 34.25 | 1.03 |
 | PySide6 | 14.34 | 14.44 | 13.85 | 1.04 |
+| Freedoom's two WADs | 6.09 | 5.36 | 5.12 | 1.05 |
 
-Freedoom, [which was at 1.19](updates.md#sizes), was not run again, and nothing here would improve it.
+We had guessed that nothing here would improve Freedoom, [which was at 1.19](updates.md#sizes). But its two WADs gain the same assets: HDiffPatch needs 6.03 MB if it takes them one by one. The likely cause of our gain is that a chunk which both have is now sent once.
+
+The commit "Try segments that gather chunks with the same new bytes" goes further, and is reverted by the next. It gives 5.22 MB for Freedoom, 5.13 for Panda3D and 14.44 for PySide6. One run of each on a busy machine took 32, 49 and 142 CPU-s, against 23, 47 and 134.
+So little does not pay for the time, or for scattered writes in a pak that is rewritten in place.
 
 A hotfix's floor is one hash of the build. `release` hashes it twice, cuts the changed pak, and indexes the whole base for the delta.
 

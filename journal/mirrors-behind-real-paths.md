@@ -64,9 +64,17 @@ The small patch misses. A player is about 0.7 s behind curl at any size: 0.25 s 
 The 0.25 s alone is more than a tenth of curl's time, so no change to the requests can meet the target. With the origin dead, a save also waits until that origin has had about 8 s from the start
 to tell of a withdrawal. Both waits were kept: the first keeps the studio's bill down, and the second keeps answers right.
 
+The ramp was then tried by itself, by changing the `window` that the planner gives a new mirror. These are 16 MiB with UDP blocked, over curl's 1.7 s:
+
+| requests at first | 1 | 4 | 8 |
+| --- | --- | --- | --- |
+| three runs | 1.42, 1.45, 1.63 | 1.26, 1.27, 1.30 | 1.23, 1.26, 1.28 |
+
+It stays at one. More would save a stranded player 0.3 s and still miss, while every player whose first link takes over 0.25 s would cost the mirror four or eight generations.
+To give a dead origin up at once when it refuses TCP was not built: a firewall that rejects only TCP, and an origin that is restarting, answer the same.
+
 ## What is not done
 
-- A release's payloads are still one file, which is too large for Fastly's and Cloudflare's defaults. [The formats of a live game](formats-of-a-live-game.md) end that; `ranges::pieces` alone knows where a generation lies.
 - A server that ignores ranges still passes `--down-mbit` in a burst, and behind connections that all break it cannot deliver more than one of them carries.
 - A cached 404, and a CDN that ignores both `no-cache` and the query, can still be stale. Only the lifetimes in the manual help there.
 - A compressed copy that is shorter than its file gets no probe's wait, so a cold cache may fetch it twice.
