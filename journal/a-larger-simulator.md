@@ -1,6 +1,6 @@
 # A larger simulator
 
-> **Partly replaced.** [Simulating the whole launch](simulating-the-whole-launch.md) has the later work, and a run of 103,204 peers.
+> **Partly replaced.** [Simulating the whole launch](simulating-the-whole-launch.md) has the later work, and a run of all 258,004 peers.
 
 The aim is all 258,004 peers of `kestrel`, with a scaled file, in an hour and 120 GB. **It is not met.** The largest run has 30,964 peers, and 100,000 are projected to fit.
 

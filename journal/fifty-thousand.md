@@ -12,6 +12,8 @@ One machine cannot answer either. 1,000 real players fill 32 cores, and then the
 the first needs about 150 machines of 8 cores. The second needs all of the 2,048 cores that we can have, and lines at a thirtieth. A rehearsal on four machines is to show whether 25 peers fit on a core.
 
 3. Added after the second had failed: **was that the protocol, or full processors?** Half the players on the same machines should tell. That is `kestrel-25k`.
+4. Added with the fixes for the two bugs that those runs found: **do `kestrel-25k` and `kestrel-50k` keep every promise now, on the same seed and as many machines?** The simulator has no full processors, and cannot tell.
+   The second is to run only if the first leaves it a chance.
 
 ## The runs
 

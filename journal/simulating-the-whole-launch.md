@@ -63,9 +63,13 @@ No rule changed, and `scripts/break-builds` caught all 30 flaws afterwards.
 | 10,324, before | 300 | no | 4.5 GB | 830 s | 0.54 intervals | 0.36 | 14% |
 | 10,324, with a later protocol | 300 | yes | 3.4 GB | 830 s | 0.63 | 0.21 | 13% |
 | 103,204 | 3,000 | no | 29 GB, with `--spill` | 12,800 s | 1.40 | 1.50 | 17% |
+| 258,004, at `ac2cdf52` | 7,500 | yes | 117 GB, with `--spill` | 57,100 s | 1.32 | 0.89 | 19% |
 
-None had a violation. The first and last have the protocol of `f24b8f31`. Both limits are 2 intervals, so the margin shrinks fast with size.
-The slowest expulsions were at a player that had been restarted after a crash, and took 7 s to catch up. Why it took so long is not traced: a replay takes as long as the run.
+None had a violation. The first and third have the protocol of `f24b8f31`. Both limits are 2 intervals.
+In the third, the slowest expulsions were at a player that had been restarted after a crash, and took 7 s to catch up. Why it took so long is not traced: a replay takes as long as the run.
+
+The whole launch took 62 minutes on 22 cores, which compilers shared. About a quarter of that was the checker's. We had feared from the third run that it would break promise 4, and had projected 75 to 90 GB.
+Both guesses were wrong. Its score of 5.18 says little, since the median wait of 5.7 s is about one key interval. The checker excused 917 bad blocks that were dropped unchecked, and 2 whose witness died, of 139,813.
 
 ## What was not done
 
