@@ -436,3 +436,139 @@ The newer figures have the sharing rules of `ae5d3a13`, but neither the allotmen
 | `home-networks` | 5 | 1.63; 1.67 | **1.64; 1.72** | 1.35 | 29% | |
 | `kestrel-real` | 1 | 1.19 | **1.20** | 1.15 | 52% | **1.13** |
 | `slow-last`, over ideal sharing's score | 1 | 1.26 | **1.23** | 1.15 | 35% | **1.33** |
+
+## Launches across machines
+
+These are all of them, but for 30 s that were run only to get a backtrace. [Another page](many-machines.md) says what broke and why.
+
+![Score, origin CPU and control traffic against the number of players](../bench/results/measured/scale.png)
+
+| run | build | machines × cores | violations | saved | score | expelled | MiB a player | CPU |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| [kestrel-100-1](../bench/results/measured/kestrel-100-1.json) | 2b55a13 | 10 × 4 | none | 95 of 95 | 1.543 | 1.56 | 30 | 30%, 58% |
+| [power-cuts-1](../bench/results/measured/power-cuts-1.json) | 2b55a13 | 10 × 4 | 3b: 8, 4a: 116, 4c: 67, 5e: 8 | 132 of 132 | 3.337 | 20.41 | 34 | 43%, 71% |
+| [kestrel-1k-1](../bench/results/measured/kestrel-1k-1.json) | f26a52c | 24 × 8 | 4a: 53, 4b: 1, 4c: 93, 5a: 29 | 921 of 950 | ∞ | 134.08 | 33 | 21%, 58% |
+| [power-cuts-2](../bench/results/measured/power-cuts-2.json) | ba05b0d | 10 × 8 | none | 132 of 132 | 1.786 | 0.96 | 32 | 4%, 17% |
+| [kestrel-1k-2](../bench/results/measured/kestrel-1k-2.json) | c18e5c4 | 24 × 8 | none | 950 of 950 | 1.355 | 1.03 | 32 | 25%, 43% |
+| [kestrel-1k-regions-1](../bench/results/measured/kestrel-1k-regions-1.json) | c18e5c4 | 24 × 8 | none | 950 of 950 | 1.644 | 1.71 | 31 | 20%, 48% |
+| [kestrel-1k-turn-1](../bench/results/measured/kestrel-1k-turn-1.json) | c18e5c4 | 24 × 8 | none | 950 of 950 | 1.372 | 1.54 | 29 | 26%, 64% |
+| [kestrel-1k-regions-2](../bench/results/measured/kestrel-1k-regions-2.json) | 00ecfbf | 24 × 8 | 5a: 32, 5d: 36 | 918 of 950 | ∞ | 1.80 | 59 | 14%, 40% |
+| [kestrel-1k-regions-3](../bench/results/measured/kestrel-1k-regions-3.json) | e12b5c9 | 24 × 8 | none | 950 of 950 | 1.371 | 1.81 | 30 | 17%, 37% |
+| [kestrel-10k-1](../bench/results/measured/kestrel-10k-1.json) | 22db670 | 128 × 8 | 4a: 278, 4c: 13 | 9,500 of 9,500 | 1.482 | 3.71 | 34 | 59%, 92% |
+| [power-cuts-3](../bench/results/measured/power-cuts-3.json) | 22db670 | 10 × 8 | none | 132 of 132 | 1.577 | 1.18 | 31 | 10%, 26% |
+| [kestrel-1k-3](../bench/results/measured/kestrel-1k-3.json) | 22db670 | 24 × 8 | none | 950 of 950 | 1.338 | 1.02 | 33 | 36%, 60% |
+| [kestrel-100-2](../bench/results/measured/kestrel-100-2.json) | 22db670 | 10 × 8 | none | 95 of 95 | 1.301 | 0.98 | 28 | 14%, 33% |
+| [kestrel-1k-turn-2](../bench/results/measured/kestrel-1k-turn-2.json) | 22db670 | 24 × 8 | none | 950 of 950 | 1.367 | 1.64 | 29 | 37%, 81% |
+| [kestrel-1250-1](../bench/results/measured/kestrel-1250-1.json) | 76abcf0 | 16 × 8 | 5a: 1,183 | 5 of 1,188 | ∞ | 1.27 | 29 | 49%, 88% |
+| [kestrel-1250-2](../bench/results/measured/kestrel-1250-2.json) | 64631e6 | 16 × 8 | 5a: 1,188 | 0 of 1,188 | ∞ | 1.22 | 28 | 49%, 88% |
+| [kestrel-2500-1](../bench/results/measured/kestrel-2500-1.json) | 837b67b | 32 × 8 | 4c: 1 | 2,375 of 2,375 | 1.404 | 2.59 | 32 | 54%, 96% |
+| [kestrel-2500-2](../bench/results/measured/kestrel-2500-2.json) | 76abcf0 | 26 × 8 | 4a: 2,276, 4c: 189, 5a: 2,375, 5f: 4 | 0 of 2,375 | ∞ | 5.29 | 33 | 80%, 99% |
+| [kestrel-1k-regions-4](../bench/results/measured/kestrel-1k-regions-4.json) | 581f170 | 24 × 8 | none | 950 of 950 | 1.335 | 1.26 | 29 | 17%, 54% |
+| [power-cuts-4](../bench/results/measured/power-cuts-4.json) | 581f170 | 10 × 8 | none | 132 of 132 | 1.697 | 0.99 | 29 | 4%, 27% |
+| [kestrel-1k-4](../bench/results/measured/kestrel-1k-4.json) | 70619e9 | 24 × 8 | none | 950 of 950 | 1.282 | 1.08 | 28 | 26%, 45% |
+| [power-cuts-5](../bench/results/measured/power-cuts-5.json) | 70619e9 | 10 × 8 | none | 132 of 132 | 1.677 | 1.13 | 28 | 4%, 26% |
+| [kestrel-1k-turn-3](../bench/results/measured/kestrel-1k-turn-3.json) | 70619e9 | 24 × 8 | none | 950 of 950 | 1.311 | 1.07 | 27 | 27%, 63% |
+| [kestrel-100-3](../bench/results/measured/kestrel-100-3.json) | 70619e9 | 10 × 8 | none | 95 of 95 | 1.279 | 0.87 | 25 | 8%, 15% |
+| [kestrel-10k-2](../bench/results/measured/kestrel-10k-2.json) | 17a349f | 128 × 8 | 4c: 1 | 9,500 of 9,500 | 1.314 | 2.88 | 31 | 53%, 90% |
+| [kestrel-1k-5](../bench/results/measured/kestrel-1k-5.json) | 17a349f | 24 × 8 | none | 950 of 950 | 1.269 | 1.67 | 27 | 28%, 48% |
+| [power-cuts-6](../bench/results/measured/power-cuts-6.json) | 17a349f | 10 × 4 | none | 132 of 132 | 2.293 | 1.16 | 29 | 8%, 62% |
+| [power-cuts-7](../bench/results/measured/power-cuts-7.json) | 690c2a8 | 10 × 4 | 4c: 4 | 132 of 132 | 1.774 | 6.87 | 35 | 9%, 50% |
+| [power-cuts-8](../bench/results/measured/power-cuts-8.json) | 690c2a8 | 10 × 4 | 4c: 2 | 132 of 132 | 1.448 | 6.17 | 32 | 6%, 42% |
+| [kestrel-1k-6](../bench/results/measured/kestrel-1k-6.json) | 690c2a8 | 24 × 8 | none | 950 of 950 | 1.259 | 1.30 | 33 | 22%, 43% |
+| [stampede-10k-1](../bench/results/measured/stampede-10k-1.json) | 3e9d9da | 124 × 8, 4 × 4 | 3b: 19 | 9,500 of 9,500 | 1.518 | 1.74 | 33 | 60%, 95% |
+| [stampede-10k-2](../bench/results/measured/stampede-10k-2.json) | efefe89 | 160 × 8 | 4a: 3 | 9,500 of 9,500 | 1.312 | 2.75 | 32 | 40%, 80% |
+| [kestrel-20k-1](../bench/results/measured/kestrel-20k-1.json) | efefe89 | 160 × 8 | none | 19,000 of 19,000 | 1.333 | 1.68 | 33 | 63%, 93% |
+| [kestrel-real-1](../bench/results/measured/kestrel-real-1.json) | efefe89 | 33 × 8 | none | 119 of 119 | 1.262 | 1.01 | 75 | 24%, 78% |
+| [stampede-10k-3](../bench/results/measured/stampede-10k-3.json) | d0d27424 | 152 × 8 | 3b: 1 | 9,500 of 9,500 | 1.433 | 1.83 | 33 | 57%, 88% |
+| [kestrel-800-1](../bench/results/measured/kestrel-800-1.json) | d0d27424 | 4 × 8, 4 × 1 | none | 760 of 760 | 1.350 | 0.44 | 27 | 61%, 100% |
+| [kestrel-1600-1](../bench/results/measured/kestrel-1600-1.json) | ae5d3a13 | 8 × 8, 4 × 2 | none | 1,520 of 1,520 | 1.485 | 0.56 | 28 | 58%, 94% |
+| [kestrel-50k-1](../bench/results/measured/kestrel-50k-1.json) | 570b740d | 256 × 8 | 3b: 11,236, 4a: 3,675, 4b: 27, 4c: 37, 5a: 47,447, record: 103 | 53 of 47,500 | ∞ | 7.68 | 36 | 94%, 100% |
+| [kestrel-25k-1](../bench/results/measured/kestrel-25k-1.json) | 570b740d | 224 × 8 | 3b: 1, 4a: 24,048, 4c: 100 | 23,751 of 23,751 | 1.791 | 3.88 | 30 | 57%, 92% |
+
+*Expelled* is the slowest pair, in key intervals. *CPU* is the machines' busy share: the mean over the run, and the median machine's
+busiest second. They were virtual machines of uneven speed, whose tunnels took a good part of that. Peers kept to their own rates.
+Each figure is from one run, with seed 1, or 2 for the last two `power-cuts` and the second stampede. In `kestrel-real` the kernel shaped the links. A *build* is the commit as it was landed; some gained neighbouring commits on the way.
+
+The last five are described in [the journal](fifty-thousand.md). Their reports keep the first 20 violations of each promise, and count the rest. The third stampede had seed 3.
+
+**`power-cuts`** had, in seconds from release: three machines cut off from 20 to 40; one clock 3 s ahead from 24 to 36; a power cut of
+an origin's machine at 28, and of another machine at 43; the second origin's machine and one more cut off from 48 to 58; that origin's
+clock 4 s behind from 60 to 72; then five power cuts, each at that machine's next save or after 9 to 17 s without one; and last, all
+ten at once. Cuts that followed a save came within 0.15 s of it. The third run's last ten cuts were half a second apart.
+The later runs had twice the cores of the first. In the fourth, the last cut came at 196 s and not 156, and on all ten machines within a second.
+In the fifth it came at 120 s, before the last player had saved, and the origin's clock was wrong until 77 s.
+The sixth had no partition, and so is not comparable: a clock 3 s ahead from 40 to 52 s, four machines' power cut between 46 and 84 s, and all ten's at 105 s.
+The eighth had the two partitions at 19 and 49 s, both clock steps, five machines' power cut between 27 and 97 s, and all ten's at 115 s. The seventh had the same faults
+about 17 s later than we had declared, so players who arrived during the real cut had been given no addresses.
+
+**The seventh and eighth broke 4c.** Each late player had arrived on the side with no origin, and heard of a culprit only at about the time that the cut healed. In the eighth we
+worked out the two players' given addresses from the seed: on their side, one was the injector's and the other's owner had not yet arrived. The checker counts a path
+that the network allows, whether or not a peer can know of it. No saved file was lost in either.
+
+**`kestrel-1k-regions`** is `kestrel-1k` on three sites of eight machines, 80, 120 and 150 ms apart. The site without an origin was cut off from
+50 to 70 s. Four machines lost power for 5 s each: at 38, at 56 (inside the cut), at 85 (an origin's) and at 125 s (among the saves).
+The second run was stopped at 236 s, when only players that had aborted were left. `kestrel-1k-1` was stopped at 290 s, 10 s short of its deadline.
+
+**`kestrel-10k` has not yet kept every promise.** Its second run met the score and the memory target, but one newcomer of 9,500 took 2.9 intervals to shut out
+19 old culprits. [The likely cause](many-machines.md#the-second-10000) is mended in da4ce63, **which has not been run at that size**. It was meant for
+250 machines; 128 could be had, so each ran 81 peers and was nearly saturated at the peak.
+
+**[`kestrel-1250`](../bench/results/measured/kestrel-1250.toml) and [`kestrel-2500`](../bench/results/measured/kestrel-2500.toml)** are parts of it, with more than their share of injectors and origins, run to find why the first missed. Their builds
+had counters added. Three were stopped on purpose, at 100, 100 and 72 s, which is all that their 5a shows. `kestrel-2500-2` is the old build on too few machines.
+The 4c in `kestrel-2500-1` was a fault of the protocol, mended in 581f170; that scenario has not been run since.
+
+**Three runs are of 17a349f**, which still [sent on callers from returning culprits' addresses](the-last-percent.md#two-gains-that-did-harm); only `power-cuts` has such attackers.
+The picture's 1,000 and 10,000 are of that build, and its 100 of the older 70619e9.
+`kestrel-100` has two origins of 10 Mbit/s, `kestrel-1k` two of 100, and `kestrel-10k` four
+of 100 with a longer key interval, so the points are not one launch at three sizes.
+
+## Predictions of earlier models
+
+| report | saved | wait p50, p99 | last save | score | shut out within |
+| --- | --- | --- | --- | --- | --- |
+| [kestrel-nat](../bench/results/simulated/kestrel-nat.json), with four in five players behind NATs | 237,500 of 237,500 | 4,287 s, 5,196 s | 6,810 s | 1.223 | 1.69 intervals |
+| [the same with 800 seeders of 10 Gbit/s](../bench/results/simulated/capacity-800.json) | 237,500 of 237,500 | 4,282 s, 5,190 s | 6,891 s | 1.222 | 1.60 |
+| [kestrel-20k](../bench/results/simulated/kestrel-20k.json) | 19,000 of 19,000 | 153.4 s, 168.5 s | 224 s | 1.311 | 1.28 |
+| [kestrel-real](../bench/results/simulated/kestrel-real.json) | 119 of 119 | 410.2 s, 513.6 s | 645 s | 1.239 | 1.21 |
+| [kestrel](../bench/results/simulated/kestrel.json), by an older model, like all that follow | 237,500 of 237,500 | 4,442 s, 4,776 s | 6,661 s | 1.252 | 1.70 |
+| [kestrel, before origins kept seeders' addresses](../bench/results/simulated/kestrel-seeders-forgotten.json), by an older model | 237,499 | 4,771 s, 5,158 s | | 1.405 | 1.61 |
+| [kestrel-10k](../bench/results/simulated/kestrel-10k.json), beside the real run | 9,500 of 9,500 | 162.7 s, 175.0 s | 233 s | 1.386 | 1.25 |
+| [kestrel-1k](../bench/results/simulated/kestrel-1k.json), beside the real run | 950 of 950 | 114.5 s, 128.7 s | 162 s | 1.380 | 1.53 |
+
+## Tuning libtorrent
+
+These runs chose [the tuning](../bench/libtorrent/README.md#tuning), on a busy machine. Each figure is one run, attackers included.
+
+52 peers, 3 of them attackers, 96 MiB:
+
+| tuning | p50 (s) | p99 (s) | CPU-s/GB | MiB | honest bans |
+| --- | --- | --- | --- | --- | --- |
+| **`open`** | 16.4, 16.5, 16.5 | 23.9, 23.9, 23.7 | 18-22 | 55-59 | 25, 16, 18 |
+| `open-30-links` | 16.0, 16.2, 20.9 | 23.6, 23.9, 26.3 | 14-18 | 48-75 | 22, 6, 16 |
+| `open-16k` | 16.9, 16.7, 19.8 | 25.0, 24.4, 26.7 | 18-24 | 63-78 | 0, 0, 0 |
+| `open-v2` | 18.4, 18.6, 18.6 | 25.2, 26.6, 26.2 | 15-17 | 122-129 | 23, 16, 37 |
+| `stock` | 30.9, 31.3, 51.2 | 33.8, 33.5, 53.3 | 26-31 | 47-51 | 79, 72, 70 |
+
+28 peers, 2 of them attackers, 128 MiB:
+
+| tuning | p50 (s) | p99 (s) |
+| --- | --- | --- |
+| **`open`** | 20.3, 20.4, 21.1 | 31.0, 28.4, 29.1 |
+| `open-16k`; `open-256k` | 20.1, 20.4; 20.7, 20.9 | 29.8, 29.5; 32.8, 30.9 |
+| `open-v2` | 21.7, 20.1 | 29.0, 30.8 |
+| `open-utp` | 24.9, 30.0 | 29.9, 33.4 |
+| `open-12-links` | 22.1, 20.0 | 30.4, 30.5 |
+| `rate-choked`; `short-queues` | 20.6, 20.5; 19.3, 18.4 | 30.5, 28.8; 30.2, 30.2 |
+| `impatient` | 19.5, 20.5 | one player never finished, 29.4 |
+| `impatient-16k`; `impatient-v2` | 19.1, 18.7; 18.7, 18.4 | 30.6, 30.9; 31.5, 30.9 |
+| `stock` | 23.5, 30.2 | 28.7, 32.9 |
+| patchswarm, for comparison | 20.8 | 21.6 |
+
+### Where libtorrent wins
+
+In the 28-peer runs above:
+
+- **The first to finish.** Its quickest players waited 11 to 17 s, and patchswarm's 18 s, because patchswarm gives
+  their share to those who are behind. The medians were level, and `impatient-16k` was about 10% ahead.
+- **CPU** (on the full `launch-100`, [patchswarm now uses less](earlier-measurements.md#against-the-baseline-and-libtorrent)). 18 to 22 CPU-s/GB for `open`, and 13 to 14 with 12 links, against 43. TCP's work is done in large batches
+  in the kernel, and it neither encrypts, mixes nor signs.

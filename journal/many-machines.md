@@ -1,7 +1,7 @@
 # Many machines
 
 One machine cannot lose power, and cannot carry a thousand peers without timing itself. So the lab had to
-[span machines](../lab/README.md#across-machines). Every report is in [docs/results](../bench/results/README.md).
+[span machines](../lab/README.md#across-machines). Every report is in [the list of runs](earlier-measurements.md#launches-across-machines).
 
 ## How shares agree
 

@@ -104,7 +104,7 @@ We did not find why the cost rose by 17% in the round before. One build varied b
 
 ## An independent attack
 
-A reviewer attacked the transport from its source, and showed four flaws with tests that now guard their cures.
+An independent review attacked the transport from its source, and showed four flaws with tests that now guard their cures.
 
 | who | what it could do | the cure |
 | --- | --- | --- |

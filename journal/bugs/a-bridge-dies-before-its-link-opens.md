@@ -21,5 +21,5 @@ A handshake of one round trip would make the race rarer, but the callee would th
 
 **Cost.** Such a seeder may send a dozen calls at once, which is 15 KB.
 
-**Still open.** If the only peer that knows of both sides of a cut dies within a few round trips of being called, the sides may never learn of each other, and then hear of each other's culprits late.
+**Still open.** If the network is split, and the only peer that knows both sides dies within a few round trips of being called, the sides may never learn of each other. They then hear of each other's culprits late.
 The expected failure is `a_path_is_found_though_its_bridge_dies_in_the_handshake`.

@@ -26,6 +26,5 @@ An independent tester saw clocks that ran 1%, 8% and 15% fast refused, and broke
 After the second fix those four refused nobody, the first case was still refused in 3.6 s, and a fast clock with fewer than two players beside it was
 served, as the page says.
 
-**Still open.** A clock that runs fast is served if it has fewer than two players for neighbours, or a neighbour drifts with it. No fix is possible:
-it sees just what it would if the servers ran slow together. No bad block passes for it. The expected failure is
-`a_clock_that_runs_fast_is_refused_though_an_origin_is_its_only_neighbour`.
+**Still open.** A player whose clock runs fast is not refused if fewer than two of its neighbours are players, or a neighbour's clock drifts with it. No fix is possible, since the player sees just what it would if all the servers' clocks ran slow. No bad block passes because of this.
+The expected failure is `a_clock_that_runs_fast_is_refused_though_an_origin_is_its_only_neighbour`.

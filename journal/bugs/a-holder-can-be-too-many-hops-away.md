@@ -17,5 +17,5 @@ has a longer line, and we did not try one, since it would change every launch fo
 
 **Cost.** None.
 
-**Still open.** A player that gets no keys, and has more than eight other players in a row between it and anyone who holds that part of the patch, cannot have a polluter expelled until a holder is nearer. Nor can one with keys, behind more than sixteen.
-The bad blocks are never passed on. The expected failure is `so_is_one_whose_holder_lies_behind_nine` in `crates/protocol/tests/rules/audits.rs`.
+**Still open.** To have a polluter expelled, a player must reach a peer that holds that part of the patch. It cannot if the path leads through more than 16 other players, or more than eight while it gets no keys. The expulsion then waits until a holder is nearer. The bad blocks are never passed on.
+The expected failure is `so_is_one_whose_holder_lies_behind_nine` in `crates/protocol/tests/rules/audits.rs`.

@@ -16,5 +16,5 @@ The promises are left as they were.
 
 **Cost.** None.
 
-**Still open.** If an origin's clock is wrong, and most of its neighbours share another wrong time, right clocks are refused until they outnumber the origin's backers by two. Such a player says why it waits, and `--correct-clock` lets it go on.
+**Still open.** If an origin's clock is wrong, and most of its neighbours share another wrong time, players with right clocks are refused. That lasts until they outnumber by two those who agree with the origin. Such a player says why it waits, and `--correct-clock` lets it go on.
 The expected failure is `one_right_clock_finishes_beside_a_wrong_origin_and_a_crowd_that_is_wrong_in_another_way`.

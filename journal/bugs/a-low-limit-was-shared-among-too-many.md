@@ -39,5 +39,5 @@ a far line of 10 Mbit/s was full again within 15 to 20 s, about 5 s later than b
 
 A second tester found that [the first form of the turns](teasers-starve-a-limited-player.md) kept a fast line slow after a dip, which was mended.
 
-**Still open.** A player with the least `--down-mbit`, 0.032, gets no block beside 25 other players (none in the last 80 s of 160, also before these changes), and at 0.05 may need a minute for its first. It keeps and changes as many links
-as any player, and their messages seem to take the whole limit. No fix has been tried. The expected failure, which shows only the number of links, is `the_least_limit_is_not_spent_on_a_crowd_of_neighbours`.
+**Still open.** A very low `--down-mbit` can stop a download. Beside 25 other players, a player with the least limit, 0.032, got no block in the last 80 s of a run of 160 s. At 0.05 it may need a minute for its first block. It keeps and changes as many links as any player, and their messages seem to take the whole limit. No fix has been tried.
+The expected failure, which shows only the number of links, is `the_least_limit_is_not_spent_on_a_crowd_of_neighbours`.

@@ -15,5 +15,5 @@ complete what the swarm has brought. One generation and the swarm's 0.5 MB/s for
 
 **Cost.** None.
 
-**Still open.** A mirror is asked for whole generations, so a player may take up to one more from it than it is short of. The expected failure is
-`no_more_is_taken_than_a_shortfall_of_one_block`.
+**Still open.** A mirror is asked for whole generations, so a player may take up to one generation more from it than it needs.
+The expected failure is `no_more_is_taken_than_a_shortfall_of_one_block`.

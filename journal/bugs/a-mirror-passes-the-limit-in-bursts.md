@@ -22,5 +22,5 @@ The first form of this fix made [some downloads never finish](one-failed-slice-t
 link expired after 10 s, a download that had taken 26 s had nothing after 100 s (2 of 2 each), since a failed slice threw its generation away.
 What that tester found was mended afterwards.
 
-**Still open.** A web server that ignores ranges, or a manifest that is fetched again as a whole, passes `--down-mbit` in a burst as large as the system's receive buffer. The mean keeps to the limit. The expected failure is
-`a_server_that_ignores_ranges_is_held_to_the_limit`.
+**Still open.** A download from the web can exceed `--down-mbit` in a burst as large as the system's receive buffer. This happens if the server ignores ranges, or a manifest is fetched again as a whole. The mean rate keeps to the limit.
+The expected failure is `a_server_that_ignores_ranges_is_held_to_the_limit`.

@@ -50,5 +50,5 @@ The events could fill a slow launcher's queue and crowd out `saved`, which now h
 
 **Independent check.** Of the later fix, with no partition: in two real launches with uplinks of 1 to 3 Mbit/s, beside `frame`, `flood` and `nag`, each of five honest peers came to hold the proofs against all five polluters.
 
-**Still open.** When more than about 32 culprits come at once, their proofs follow the word at only a 32nd of a line that is busy with the download, and not at all while the player is paused. If in that time a player is cut off from every holder, or they all lose their disks, it lets those polluters in again
-16 key intervals after they call. Far from the origins, that can befall even one proof, if its holders go within an interval or so. A larger share would let attackers with spare tickets take as much from every download. The expected failure is `a_partition_lets_none_of_a_large_crowd_back_in_while_the_line_is_full`.
+**Still open.** A player shuts a polluter out on an origin's word, and fetches the proof later. When more than about 32 are convicted at once, their proofs get only a 32nd of a busy line, and nothing while the player is paused. If the player is meanwhile cut off from everyone who has a proof, or they all lose their disks, it lets that polluter in again 16 key intervals after the polluter calls. Far from the origins this can happen to a single proof, if its holders go within about an interval. A larger share for proofs would let attackers with spare tickets take as much from every download.
+The expected failure is `a_partition_lets_none_of_a_large_crowd_back_in_while_the_line_is_full`.

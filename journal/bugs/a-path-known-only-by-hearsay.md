@@ -19,5 +19,5 @@ Addresses that a peer has seen for itself, or has from an origin or its launcher
 
 **Cost.** None.
 
-**Still open.** Expulsion is late if the only way across a cut is an address that is known only at second hand, and the few dials that such an address is allowed have been used up.
+**Still open.** Expulsion is late if the only way across a split network is an address that the player has only heard of from other players, and it has used up the few dials that such an address is allowed.
 The expected failure is `an_address_that_is_only_hearsay_is_tried_however_long_a_cut_lasts`.

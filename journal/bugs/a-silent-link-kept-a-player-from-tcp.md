@@ -40,5 +40,5 @@ interval of 2 s. Neither repeated pauses of an origin with 30 players nor 15% lo
 
 A later tester blocked the UDP between an injection and its key, and that player was late in 5 runs of 5 at the default interval (2.14 to 2.21).
 
-**Still open.** A player whose UDP is blocked after it has had a key, but before the word of a polluter that this key gave away, can take about two and a quarter key intervals to expel it. Until the next key is due, its
-silence is like that of an idle swarm. The expected failure is `a_firewall_that_comes_on_just_after_a_key_is_noticed_within_the_interval`.
+**Still open.** If a firewall blocks a player's UDP just after a key has come, the player can take about 2.25 key intervals to expel a polluter that others caught with that key. Until the next key is due, it cannot tell the firewall from an idle swarm.
+The expected failure is `a_firewall_that_comes_on_just_after_a_key_is_noticed_within_the_interval`.

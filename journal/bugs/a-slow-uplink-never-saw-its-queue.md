@@ -22,4 +22,4 @@ a freeze of 285 ms is now echoed as a queue; the test's case of that length leav
 and 2.00 intervals. So that change was taken back: a late expulsion is worse than a sender that slows down for a while.
 
 **Run again.** With audits in place and a load of over 100 on 32 cores, the launch ran once on real processes for each of seeds 13, 14, 17, 18 and 7131. It held
-in 1.23, 1.11, 1.56, 1.50 and 1.50 intervals. Over eight simulated seeds the worst was 1.80, against 1.74 without audits and 1.40 before this round.
+in 1.23, 1.11, 1.56, 1.50 and 1.50 intervals. Over eight simulated seeds the worst was 1.80, against 1.74 without audits and 1.40 in the earlier build.

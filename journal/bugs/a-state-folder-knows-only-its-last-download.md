@@ -12,6 +12,5 @@ kept.
 **Fix.** None. A record for each path would mend it, but one that outlived its download would give the right to delete a player's file, and keeping
 too much is the lesser harm.
 
-**Still open.** A download that is resumed after its state folder has served another is treated as one whose state folder was lost: a cancel keeps it,
-and says so. Use a state folder for each download that may be unfinished at one time. The expected failure is
-`a_cancel_deletes_a_download_whose_state_folder_has_served_another_since`.
+**Still open.** A state folder remembers only its last download. If an earlier one is resumed, `cancel` does not delete it, and says so. Use a separate state folder for each download that may be unfinished at one time.
+The expected failure is `a_cancel_deletes_a_download_whose_state_folder_has_served_another_since`.

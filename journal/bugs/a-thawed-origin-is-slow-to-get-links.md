@@ -28,5 +28,5 @@ Two changes to the answering of calls were tried in the simulator, under four st
 
 **Cost.** None.
 
-**Still open.** An origin with a few Mbit/s that relays for many players, and was paused for many key intervals, can take a little over two of them to shut out the polluters that others caught meanwhile.
-Answering fewer callers did not mend it. The expected failure is `a_thawed_origin_on_a_slow_line_hears_of_culprits_in_time`.
+**Still open.** An origin that wakes from a long pause can take a little over two key intervals to shut out the polluters that others caught meanwhile, if it has only a few Mbit/s and relays for many players. Answering fewer callers did not mend it.
+The expected failure is `a_thawed_origin_on_a_slow_line_hears_of_culprits_in_time`.

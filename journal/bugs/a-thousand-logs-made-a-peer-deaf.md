@@ -14,5 +14,5 @@ Found as new. Severity S3. Partly mended.
 
 **Cost.** None.
 
-**Still open.** If origins have been restarted over 1,024 times for one patch, and listed a culprit each time, a newcomer copies only 1,024 of those logs on its first links, and up to as many more on each later one. The limit
-bounds what a neighbour can make it hold by inventing logs. The expected failure is `a_newcomer_copies_every_log_on_its_first_link`.
+**Still open.** An origin begins a new log of culprits each time that it starts. If one patch has over 1,024 logs with a culprit in each, a newcomer copies only 1,024 of them on its first links, and up to as many more on each later one. The limit bounds what a neighbour can make it hold by inventing logs.
+The expected failure is `a_newcomer_copies_every_log_on_its_first_link`.

@@ -20,5 +20,5 @@ its doubt lasts for as long as the other stays. [Seven fresh launches](some-late
 
 **Cost.** None.
 
-**Still open.** Once wrong clocks or liars have outvoted a right origin, even from behind its only neighbour, it serves wrong clocks, and may go on reporting a doubt, until some neighbour agrees with it. No bad block passes for it.
+**Still open.** Peers that lie or have wrong clocks can make an origin doubt its own right clock, even through its only neighbour. It then serves players with wrong clocks, and may go on reporting the doubt, until some neighbour agrees with it. No bad block passes because of this.
 The expected failures are `a_wrong_clock_is_refused_by_a_right_origin_that_only_wrong_ones_have_called` and `a_right_origin_stops_doubting_once_only_one_liar_is_left`.

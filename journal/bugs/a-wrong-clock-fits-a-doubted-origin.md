@@ -18,5 +18,5 @@ and fitted the span of an origin that had been frozen.
 
 **Cost.** None.
 
-**Still open.** A wrong clock is served if it fits the time of an origin that doubts itself, and its seeders agree or it has none. No bad block passes for it.
+**Still open.** A player with a wrong clock is not refused if its time fits that of an origin which doubts its own clock, and its seeders agree or it has none. No bad block passes because of this.
 The expected failure is `a_wrong_clock_is_refused_though_its_seeders_and_an_origin_in_doubt_share_its_time`.

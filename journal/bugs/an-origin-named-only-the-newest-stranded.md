@@ -18,5 +18,5 @@ An origin cannot name first those that take calls: only the reporter knows which
 
 **Cost.** Up to twenty more dials at a newcomer to a small swarm, eight in an interval. Each is charged to its reporter, as before.
 
-**Still open.** An origin tells a newcomer of only four stranded peers in each half of a key interval. If the one that takes calls is among the oldest of many, the way across a cut is found up to two and a half intervals late,
-and so are expulsions and refusals behind it. The expected failure is `an_origin_hands_on_an_old_report_beside_many_newer_ones`.
+**Still open.** An origin tells a newcomer of only four cut-off peers in each half of a key interval, the newest first. If there are many, and only an old one takes calls, the way across a split network is found up to 2.5 intervals late. Expulsions and refusals of clocks on the other side are as late.
+The expected failure is `an_origin_hands_on_an_old_report_beside_many_newer_ones`.

@@ -20,6 +20,5 @@ deletes just those. Where 1f and L5 conflict, as for a download that nothing pro
 **Independent check.** An independent tester ran the six first cases again, and eight early cancels of a folder, with a player's file, links, a swapped copy, a damaged
 `paths.json` and a repair. Each message was true and nothing of the player's was deleted; 12 cancels of a half updated game said that the download is kept.
 
-**Still open.** `cancel` keeps a download that was copied or has lost its state folder, and says so, since it may hold the player's own files. No fix is possible: unfinished blocks are random mixes that no hash vouches for,
-so with its record gone such a file is just like one of the player's under that name, and a record in any other place can be lost as well. The expected failure is
-`a_cancel_deletes_a_download_whose_state_folder_was_lost`.
+**Still open.** `cancel` keeps a download that was copied or has lost its state folder, and says so. No fix is possible. Unfinished blocks are random mixes that no hash vouches for, so without its record such a download cannot be told from a file of the player's. A record in any other place could be lost as well.
+The expected failure is `a_cancel_deletes_a_download_whose_state_folder_was_lost`.

@@ -36,5 +36,5 @@ A forwarder cannot narrow an audit itself. That takes a print of each column of 
 
 **Cost.** On a slow line, the whole block reaches fewer neighbours in an interval.
 
-**Still open.** Among neighbours who nearly all collude, and with keys about twice a second, a polluter can stay for more than two key intervals. The expected failure is
-`a_witness_among_colluders_reaches_a_holder_in_time` in `lab/sim/tests/launches.rs`.
+**Still open.** A polluter can stay for more than two key intervals if nearly all of its victim's neighbours collude, and the key interval is about half a second.
+The expected failure is `a_witness_among_colluders_reaches_a_holder_in_time` in `lab/sim/tests/launches.rs`.

@@ -108,5 +108,5 @@ Of the 35 launches in the first table, 22 broke a promise before what we kept, a
 
 [Seeds 33003554 and 92000599](some-stress-launches-expel-late.md) are of this kind too. Their expected failure is `so_do_those_whose_attackers_return_under_dozens_of_keys`.
 
-**Still open.** If attackers are a large part of a small swarm and turn together, with keys every second or so and lines of a few Mbit/s, expulsion can take over two intervals.
-Three attempts have not changed that by more than chance. Expected failure: `evidence_against_a_crowd_crosses_a_slow_line_in_time` in `lab/sim/tests/late_expulsions.rs`.
+**Still open.** Expulsion can take over two key intervals if a large part of a small swarm attacks at once, the interval is about a second, and lines have a few Mbit/s. Three attempts at a fix made no measurable difference.
+Expected failure: `evidence_against_a_crowd_crosses_a_slow_line_in_time` in `lab/sim/tests/late_expulsions.rs`.

@@ -25,5 +25,5 @@ and 39 KB of audits and answers. It is also the only holder that nine players be
 
 **Cost.** None.
 
-**Still open.** If the only way to a proof is one slow peer, and attackers who claim to be holders keep that peer busy, the proof can take over two key intervals to fetch.
-A fixed share of the line for excerpts and audits did not help. Expected failure: `a_proof_crosses_the_only_slow_go_between_in_time` in `lab/sim/tests/late_expulsions.rs`.
+**Still open.** A proof can take over two key intervals to fetch if it must pass through one slow peer, and attackers who claim to hold the patch keep that peer busy. Giving accusations a fixed share of its line did not help.
+Expected failure: `a_proof_crosses_the_only_slow_go_between_in_time` in `lab/sim/tests/late_expulsions.rs`.

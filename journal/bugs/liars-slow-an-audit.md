@@ -39,5 +39,5 @@ than six generations can be late, whatever an audit's format. A larger budget on
 
 **Independent check.** Of the first mends, read only. They change who is asked and how often, and not what convicts.
 
-**Still open.** While no origin can be reached, many neighbours that together flood the only way to an honest holder can keep a polluter in the swarm for more than two key intervals, though its blocks
-are never passed on. The witness has its equal part of what that way can carry. The expected failure is `a_crowd_that_floods_the_only_forwarder_does_not_delay_an_expulsion`.
+**Still open.** While no origin can be reached, a player has its blocks judged by a peer that holds that part of the patch. If many attackers flood the only path to such a peer, the player gets just an equal share of that path, and a polluter can stay for more than two key intervals. Its blocks are never passed on.
+The expected failure is `a_crowd_that_floods_the_only_forwarder_does_not_delay_an_expulsion`.

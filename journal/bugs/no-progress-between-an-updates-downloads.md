@@ -16,5 +16,5 @@ when its budget for uploads is spent, which had caused the longest gaps. `/healt
 
 **Cost.** One thread.
 
-**Still open.** An update reports no `progress` before its first download, and so none at all if it has nothing to fetch. It repeats `phase` about once a second then. Only a peer knows the figures, such as how many are expelled, and we did not want to invent them.
+**Still open.** An update reports no `progress` event before its first download, and so none at all if it has nothing to fetch. It repeats `phase` about once a second instead. Figures such as the number of expelled peers are known only once it has joined the swarm.
 The expected failure is `an_update_reports_progress_while_it_has_no_peer`.

@@ -36,5 +36,5 @@ That looks like this case, with an origin that had not yet heard from any other 
 **Independent check.** [Liars beside an origin that was stepped](origins-share-a-wrong-time.md) once, twice or by degrees got no right clock
 refused, if that origin had been right at its start.
 
-**Still open.** An origin whose clock was already wrong when its only neighbour came refuses that neighbour, until a second one comes, or most of the player's own neighbours agree with it, or the
-player uses `--correct-clock`. An origin that had just thawed behind a cut once refused a newcomer for 0.7 s, probably in this way. The expected failure is `one_player_finishes_beside_an_origin_that_was_wrong_from_the_start`.
+**Still open.** An origin whose clock is wrong refuses its first and only player. That lasts until a second one comes, or most of the player's own neighbours agree with the player, or it uses `--correct-clock`. This is probably why an origin that was cut off, and had just woken from a freeze, once refused a newcomer for 0.7 s.
+The expected failure is `one_player_finishes_beside_an_origin_that_was_wrong_from_the_start`.

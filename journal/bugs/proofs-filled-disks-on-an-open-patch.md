@@ -35,8 +35,8 @@ looks like one against a throwaway key. On an open patch a culprit can return un
 **What cannot be mended.** The tester's flood is 600 proofs a second, or 13 Mbit/s, and one machine can make 7,000. A slow line carries neither, and nothing tells a peer which of them to leave out.
 A throwaway key can even call and inject a block, and is then as real a polluter as any.
 
-**Still open.** Once an open patch has had 65,536 culprits, which one attacker can arrange in minutes, a polluter whose proof comes the same way as a flood of others may be shut out only by those who catch it.
-Any other stays out until 16,384 newer ones have come, and a newcomer is told of only the newest 32. No bounded disk or line can do for all; a patch with tickets has no such limit. The expected failure is `nor_does_it_hide_one_that_comes_the_same_way`.
+**Still open.** With `--open`, expulsions are no longer complete once a patch has had 65,536 culprits, which one attacker can arrange in minutes. A further polluter stays out only until 16,384 newer ones have come, and a newcomer is told of only the newest 32. If its proof travels amid a flood of others, only those who caught it may shut it out. No bounded disk or line can hold every proof. A patch with tickets has no such limit.
+The expected failure is `nor_does_it_hide_one_that_comes_the_same_way`.
 
 **Independent check.** Real peers that were handed 70,000 proofs against throwaway keys, in two minutes, stayed at about 100 MiB or less. In both runs that followed it up, a polluter that two peers then caught was still
 linked to the origin twelve intervals later, left no proof on any disk, and was let in again by a seeder that restarted.

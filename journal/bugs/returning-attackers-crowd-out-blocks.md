@@ -4,10 +4,10 @@ Found as new. Severity S3. Partly mended.
 
 **Found by.** A developer, while running the known stress launches again.
 
-**How it showed.** Stress seeds 3005030 and 7303048 were late with expulsions before this round, and then their players missed the deadline too. Both have attackers
+**How it showed.** Stress seeds 3005030 and 7303048 were late with expulsions in the earlier build, and then their players missed the deadline too. Both have attackers
 who return under new keys five or six times a second between them. These are the last players' waits in seconds, under four other random streams and then for the seed itself.
 
-| seed | deadline | before this round | with audits turned off | with audits | the seed, before this fix | after it |
+| seed | deadline | in the earlier build | with audits turned off | with audits | the seed, before this fix | after it |
 | --- | --- | --- | --- | --- | --- | --- |
 | 3005030 | 185 | 152 to 162 | 177 to 207 | 165 to 224 | about 180 | 152 |
 | 7303048 | 194 | 113 to 175 | 143 to 194 | 149 to over 194 | over 194 | over 194 |

@@ -33,5 +33,5 @@ We did not check that those stamps answered the peer's own seals.
 
 **Cost.** None.
 
-**Still open.** In about one stress launch in 300, an expulsion, a proof or a verdict on a clock comes late, at times by several key intervals, for a cause that was not traced. No bad block passed in them, and every player finished.
+**Still open.** In about one in 300 of the simulator's harshest random launches, an expulsion, a proof or the refusal of a clock comes late, at times by several key intervals. The cause has not been traced. No bad block passed in those launches, and every player finished.
 The expected failures are `the_last_player_expels_a_polluter_in_time`, `a_wrong_clock_that_gets_stamps_is_refused_in_time` and `an_outvoted_origin_doubts_its_wrong_clock_in_time`.

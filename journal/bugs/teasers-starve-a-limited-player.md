@@ -32,6 +32,5 @@ sender got its usual credit back, which was not tested.
 With the last form an independent tester saw honest blocks take 46% of a limit of 0.3 Mbit/s beside four teasers (1% before) and 51% beside four
 withholders (56% before), in one run each. Ten players, most with low limits, all saved the right bytes beside attackers, kills and pauses (4 of 4).
 
-**Still open.** Under a `--down-mbit` of less than 0.1, a silent attacker that keeps the line looking full holds the player's only turn for a minute. Letting a second sender in there was tried, and at 0.05 Mbit/s no block came at all.
-And on a narrow line that is full, a sender whose good blocks come at half of its part or more keeps its place, so a quicker one waits until the line could have carried three blocks. Strict turns mended that, but cost more, as told above.
+**Still open.** Under a `--down-mbit` of less than 0.1, a player asks one sender at a time. An attacker that sends no block, but keeps the line looking full, can hold that turn for a minute. Allowing a second sender was tried, and at 0.05 Mbit/s no block came at all. Likewise, on a slow line that is full, a sender keeps its place as long as it delivers half of its share, so a quicker one waits for the time of three blocks. Strict turns mended that, but cost more than they gained.
 The expected failures are `a_silent_sender_keeps_nobody_out_under_the_lowest_limits_either` and `the_first_senders_on_a_slow_line_do_not_keep_their_places`.

@@ -17,5 +17,5 @@ tickets to spare could stop every download. A culprit that is let in and injects
 
 **Cost.** None.
 
-**Still open.** A player that is cut off from every holder of a polluter's proof, before that proof has crossed its line, lets the polluter in again 16 key intervals after it calls.
+**Still open.** A player that has shut a polluter out on an origin's word may be cut off from everyone who has the proof, before it has fetched that. It then lets the polluter in again 16 key intervals after the polluter calls.
 The expected failure is `nor_does_one_that_comes_before_the_line_could_carry_the_proofs`.
