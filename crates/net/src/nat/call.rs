@@ -7,12 +7,12 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{
     Nat,
-    budget::Side,
     introducers::{Introducer, ask},
+    pace::{RELAY_DELAY, Side},
     probing::{Attempt, Heard, repeat},
     reachable,
     signal::{Cookie, Key, Request, Signal, Token, Way},
@@ -54,6 +54,10 @@ pub(crate) async fn locate(
     path
 }
 
+pub(super) fn has_few_links(nat: &Nat) -> bool {
+    nat.direct_links.load(Relaxed) < DIRECT_LINKS_ENOUGH
+}
+
 /// Tries each way in turn, from the cheapest.
 async fn meet(nat: &Arc<Nat>, peer: &Key, address: Address, mut home: Introducer) -> Option<Path> {
     let mut least = Way::Punch;
@@ -84,10 +88,13 @@ async fn meet(nat: &Arc<Nat>, peer: &Key, address: Address, mut home: Introducer
             return Some(path);
         }
         known.clear();
-        let is_needy = nat.direct_links.load(Relaxed) < DIRECT_LINKS_ENOUGH;
+        let needs_relay = || least < Way::Relay && has_few_links(nat);
+        if permit.way == Way::Busy && needs_relay() {
+            sleep(RELAY_DELAY).await;
+        }
         least = match permit.way {
             Way::Punch if least == Way::Punch => Way::Scan,
-            Way::Scan | Way::Busy if least < Way::Relay && is_needy => Way::Relay,
+            Way::Scan | Way::Busy if needs_relay() => Way::Relay,
             _ => return None,
         };
     }

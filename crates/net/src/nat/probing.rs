@@ -20,9 +20,12 @@ use tokio::{
 
 use super::{
     Nat,
-    budget::{Reservation, Side},
+    budget::Reservation,
+    call::has_few_links,
     introducers::Introducer,
-    leave, lock, send,
+    leave, lock,
+    pace::Side,
+    send,
     signal::{Key, Kind, Nonce, Permit, Signal, Way},
     surroundings::is_global,
 };
@@ -73,7 +76,9 @@ impl Side {
     pub(super) fn may_scan(self, nat: &Nat) -> bool {
         let own = nat.introducers.reach().kind;
         let speed = nat.lines.pacer(Line::Internet).uplink_speed();
-        lock(&nat.budget).on_uplink(speed).has_room(Instant::now(), self, own)
+        let (mut budget, now) = (lock(&nat.budget), Instant::now());
+        budget.pace.allows(now, self, has_few_links(nat))
+            && budget.on_uplink(speed).has_room(now, self, own)
     }
 }
 
@@ -97,7 +102,11 @@ impl Attempt {
     ) -> impl Future<Output = Option<Path>> {
         let (nat, is_scan) = (&self.nat, permit.way == Way::Scan);
         let own = nat.introducers.reach().kind;
-        self.reservation = is_scan.then(|| lock(&nat.budget).begin(side, own));
+        self.reservation = is_scan.then(|| {
+            let mut budget = lock(&nat.budget);
+            budget.pace.count(Instant::now(), side);
+            budget.begin(side, own)
+        });
         async move {
             let Self { nat, nonce, heard, reservation } = &mut self;
             let (paths, patience) = match permit.way {
