@@ -17,7 +17,7 @@ const OWN_SCANS: (Duration, Duration) = (Duration::from_secs(8), Duration::from_
 const CALLERS_SCANS: (Duration, Duration) = (Duration::from_secs(3), Duration::from_millis(1500));
 
 /// A caller that has few links and may not scan waits this long before it turns to a relay. A
-/// newcomer's other dials have got through by then, even by satellite.
+/// newcomer's other dials have mostly got through by then.
 pub const RELAY_DELAY: Duration = Duration::from_secs(1);
 
 /// Our end of a call.
