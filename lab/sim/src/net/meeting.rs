@@ -59,7 +59,7 @@ pub(crate) struct Meetings {
     calls: BTreeMap<LinkId, Meeting>,
     /// When each scan began, the mappings that it opened, and our end of its call.
     scans: VecDeque<(Nanos, usize, Side)>,
-    pace: ScanPace<Time>,
+    pub(super) pace: ScanPace<Time>,
     /// Paces the probes.
     probing: Line,
 }
