@@ -35,6 +35,15 @@ the median share. Eight times takes one useful block for every 32 taken. Fewer h
 
 The mended restart gains nothing that three seeds can show. Nor does counting six round trips in a forecast for three, which the last two rows have. The limits on probes are unchanged, and a router now meets them less often.
 
+## Other launches
+
+Each ran once on seed 5, but the small copy of `slow-last` ran on three seeds. The last four ran with the trial, which graded at sources too.
+
+| | `slow-last` | a small copy of it | `uneven-lines` | `launch-100` | `regions` | `tail` |
+| --- | --- | --- | --- | --- | --- | --- |
+| score before | 1.81 | 1.59 | 1.42 | 1.15 | 1.24 | 1.35 |
+| after | 1.72 | 1.58 | 1.44 | 1.17 | 1.26 | 1.34 |
+
 ## What lost
 
 - A larger allowance for having few links: 1.68. A flatter forecast at its end: 1.63; at its start: 1.59, within the noise.

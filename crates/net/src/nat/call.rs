@@ -1,10 +1,6 @@
 //! The caller's part: finding the path on which to start the handshake.
 
-use std::{
-    convert::Infallible,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -13,7 +9,7 @@ use super::{
     Nat,
     introducers::{Introducer, ask},
     pace::{RELAY_DELAY, Side},
-    probing::{Attempt, Heard, repeat},
+    probing::{Attempt, Heard, has_few_links, repeat},
     reachable,
     signal::{Cookie, Key, Request, Signal, Token, Way},
     tunnel,
@@ -26,10 +22,6 @@ const CALL_MAX: Duration = Duration::from_secs(3);
 const CALL_PAUSE: Duration = Duration::from_millis(400);
 /// The repeat that goes to every introducer, since the callee may have found another home.
 const ASK_ALL_AT: u32 = 2;
-
-/// A peer with this many direct links does not burden a relay just because a scan has missed or
-/// must wait. It gives the dial up, and a later one tries again.
-const DIRECT_LINKS_ENOUGH: usize = 3;
 
 /// Takes no time if the peer is not behind a NAT, and our UDP works. If that `is_suspect`, TCP is
 /// tried too, and takes over unless UDP answers first.
@@ -52,10 +44,6 @@ pub(crate) async fn locate(
         nat.on_tcp_failed(&peer);
     }
     path
-}
-
-pub(super) fn has_few_links(nat: &Nat) -> bool {
-    nat.direct_links.load(Relaxed) < DIRECT_LINKS_ENOUGH
 }
 
 /// Tries each way in turn, from the cheapest.

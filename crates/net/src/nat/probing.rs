@@ -9,7 +9,7 @@ use std::{
     convert::Infallible,
     future::pending,
     net::SocketAddr,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -21,7 +21,6 @@ use tokio::{
 use super::{
     Nat,
     budget::Reservation,
-    call::has_few_links,
     introducers::Introducer,
     leave, lock,
     pace::Side,
@@ -48,6 +47,10 @@ const BATCH_PAUSE: (Duration, Duration) = (Duration::from_millis(8), Duration::f
 /// The pause after the first probe of a known address. It doubles up to the most.
 const REPEAT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(500));
 
+/// A peer with this many direct links does not burden a relay just because a scan has missed or
+/// must wait. It gives the dial up, and a later one tries again.
+const DIRECT_LINKS_ENOUGH: usize = 3;
+
 /// Who waits for news of each attempt.
 #[derive(Default)]
 pub(super) struct Attempts(Mutex<HashMap<Nonce, mpsc::Sender<Heard>>>);
@@ -70,6 +73,10 @@ impl Attempts {
     pub(super) fn tell(&self, nonce: Nonce, heard: Heard) {
         lock(&self.0).get(&nonce).map(|waiter| waiter.try_send(heard).ok());
     }
+}
+
+pub(super) fn has_few_links(nat: &Nat) -> bool {
+    nat.direct_links.load(Relaxed) < DIRECT_LINKS_ENOUGH
 }
 
 impl Side {
