@@ -10,6 +10,7 @@ use patchswarm_trust::Ticket;
 use super::chore::Chore;
 use super::kept_statements::KeptStatements;
 use super::memos::Memos;
+use super::proof_reads::ProofReads;
 use super::proofs::Proofs;
 use crate::patch::{Patch, Storage};
 use crate::state::{Kept, Resume, State};
@@ -30,6 +31,7 @@ pub(super) struct Keeper {
     state: Arc<State>,
     pub(super) proofs: Proofs,
     pub(super) late_proofs: Proofs,
+    pub(super) proof_reads: ProofReads,
     pub(super) memos: Memos,
     /// For this patch, in all runs.
     pub(super) sent_bytes: u64,
@@ -56,6 +58,7 @@ impl Keeper {
         Self {
             statements: KeptStatements::new(state.clone()),
             state,
+            proof_reads: ProofReads::new(evidence.clone()),
             late_proofs: Proofs::late(evidence.late(), &settings.convicted_late),
             proofs: Proofs::new(evidence, floods, settings.role, &settings.convicted),
             memos: Memos::new(memos),
@@ -108,6 +111,7 @@ impl Keeper {
         tokio::select! {
             result = self.proofs.finished() => result,
             result = self.late_proofs.finished() => result,
+            result = self.proof_reads.finished() => result,
             result = self.memos.finished() => result,
             result = self.ticket.finished() => result,
             result = self.resume.finished() => result,

@@ -16,6 +16,7 @@ mod links;
 mod memos;
 mod mirrors;
 mod outputs;
+mod proof_reads;
 mod proofs;
 mod saving;
 mod seeders;
@@ -235,6 +236,7 @@ impl Driver {
         let now = self.at.now;
 
         // What the machine said when it was made comes first.
+        self.deliver_read_proofs();
         self.carry_out().await?;
         self.declare_expulsions();
         if let Some(finished) = self.finished.take() {
@@ -284,6 +286,7 @@ impl Driver {
     }
 
     async fn flush(&mut self) -> Result<(), Error> {
+        self.keeper.proof_reads.flush();
         self.keeper.proofs.flush().await;
         self.keeper.late_proofs.flush().await;
         self.news.extend(self.keeper.memos.flush().await);

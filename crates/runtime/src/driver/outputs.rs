@@ -2,9 +2,10 @@
 
 use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Event, Input, Output};
-use patchswarm_trust::{PeerId, Proof};
+use patchswarm_trust::Conviction;
 
 use super::Driver;
+use super::proof_reads::{Delivery, Found};
 use super::saving::Finished;
 use crate::{Error, Report, platform};
 
@@ -16,14 +17,10 @@ impl Driver {
                 Output::DialOrigin(index) => self.links.dial_origin(index),
                 Output::Send(link, message) => self.links.send(link, &message),
                 Output::SendProof(link, culprit) => {
-                    if let Some(proof) = self.proof_against(culprit).await {
-                        self.links.send(link, &Message::Proof(Box::new(proof)));
-                    }
+                    self.deliver(Delivery { link, culprit, is_urgent: false });
                 }
                 Output::SendUrgentProof(link, culprit) => {
-                    if let Some(proof) = self.proof_against(culprit).await {
-                        self.links.send(link, &Message::UrgentProof(Box::new(proof)));
-                    }
+                    self.deliver(Delivery { link, culprit, is_urgent: true });
                 }
                 Output::Share(link, share) => self.links.set_share(link, share),
                 Output::Recall(link) => self.links.recall(link),
@@ -58,19 +55,33 @@ impl Driver {
         Ok(())
     }
 
-    /// If it has rotted, the machine is told so and fetches it again.
-    async fn proof_against(&mut self, culprit: PeerId) -> Option<Proof> {
-        let mut kept = self.keeper.proofs.get(&culprit).await;
-        if let Ok(None) = kept {
-            kept = self.keeper.late_proofs.get(&culprit).await;
+    fn deliver(&mut self, delivery: Delivery) {
+        let (keeper, culprit) = (&mut self.keeper, &delivery.culprit);
+        match keeper.proofs.held(culprit).or_else(|| keeper.late_proofs.held(culprit)) {
+            Some(conviction) => self.send_proof(delivery, &conviction),
+            None => keeper.proof_reads.push(delivery),
         }
-        match kept {
-            Ok(Some(proof)) => return Some(proof),
-            Err(Error::File { reason, .. }) if !platform::is_unreadable(&reason) => {}
-            Err(Error::HeldOpen { .. }) => {}
-            _ => self.machine.handle(self.at.now, Input::ProofLost(culprit)),
+    }
+
+    fn send_proof(&mut self, delivery: Delivery, conviction: &Conviction) {
+        let message = if delivery.is_urgent { Message::UrgentProof } else { Message::Proof };
+        self.links.send(delivery.link, &message(Box::new(conviction.proof().clone())));
+    }
+
+    /// If one has rotted, the machine is told so and fetches it again.
+    pub(super) fn deliver_read_proofs(&mut self) {
+        for (delivery, found) in self.keeper.proof_reads.take_read() {
+            match found {
+                Ok(Found::Kept(conviction)) => {
+                    self.send_proof(delivery, &conviction);
+                    self.keeper.proofs.hold_if_room(conviction.into());
+                }
+                Ok(Found::Late(conviction)) => self.send_proof(delivery, &conviction),
+                Err(Error::File { reason, .. }) if !platform::is_unreadable(&reason) => {}
+                Err(Error::HeldOpen { .. }) => {}
+                _ => self.machine.handle(self.at.now, Input::ProofLost(delivery.culprit)),
+            }
         }
-        None
     }
 
     pub(super) async fn take_finished(&mut self, finished: Finished) -> Result<(), Error> {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use patchswarm_protocol::Role;
 use patchswarm_trust::{Conviction, PeerId, Proof};
 
-use super::chore::{Chore, off_thread};
+use super::chore::Chore;
 use crate::Error;
 use crate::state::{Evidence, Journal};
 
@@ -130,13 +130,14 @@ impl Proofs {
         self.write().await;
     }
 
-    /// `None` if it has rotted or is gone.
-    pub(super) async fn get(&self, culprit: &PeerId) -> Result<Option<Proof>, Error> {
-        if let Some(held) = self.held.get(culprit) {
-            return Ok(Some(held.proof().clone()));
-        }
-        let (evidence, culprit) = (self.evidence.clone(), *culprit);
-        Ok(off_thread(move || evidence.read(&culprit)).await?.map(|kept| kept.proof().clone()))
+    /// The proof, if it is in memory.
+    pub(super) fn held(&self, culprit: &PeerId) -> Option<Arc<Conviction>> {
+        self.held.get(culprit).cloned()
+    }
+
+    /// For one that has been read from the disk, so that a source reads those of its last run only once.
+    pub(super) fn hold_if_room(&mut self, conviction: Arc<Conviction>) {
+        self.hold(&conviction, self.held_max);
     }
 
     /// To be called about once a second.

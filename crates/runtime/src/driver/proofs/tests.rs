@@ -58,7 +58,7 @@ async fn a_flood_is_handed_out_at_once_and_declared_only_from_the_disk() {
     let folder = TempDir::new().unwrap();
     let (mut proofs, culprits) = origin_with(300, &folder);
     for culprit in &culprits {
-        assert!(proofs.get(culprit).await.unwrap().is_some());
+        assert!(proofs.held(culprit).is_some());
     }
     proofs.flush().await;
     proofs.finished().await.unwrap();
@@ -95,7 +95,7 @@ async fn a_proof_that_the_disk_refuses_is_handed_out_but_declared_only_after_a_l
         proofs.finish().await.unwrap();
         assert!(proofs.take_synced().is_empty());
         for culprit in &culprits {
-            assert!(proofs.get(culprit).await.unwrap().is_some());
+            assert!(proofs.held(culprit).is_some());
         }
 
         std::fs::remove_file(&evidence).unwrap();
@@ -115,7 +115,7 @@ async fn an_open_patch_keeps_only_so_many_proofs_on_disk() {
     assert_eq!(proofs.evidence.culprits().unwrap().len(), 10);
     assert_eq!(sorted(proofs.take_synced()), sorted(proofs.evidence.culprits().unwrap()));
     for culprit in &culprits {
-        assert!(proofs.get(culprit).await.unwrap().is_some());
+        assert!(proofs.held(culprit).is_some());
     }
 }
 
