@@ -62,8 +62,8 @@ def judge(work, install, must_hold=None):
         assert any(version.get(name) == digest for version in versions), f"{name} is neither old nor new"
     assert must_hold is None or found == versions[must_hold], f"version {must_hold} was saved, and is not there"
     # The game's old files wait in `unjudged` only until an update ends.
-    shelves = {it.name for it in install.glob(".patchswarm/set-aside/*")} - ({"unjudged"} if must_hold is None else set())
-    assert not shelves, "one of the game's own files was not recognised"
+    folders = {it.name for it in install.glob(".patchswarm/set-aside/*")} - ({"unjudged"} if must_hold is None else set())
+    assert not folders, "one of the game's own files was not recognised"
     for number, version in enumerate(versions):
         verify = subprocess.run([PROGRAM, "verify", manifest(work / f"to-{number}"), "--install", install], capture_output=True)
         assert verify.returncode != 0 or found == version, "half an update passes `verify`"

@@ -225,10 +225,10 @@ mod tests {
 
     #[test]
     fn a_file_that_is_set_aside_has_words_for_the_player() {
-        let of_peer = Told::of_peer(&runtime::Report::SetAside { to: "shelf".into() });
-        let of_update = update::Report::SetAside { path: "mod".into(), to: "shelf".into() };
+        let of_peer = Told::of_peer(&runtime::Report::SetAside { to: "subfolder".into() });
+        let of_update = update::Report::SetAside { path: "mod".into(), to: "subfolder".into() };
         for told in [of_peer, Told::of_update(&of_update)] {
-            assert!(told.message.to_str().unwrap().ends_with("shelf"));
+            assert!(told.message.to_str().unwrap().ends_with("subfolder"));
         }
     }
 }

@@ -155,8 +155,8 @@ impl Reports {
         (Self(sender), receiver)
     }
 
-    pub(crate) fn tell_of_shelves(&self, shelves: Vec<PathBuf>) {
-        shelves.into_iter().for_each(|to| self.send(Report::SetAside { to }));
+    pub(crate) fn tell_of_set_aside(&self, subfolders: Vec<PathBuf>) {
+        subfolders.into_iter().for_each(|to| self.send(Report::SetAside { to }));
     }
 
     pub(crate) fn send(&self, report: Report) {

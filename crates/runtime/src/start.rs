@@ -52,7 +52,7 @@ pub(crate) async fn run(
         never = report_checking(&options, &hashed, &reports) => match never {},
     };
     let Some(opened) = joined(opened)? else { return Ok(Ending::Stopped) };
-    reports.tell_of_shelves(opened.custody.patch().aside.take_untold());
+    reports.tell_of_set_aside(opened.custody.patch().aside.take_untold());
 
     let options = Options { manifest: Manifest::clone(&opened.settings.manifest), ..options };
     let is_empty = options.manifest.layout().size() == 0;

@@ -112,9 +112,11 @@ fn no_failed_look_at_a_folder_loses_a_mod_or_one_that_was_set_aside_earlier() {
                 Process::spawn(update(&launch, "")).expect_success();
             }
             assert_holds(&launch, "game", "v2");
-            let shelves = fs::read_dir(launch.path("game/.patchswarm/set-aside")).unwrap();
-            let read = |shelf: fs::DirEntry| fs::read_to_string(shelf.path().join("data/pak")).ok();
-            let mut kept: Vec<_> = shelves.flatten().filter_map(read).collect();
+            let subfolders = fs::read_dir(launch.path("game/.patchswarm/set-aside")).unwrap();
+            let read = |subfolder: fs::DirEntry| {
+                fs::read_to_string(subfolder.path().join("data/pak")).ok()
+            };
+            let mut kept: Vec<_> = subfolders.flatten().filter_map(read).collect();
             kept.sort();
             assert_eq!(kept, ["a mod", "an earlier mod"], "call {nth} on {path}");
         }

@@ -5,7 +5,7 @@ use patchswarm_trust::{AuditId, Page, PeerId, Review, SignedHeader};
 
 use super::Node;
 use crate::justice::FailedBlock;
-use crate::store::{Done, Haste, Judgement, Leftover, Shelved, Source};
+use crate::store::{BackedUp, Done, Haste, Judgement, Leftover, Source};
 use crate::transfer::Consequence;
 use crate::wire::Message;
 use crate::{Fault, Output, Role, Verdict};
@@ -43,8 +43,8 @@ impl Node {
                     self.damage(generation);
                 }
             }
-            Done::Resumed(order, shelved) => self.resume(order, shelved),
-            Done::Shelved(place) => self.shelf.written(place),
+            Done::Resumed(order, backed_up) => self.resume(order, backed_up),
+            Done::BackedUp(place) => self.backup.written(place),
             Done::Inspected { generation, intact, leftovers } => {
                 self.on_inspected(generation, intact, leftovers)
             }
@@ -77,19 +77,19 @@ impl Node {
             Done::Tagged { generation, pages } => self.on_tagged(generation, pages),
         }
         self.act_on_consequences();
-        self.update_shelf();
+        self.update_backup();
     }
 
     /// Only a download or a source's repair looks there after a restart.
-    fn update_shelf(&mut self) {
+    fn update_backup(&mut self) {
         let failed = self.evidence.accusations.unproven().map(|it| it.0);
         let is_download =
             if self.cx.role == Role::Player { !self.saved } else { !self.inventory.is_complete() };
-        self.shelf.update(&mut self.cx, failed.chain(self.gate.spares()).filter(|_| is_download));
+        self.backup.update(&mut self.cx, failed.chain(self.gate.spares()).filter(|_| is_download));
     }
 
-    fn resume(&mut self, order: Vec<u32>, shelved: Vec<Shelved>) {
-        self.shelf.found(self.gate.adopt_spares(&mut self.cx, shelved, &self.inventory));
+    fn resume(&mut self, order: Vec<u32>, backed_up: Vec<BackedUp>) {
+        self.backup.found(self.gate.adopt_spares(&mut self.cx, backed_up, &self.inventory));
         self.purge();
         self.inventory.inspect(&mut self.cx, order);
     }

@@ -162,7 +162,7 @@ impl Places {
     }
 
     /// Whether an origin has seen what may be a withdrawal that it cannot read. A mirror counts only
-    /// with the stump of one that was there from the start. Or it could stop a running launch at will.
+    /// with a truncated one that was there from the start. Or it could stop a running launch at will.
     pub(super) fn has_trouble(&self, cx: &Shared) -> bool {
         self.spots.iter().any(|(place, spot)| match (place, &spot.last) {
             (Place::File(_), Some(last)) => last.meaning.stops_a_start(),

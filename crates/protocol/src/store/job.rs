@@ -12,8 +12,8 @@ use patchswarm_trust::{
 };
 
 use super::{
-    Arrived, Finding, Haste, Held, Judgement, Leftover, Mixed, Order, Recipe, Refuted, Scratch,
-    Screening, Shelved, Solved, Store, Trial,
+    Arrived, BackedUp, Finding, Haste, Held, Judgement, Leftover, Mixed, Order, Recipe, Refuted,
+    Scratch, Screening, Solved, Store, Trial,
 };
 use crate::{Arrival, LinkId};
 
@@ -38,10 +38,10 @@ pub(crate) enum Task {
     Import { generation: patchswarm_trust::Generation, blocks: Vec<Held> },
     /// Mix, self-check and sign.
     Mix(Order),
-    /// Find the generations that an earlier run left unfinished, and the blocks in so many places of the shelf.
+    /// Find the generations that an earlier run left unfinished, and the blocks in so many places of the backup.
     Resume { places: u32 },
-    /// Copy a block from memory to this place on the shelf, or else empty the place.
-    Shelve { place: u32, block: Option<(SignedHeader, Bytes)> },
+    /// Copy a block from memory to this place in the backup, or else empty the place.
+    BackUp { place: u32, block: Option<(SignedHeader, Bytes)> },
     /// Hash a generation that an earlier run may have left, or else look for its coded blocks.
     Inspect { generation: u32 },
     /// Read a generation, only to see whether the read ends.
@@ -100,10 +100,10 @@ pub(crate) enum Done {
         blocks: Vec<(Held, Option<Bytes>)>,
     },
     Mixed(Order, Mixed),
-    /// Every generation, the unfinished ones first, and what the shelf holds.
-    Resumed(Vec<u32>, Vec<Shelved>),
+    /// Every generation, the unfinished ones first, and what the backup holds.
+    Resumed(Vec<u32>, Vec<BackedUp>),
     /// This place is free for another job.
-    Shelved(u32),
+    BackedUp(u32),
     Inspected {
         generation: u32,
         intact: bool,
@@ -162,7 +162,7 @@ impl Job {
             | Task::Convict { .. }
             | Task::Refute { .. }
             | Task::Verify { is_listed: false, .. }
-            | Task::Shelve { .. }
+            | Task::BackUp { .. }
             | Task::Solve { haste: Haste::InTurn, .. }
             | Task::Receive { .. } => 0,
             Task::Check { .. }
@@ -190,7 +190,7 @@ impl Job {
         matches!(
             *self.0,
             Task::Receive { slot: Some(_), .. }
-                | Task::Shelve { .. }
+                | Task::BackUp { .. }
                 | Task::Solve { .. }
                 | Task::Import { .. }
                 | Task::Salvage { .. }
@@ -234,7 +234,7 @@ impl Store {
             }
             Task::Probe { generation } => self.probe(generation, scratch),
             Task::Resume { places } => self.resume(places, scratch),
-            Task::Shelve { place, block } => Done::Shelved(self.shelve(place, block)),
+            Task::BackUp { place, block } => Done::BackedUp(self.back_up(place, block)),
             Task::Carry { generation, given_up } => {
                 self.carry(generation, given_up);
                 Done::Carried { generation }
@@ -290,8 +290,8 @@ impl Store {
     }
 
     fn resume(&self, places: u32, scratch: &mut Scratch) -> Done {
-        let shelved = (0..places).filter_map(|place| self.shelved(place, scratch));
-        Done::Resumed(self.order_of_inspection(), shelved.collect())
+        let backed_up = (0..places).filter_map(|place| self.backed_up(place, scratch));
+        Done::Resumed(self.order_of_inspection(), backed_up.collect())
     }
 
     fn compare(

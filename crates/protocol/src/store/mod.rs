@@ -5,6 +5,7 @@
 //! generation will occupy, one to a slot, and are decoded in place.
 
 mod audit;
+mod backup;
 mod check;
 mod copies;
 mod job;
@@ -12,7 +13,6 @@ mod leftovers;
 mod mix;
 mod screen;
 mod sealed;
-mod shelf;
 mod solve;
 mod source;
 
@@ -25,6 +25,7 @@ use rand::CryptoRng;
 
 use self::copies::Overlaid;
 pub(crate) use audit::{Recipe, Refuted, Subject};
+pub(crate) use backup::BackedUp;
 pub(crate) use check::{Checked, Finding, Trial};
 pub(crate) use job::{Done, Source, Task};
 pub use job::{Job, Outcome};
@@ -32,7 +33,6 @@ pub(crate) use leftovers::Leftover;
 pub(crate) use mix::{Inputs, Mixed, Order};
 pub(crate) use screen::Screening;
 pub(crate) use sealed::{Arrived, Cover, Held, Nonce, Place, Sealed};
-pub(crate) use shelf::Shelved;
 pub(crate) use solve::{Haste, Solved};
 pub(crate) use source::Judgement;
 

@@ -1,4 +1,4 @@
-//! Taking on the blocks that an earlier run left in their slots, or on the shelf.
+//! Taking on the blocks that an earlier run left in their slots, or in the backup.
 //!
 //! Those that somebody has signed go back into the quarantine, or a restart would free a polluter.
 
@@ -9,7 +9,7 @@ use patchswarm_trust::SignedHeader;
 use super::partial::Waiting;
 use super::{Gate, Inventory};
 use crate::context::Context;
-use crate::store::{Held, Leftover, Place, Shelved};
+use crate::store::{BackedUp, Held, Leftover, Place};
 use crate::{Arrival, Event, Kept};
 
 impl Gate {
@@ -43,7 +43,7 @@ impl Gate {
     pub(crate) fn adopt_spares(
         &mut self,
         cx: &mut Context,
-        shelved: Vec<Shelved>,
+        backed_up: Vec<BackedUp>,
         inventory: &Inventory,
     ) -> BTreeMap<u32, Arrival> {
         let adopt = |(place, header, payload)| {
@@ -52,7 +52,7 @@ impl Gate {
             self.keep_spare(cx, waiting, inventory);
             (place, arrival)
         };
-        shelved.into_iter().map(adopt).collect()
+        backed_up.into_iter().map(adopt).collect()
     }
 
     /// The blocks that wait in memory, those that we asked for first.

@@ -2,6 +2,7 @@
 
 mod allotment;
 mod announce;
+mod backup;
 mod carrier;
 mod download;
 mod first_copy;
@@ -21,7 +22,6 @@ mod picker;
 mod ranks;
 mod recent;
 mod shares;
-mod shelf;
 mod shortcuts;
 mod supplier;
 mod tripwires;
@@ -29,11 +29,11 @@ mod upload;
 mod warm;
 
 pub(crate) use announce::Announcer;
+pub(crate) use backup::Backup;
 pub(crate) use carrier::Carrier;
 pub(crate) use download::Download;
 pub(crate) use gate::{Consequence, Gate, Sender};
 pub(crate) use inventory::Inventory;
-pub(crate) use shelf::Shelf;
 pub use upload::BUSY_LINKS;
 pub(crate) use upload::Upload;
 pub(crate) use warm::WARM_MAX;

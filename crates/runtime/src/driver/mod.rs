@@ -201,7 +201,7 @@ impl Driver {
             tokio::join!(self.links.shutdown(), self.keeper.finish(contacts, self.at.now));
         drop(self.workers);
         self.keeper.memos.flush().await.into_iter().for_each(|report| self.reports.send(report));
-        self.reports.tell_of_shelves(self.saving.patch().aside.take_untold());
+        self.reports.tell_of_set_aside(self.saving.patch().aside.take_untold());
         served.and(recorded).and(kept)?;
         let closed = self.saving.close(self.wishes.borrow().discard, withdrawal.is_some());
         let ending = if self.saved_at.is_some() { Ending::Saved } else { Ending::Stopped };
@@ -292,7 +292,7 @@ impl Driver {
         self.news.extend(self.keeper.memos.flush().await);
         self.record.flush()?;
         self.links.flush();
-        self.reports.tell_of_shelves(self.saving.patch().aside.take_untold());
+        self.reports.tell_of_set_aside(self.saving.patch().aside.take_untold());
         self.news.drain(..).for_each(|report| self.reports.send(report));
         Ok(())
     }

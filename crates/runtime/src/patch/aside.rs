@@ -18,7 +18,7 @@ use crate::files::{self, Access, FileContext, Place};
 /// only the parts that are overwritten are. The unit tests' small files are of both kinds.
 const WHOLE_MAX: u64 = if cfg!(test) { 4096 } else { 32 << 20 };
 
-/// `PATH.set-aside`, with a numbered shelf for each run that needed one.
+/// `PATH.set-aside`, with a numbered subfolder for each run that needed one.
 pub(crate) struct Aside {
     folder: Place,
     /// For a server that may write to its file but not beside it.
@@ -26,11 +26,11 @@ pub(crate) struct Aside {
     promised: AtomicU64,
     /// Otherwise zeros are taken for room in which nobody has written yet.
     keeps_zeros: AtomicBool,
-    shelves: Mutex<Shelves>,
+    subfolders: Mutex<Subfolders>,
 }
 
 #[derive(Default)]
-struct Shelves {
+struct Subfolders {
     current: Option<Place>,
     untold: Vec<PathBuf>,
     /// Where each file is that was copied whole, by its name.
@@ -46,8 +46,8 @@ pub(super) struct Span<'a> {
 impl Aside {
     pub(super) fn beside(place: &Place, spare_folder: Option<Place>) -> Self {
         let folder = place.with_suffix(".set-aside");
-        let (promised, keeps_zeros, shelves) = Default::default();
-        Self { folder, spare_folder, promised, keeps_zeros, shelves }
+        let (promised, keeps_zeros, subfolders) = Default::default();
+        Self { folder, spare_folder, promised, keeps_zeros, subfolders }
     }
 
     /// The patch has been whole, so even zeros in it may be an edit.
@@ -55,9 +55,9 @@ impl Aside {
         self.keeps_zeros.store(true, Ordering::SeqCst);
     }
 
-    /// The shelves that have been begun since the last call. It never waits for a copy.
+    /// The subfolders that have been begun since the last call. It never waits for a copy.
     pub(crate) fn take_untold(&self) -> Vec<PathBuf> {
-        std::mem::take(&mut self.shelves().untold)
+        std::mem::take(&mut self.subfolders().untold)
     }
 
     /// Damaged parts of this length in all are about to be kept.
@@ -88,11 +88,11 @@ impl Aside {
             }
             return Ok(());
         }
-        let mut whole = self.shelves().wholes.get(name).cloned();
+        let mut whole = self.subfolders().wholes.get(name).cloned();
         let len = file.range.end - file.range.start;
         if whole.is_none() && len <= WHOLE_MAX && self.has_room_to_spare() {
             let place = whole.insert(self.copy(name, 0, file)?).clone();
-            self.shelves().wholes.insert(name.into(), place);
+            self.subfolders().wholes.insert(name.into(), place);
         }
         match whole.is_some_and(|place| holds(&place, offset, bytes).unwrap_or(false)) {
             true => Ok(()),
@@ -135,46 +135,48 @@ impl Aside {
         fs4::available_space(files::folder_of(&self.folder)).is_ok_and(|free| free >= needed)
     }
 
-    /// Runs `make` with a place for `name`, on a new shelf if that is taken on the present one.
+    /// Runs `make` with a place for `name`, in a new subfolder if that is taken in the present one.
     fn put<T>(
         &self,
         name: &Path,
         make: impl Fn(&Place) -> io::Result<T>,
     ) -> Result<(Place, T), Error> {
-        let is_free = |shelf: &Place| -> io::Result<bool> {
+        let is_free = |subfolder: &Place| -> io::Result<bool> {
             // A link that was set aside must not lead us on.
             for step in name.ancestors().skip(1) {
-                let found = files::if_present(shelf.join(step).symlink_metadata())?;
+                let found = files::if_present(subfolder.join(step).symlink_metadata())?;
                 if found.is_some_and(|found| !found.is_dir()) {
                     return Ok(false);
                 }
             }
-            Ok(files::if_present(shelf.join(name).symlink_metadata())?.is_none())
+            Ok(files::if_present(subfolder.join(name).symlink_metadata())?.is_none())
         };
-        let current = self.shelves().current.clone();
-        let shelf = match current {
-            Some(shelf) if is_free(&shelf).to("read", &shelf)? => shelf,
-            _ => self.begin_shelf()?,
+        let current = self.subfolders().current.clone();
+        let subfolder = match current {
+            Some(subfolder) if is_free(&subfolder).to("read", &subfolder)? => subfolder,
+            _ => self.begin_subfolder()?,
         };
-        let place = shelf.join(name);
+        let place = subfolder.join(name);
         files::create_folder_for(&place)?;
         let made = make(&place).to("set something aside as", &place)?;
         Ok((place, made))
     }
 
-    fn begin_shelf(&self) -> Result<Place, Error> {
-        let shelf =
-            new_shelf(&self.folder).or_else(|error| match (&error, &self.spare_folder) {
-                (Error::File { reason, .. }, Some(spare)) if is_refusal(reason) => new_shelf(spare),
+    fn begin_subfolder(&self) -> Result<Place, Error> {
+        let subfolder =
+            new_subfolder(&self.folder).or_else(|error| match (&error, &self.spare_folder) {
+                (Error::File { reason, .. }, Some(spare)) if is_refusal(reason) => {
+                    new_subfolder(spare)
+                }
                 _ => Err(error),
             })?;
-        let mut shelves = self.shelves();
-        shelves.untold.push(shelf.to_path_buf());
-        Ok(shelves.current.insert(shelf).clone())
+        let mut subfolders = self.subfolders();
+        subfolders.untold.push(subfolder.to_path_buf());
+        Ok(subfolders.current.insert(subfolder).clone())
     }
 
-    fn shelves(&self) -> MutexGuard<'_, Shelves> {
-        self.shelves.lock().unwrap_or_else(PoisonError::into_inner)
+    fn subfolders(&self) -> MutexGuard<'_, Subfolders> {
+        self.subfolders.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -198,18 +200,18 @@ fn holds(copy: &Place, offset: u64, bytes: &[u8]) -> io::Result<bool> {
     file.read_exact(&mut held).map(|()| held == bytes)
 }
 
-fn new_shelf(folder: &Place) -> Result<Place, Error> {
+fn new_subfolder(folder: &Place) -> Result<Place, Error> {
     files::create_own_folder(folder)?;
     // A killed run may have made it and not synced that.
     files::sync_folder_of(folder)?;
     let mut number = 1;
     loop {
-        let shelf = folder.join(number.to_string());
-        match shelf.make_folder() {
+        let subfolder = folder.join(number.to_string());
+        match subfolder.make_folder() {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => number += 1,
             made => {
-                made.to("create the folder", &shelf)?;
-                return files::sync_folder_of(&shelf).map(|()| shelf);
+                made.to("create the folder", &subfolder)?;
+                return files::sync_folder_of(&subfolder).map(|()| subfolder);
             }
         }
     }

@@ -47,8 +47,8 @@ impl Story {
         // A cut may leave a file under two names, and the player then edit or delete one. So what
         // is set aside need not be theirs still, but it must have been theirs once.
         for (path, bytes) in aside.iter().filter_map(|(path, it)| Some((path, bytes_of(it)?))) {
-            let (shelf, old_path) = path.split_once('/').unwrap();
-            let is_waiting = shelf == "unjudged"
+            let (subfolder, old_path) = path.split_once('/').unwrap();
+            let is_waiting = subfolder == "unjudged"
                 && (is_the_games(old_path, bytes) || is_shortened(old_path, bytes));
             require!(own.ever.contains(bytes) || is_waiting, "set aside, but not theirs: {path}");
         }

@@ -14,7 +14,7 @@ use crate::{Arrival, Stored};
 const PLACES_MAX: u32 = 4096;
 
 #[derive(Default)]
-pub(crate) struct Shelf {
+pub(crate) struct Backup {
     /// Nothing may be written until we know what an earlier run left.
     is_unread: bool,
     /// Which block each place holds, or is being given.
@@ -23,7 +23,7 @@ pub(crate) struct Shelf {
     busy: BTreeSet<u32>,
 }
 
-impl Shelf {
+impl Backup {
     pub(crate) fn new(cx: &mut Context, stored: Stored) -> Self {
         let is_unread = stored == Stored::Unknown;
         if is_unread {
@@ -40,7 +40,7 @@ impl Shelf {
         self.busy.remove(&place);
     }
 
-    /// Makes the shelf hold these blocks, the first ones if there is no room for all, and no others.
+    /// Makes the backup hold these blocks, the first ones if there is no room for all, and no others.
     pub(crate) fn update<'a>(&mut self, cx: &mut Context, blocks: impl Iterator<Item = &'a Held>) {
         if self.is_unread {
             return;
@@ -51,7 +51,7 @@ impl Shelf {
             |place: &u32, it: &mut Arrival| !wanted.contains(it) && !self.busy.contains(place);
         for (place, _) in Vec::from_iter(self.holds.extract_if(.., is_spent)) {
             self.busy.insert(place);
-            cx.work(Task::Shelve { place, block: None });
+            cx.work(Task::BackUp { place, block: None });
         }
         let (kept, mut places) = (BTreeSet::from_iter(self.holds.values().copied()), 0..places(cx));
         for held in blocks.into_iter().filter(|held| !kept.contains(&held.arrival())) {
@@ -62,7 +62,7 @@ impl Shelf {
             {
                 self.holds.insert(place, held.arrival());
                 self.busy.insert(place);
-                cx.work(Task::Shelve {
+                cx.work(Task::BackUp {
                     place,
                     block: Some((held.header().clone(), payload.clone())),
                 });

@@ -11,11 +11,11 @@ use super::{Scratch, Store, sized};
 const HEAD_LEN: usize = size_of::<u32>() + LABEL_LEN;
 
 /// A block that an earlier run left in this place, and that would convict its signer if it is bad.
-pub(crate) type Shelved = (u32, SignedHeader, Bytes);
+pub(crate) type BackedUp = (u32, SignedHeader, Bytes);
 
 impl Store {
     /// Puts a block in this place, or else empties it. Returns the place.
-    pub(super) fn shelve(&self, place: u32, block: Option<(SignedHeader, Bytes)>) -> u32 {
+    pub(super) fn back_up(&self, place: u32, block: Option<(SignedHeader, Bytes)>) -> u32 {
         let bytes = block.map_or(vec![0; HEAD_LEN], |(header, payload)| {
             [&header.generation().to_le_bytes()[..], &signed_label(&header), &payload].concat()
         });
@@ -25,7 +25,7 @@ impl Store {
         place
     }
 
-    pub(super) fn shelved(&self, place: u32, scratch: &mut Scratch) -> Option<Shelved> {
+    pub(super) fn backed_up(&self, place: u32, scratch: &mut Scratch) -> Option<BackedUp> {
         let (labels, layout) = (self.labels.as_ref()?, self.manifest.layout());
         let (at, mut head) = (self.place_offset(place), [0; HEAD_LEN]);
         labels.read(at, &mut head).ok()?;
