@@ -23,8 +23,8 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::clock::Clock;
 use crate::display::Display;
-use crate::errands::{Done, Errands};
 use crate::inspect::Inspection;
+use crate::jobs::{Done, Jobs};
 use crate::machine::{CpuMeter, DiskMeter};
 use crate::process::{News, Process};
 use crate::stage::Stage;
@@ -41,7 +41,7 @@ const NICENESS: i32 = -10;
 const IN_FLIGHT_US: u64 = 500_000;
 
 /// Every other token is a peer's index.
-const ERRAND_DONE: Token = Token(usize::MAX);
+const JOB_DONE: Token = Token(usize::MAX);
 
 pub(crate) struct Launch<'a> {
     stage: &'a Stage<'a>,
@@ -63,7 +63,7 @@ pub(crate) struct Launch<'a> {
     step_late_max_us: u64,
     peer_niceness: i32,
     poll: Poll,
-    errands: Errands,
+    jobs: Jobs,
     cpu: CpuMeter,
     disk: DiskMeter,
     display: Display<'a>,
@@ -74,7 +74,7 @@ struct Slot {
     process: Option<Process>,
     /// Set from when the process is told to end until it has: when to stop asking nicely.
     kill_at_us: Option<u64>,
-    /// Steps that are due, and wait for the process to end or report, or for an errand on its disk.
+    /// Steps that are due, and wait for the process to end or report, or for a job on its disk.
     backlog: VecDeque<Step>,
     disk_busy: bool,
     /// It ended unasked, so the rest of its steps do not apply.
@@ -109,7 +109,7 @@ impl<'a> Launch<'a> {
     fn following(stage: &'a Stage<'a>, timeline: Timeline, vigil: Option<Vigil>) -> Result<Self> {
         let (plan, release_us) = (stage.plan, timeline.release_us);
         let poll = Poll::new()?;
-        let errands = Errands::new(Waker::new(poll.registry(), ERRAND_DONE)?, plan.steps.len())?;
+        let jobs = Jobs::new(Waker::new(poll.registry(), JOB_DONE)?, plan.steps.len())?;
         let register = &Default::default();
         let slots = (0..plan.peers.len())
             .map(|it| Ok(Slot::new(stage.clock(it)?, Audit::new(plan, it, register))));
@@ -130,7 +130,7 @@ impl<'a> Launch<'a> {
             step_late_max_us: 0,
             peer_niceness,
             poll,
-            errands,
+            jobs,
             cpu: CpuMeter::start(sys::now_us())?,
             disk: DiskMeter::start(),
             display: Display::new(stage, release_us),
@@ -188,8 +188,8 @@ impl<'a> Launch<'a> {
         }
         let (network, due_us) = (self.stage.network.clone(), self.timeline.release_us + step.at_us);
         match step.action {
-            Action::Cut(cut) if step.at_us > 0 => self.errands.set_cut(network, cut, true, due_us),
-            Action::Heal(cut) => self.errands.set_cut(network, cut, false, due_us),
+            Action::Cut(cut) if step.at_us > 0 => self.jobs.set_cut(network, cut, true, due_us),
+            Action::Heal(cut) => self.jobs.set_cut(network, cut, false, due_us),
             _ => {}
         }
         self.display.step(step.action);
@@ -204,11 +204,11 @@ impl<'a> Launch<'a> {
             Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {}
             polled => polled?,
         }
-        for event in events.iter().filter(|event| event.token() != ERRAND_DONE) {
+        for event in events.iter().filter(|event| event.token() != JOB_DONE) {
             self.hear(event.token().0)?;
         }
-        while let Some(done) = self.errands.take_done() {
-            self.note_errand(done)?;
+        while let Some(done) = self.jobs.take_done() {
+            self.note_job(done)?;
         }
         // A rot may have been waiting for a report, or for an output to be taken back.
         (0..self.slots.len()).try_for_each(|peer| self.advance(peer))?;
@@ -259,7 +259,7 @@ impl<'a> Launch<'a> {
         self.advance(peer)
     }
 
-    fn note_errand(&mut self, done: Done) -> Result<()> {
+    fn note_job(&mut self, done: Done) -> Result<()> {
         let event = done.outcome?;
         let Some(peer) = done.peer else {
             self.note_lateness(done.due_us, done.at_us);
@@ -285,7 +285,7 @@ impl<'a> Launch<'a> {
             let (scribe, at_us) = (self.vigil.as_ref().map(Vigil::scribe), inspection.at_us);
             // If this line is lost, the look that follows the outage stands in for it.
             let keep = move |event| drop(scribe.map(|scribe| scribe(Entry { at_us, peer, event })));
-            self.errands.hash(inspection.clone(), keep);
+            self.jobs.hash(inspection.clone(), keep);
             self.slots[peer].inspections.push(inspection);
         }
         Ok(())

@@ -8,9 +8,9 @@
 mod clock;
 mod disk;
 mod display;
-mod errands;
 mod inspect;
 mod install;
+mod jobs;
 mod launch;
 mod machine;
 pub mod mirrors;

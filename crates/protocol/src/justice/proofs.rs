@@ -7,9 +7,9 @@
 
 mod collecting;
 mod collectors;
-mod errands;
 mod fetching;
 mod lacked;
+mod proxy_fetches;
 mod share;
 mod spreading;
 mod witnesses;
@@ -22,7 +22,7 @@ use patchswarm_trust::{CulpritId, PeerId};
 
 use self::collecting::Collection;
 use self::collectors::Collectors;
-use self::errands::Errands;
+use self::proxy_fetches::ProxyFetches;
 use super::Culprits;
 use super::fetcher::Fetcher;
 use super::pool::Pool;
@@ -93,7 +93,7 @@ pub(crate) struct Proofs {
     links: SlimMap<LinkId, Neighbour>,
     fetcher: Fetcher<CulpritId>,
     wanted: BTreeMap<CulpritId, Urgency>,
-    errands: Errands,
+    proxy_fetches: ProxyFetches,
     collection: Collection,
     collectors: Collectors,
     /// For the archive, and for those that are owed: since when each wanted proof has been waited for, before everyone is asked.
@@ -187,7 +187,7 @@ impl Proofs {
 
     pub(crate) fn unlinked(&mut self, cx: &Context, link: LinkId) {
         self.links.remove(&link);
-        self.errands.unlinked(link);
+        self.proxy_fetches.unlinked(link);
         self.collectors.unlinked(link);
         self.fetcher.unlinked(cx, link);
     }
@@ -264,7 +264,7 @@ impl Proofs {
         routes: &Routes,
         patience: Duration,
     ) {
-        self.run_errands(cx, culprits, routes);
+        self.run_proxy_fetches(cx, culprits, routes);
         let wanted = &self.wanted;
         for (link, names) in self.fetcher.poll(cx, patience, |it| is_needed(wanted, culprits, it)) {
             let is_behind = cx.is_source() && wanted.len() > BEHIND_MIN;
@@ -311,7 +311,7 @@ impl Proofs {
             now - since > most || now - since.max(moved_at) > quiet
         };
         self.unheard.take_if(|(it, at)| culprits.is_listed(it) || now - *at > interval * 16);
-        self.postpone_errands(cx);
+        self.postpone_proxy_fetches(cx);
         self.copies.retain(|_, copies| !copies.has(now, 1, interval));
         let pause = interval / if self.pace.copies.debt(now) > interval / 2 { 1 } else { 2 };
         let due = self.put_off.partition_point(|it| now - it.0 > pause);

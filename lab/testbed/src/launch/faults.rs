@@ -171,7 +171,7 @@ impl Launch<'_> {
     ) {
         let disk = self.stage.disk(peer);
         self.slots[peer].disk_busy = true;
-        self.errands.on_disk(peer, due_us, move || {
+        self.jobs.on_disk(peer, due_us, move || {
             work(&disk).with_context(|| format!("cannot do a fault to {}", disk.home.display()))
         });
     }

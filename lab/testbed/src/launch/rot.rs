@@ -50,7 +50,7 @@ impl Launch<'_> {
         if rots.is_striking { Ok(()) } else { self.inspect(peer, Moment::Saved) }
     }
 
-    /// To be called when an errand on `peer`'s disk has ended.
+    /// To be called when a job on `peer`'s disk has ended.
     pub(super) fn end_rot(&mut self, peer: PeerIndex) -> Result<()> {
         let rots = &mut self.slots[peer].rots;
         rots.is_striking = false;

@@ -75,7 +75,7 @@ impl Proofs {
         }
         for name in names {
             self.wanted.remove(name);
-            self.errands.done(name);
+            self.proxy_fetches.done(name);
             (self.got_at, self.has_news) = (cx.now, true);
             for (&link, neighbour) in &mut self.links {
                 let waits = neighbour.waits_for.remove(name) && Some(link) != from;

@@ -19,7 +19,7 @@ const DISK_THREADS: usize = 4;
 /// Hashing must not take a core from a peer whose wait is being timed.
 const HASHING_NICENESS: i32 = 15;
 
-/// A finished errand.
+/// A finished job.
 pub(crate) struct Done {
     /// When it was meant to happen, and when it had.
     pub(crate) due_us: u64,
@@ -29,7 +29,7 @@ pub(crate) struct Done {
     pub(crate) outcome: Result<Option<Event>>,
 }
 
-pub(crate) struct Errands {
+pub(crate) struct Jobs {
     disks: ThreadPool,
     /// One thread, so that a heal never overtakes its cut.
     wires: ThreadPool,
@@ -39,8 +39,8 @@ pub(crate) struct Errands {
     waker: Arc<Waker>,
 }
 
-impl Errands {
-    /// Each step makes at most one errand, so with room for `steps` no sender ever waits.
+impl Jobs {
+    /// Each step makes at most one job, so with room for `steps` no sender ever waits.
     pub(crate) fn new(waker: Waker, steps: usize) -> Result<Self> {
         let (sender, done) = sync_channel(steps);
         let nice = |_| sys::set_thread_niceness(HASHING_NICENESS);

@@ -12,14 +12,14 @@ use super::WAITING_MAX;
 use crate::context::Context;
 use crate::{LinkId, Time};
 
-/// Errands that a player runs at once, which is what one neighbour may owe it, and a source.
+/// Fetches for neighbours that a player runs at once, which is what one neighbour may owe it, and a source.
 const RUNNING_MAX: (usize, usize) = (32, 256);
 
-/// Errands that have lost their places, and whose proofs are still looked for.
+/// Fetches that have lost their places, and whose proofs are still looked for.
 const OVERDUE_MAX: usize = 32;
 
 #[derive(Default)]
-pub(super) struct Errands {
+pub(super) struct ProxyFetches {
     /// None of these queues is empty.
     waiting: BTreeMap<LinkId, VecDeque<CulpritId>>,
     turns: VecDeque<LinkId>,
@@ -28,7 +28,7 @@ pub(super) struct Errands {
     overdue: Vec<CulpritId>,
 }
 
-impl Errands {
+impl ProxyFetches {
     pub(super) fn add(&mut self, link: LinkId, names: &[CulpritId]) {
         let queue = self.waiting.entry(link).or_insert_with(|| {
             self.turns.push_back(link);
