@@ -271,15 +271,15 @@ async fn without_udp_a_player_links_with_a_seeder_by_tcp_and_the_link_counts_as_
 }
 
 /// Starts a player that no origin answers, and links it with the seeder or player at host 3.
-async fn lodger(
+async fn registered_peer(
     internet: &mut Internet,
     number: u8,
     nat: Nat,
-    (landlord, met): (&Peer, fn(&Network, u64)),
+    (stand_in, met): (&Peer, fn(&Network, u64)),
 ) -> (Peer, Address, Power) {
     let (mut peer, power) = internet.start(number, nat, member(number)).await;
     peer.network
-        .dial(landlord.network.id(), Address { direct: public(3).parse().ok(), home: None });
+        .dial(stand_in.network.id(), Address { direct: public(3).parse().ok(), home: None });
     let link = peer.linked().await;
     met(&peer.network, link);
     let home = Some(home(&mut peer).await.server);
@@ -294,10 +294,10 @@ async fn with_no_origin_a_seeder_introduces_its_neighbours_and_relays_for_them()
     let (seeder, _power) =
         internet.start(3, Nat::None, Config { serve_relay: Some(service), ..member(3) }).await;
     let (mut caller, _, _caller_power) =
-        lodger(&mut internet, 4, Nat::Cone, (&seeder, Network::met_seeder)).await;
+        registered_peer(&mut internet, 4, Nat::Cone, (&seeder, Network::met_seeder)).await;
     for (number, nat) in [(5, Nat::Cone), (6, Nat::Symmetric)] {
         let (mut callee, address, _power) =
-            lodger(&mut internet, number, nat, (&seeder, Network::met_seeder)).await;
+            registered_peer(&mut internet, number, nat, (&seeder, Network::met_seeder)).await;
         caller.network.dial(callee.network.id(), address);
         let link = caller.linked().await;
         transfer(&caller, link, &mut callee).await;
@@ -309,9 +309,11 @@ async fn with_no_origin_a_seeder_introduces_its_neighbours_and_relays_for_them()
 async fn with_no_seeder_either_a_public_player_introduces_those_behind_cones() {
     let Some(mut internet) = Internet::new() else { return };
     let (public, _power) = internet.start(3, Nat::None, member(3)).await;
-    let landlord = (&public, Network::met_public_player as fn(&Network, u64));
-    let (mut caller, _, _caller_power) = lodger(&mut internet, 4, Nat::Cone, landlord).await;
-    let (mut callee, address, _callee_power) = lodger(&mut internet, 5, Nat::Cone, landlord).await;
+    let stand_in = (&public, Network::met_public_player as fn(&Network, u64));
+    let (mut caller, _, _caller_power) =
+        registered_peer(&mut internet, 4, Nat::Cone, stand_in).await;
+    let (mut callee, address, _callee_power) =
+        registered_peer(&mut internet, 5, Nat::Cone, stand_in).await;
     caller.network.dial(callee.network.id(), address);
     let link = caller.linked().await;
     transfer(&caller, link, &mut callee).await;
@@ -327,9 +329,11 @@ async fn a_public_player_that_cannot_help_does_not_keep_a_caller_from_a_seeders_
     let (seeder, _power) =
         internet.start(3, Nat::None, Config { serve_relay: Some(service), ..member(3) }).await;
     let (player, _player_power) = internet.start(6, Nat::None, member(6)).await;
-    let landlord = (&seeder, Network::met_seeder as fn(&Network, u64));
-    let (mut caller, _, _caller_power) = lodger(&mut internet, 4, Nat::Symmetric, landlord).await;
-    let (mut callee, address, _callee_power) = lodger(&mut internet, 5, Nat::Cone, landlord).await;
+    let stand_in = (&seeder, Network::met_seeder as fn(&Network, u64));
+    let (mut caller, _, _caller_power) =
+        registered_peer(&mut internet, 4, Nat::Symmetric, stand_in).await;
+    let (mut callee, address, _callee_power) =
+        registered_peer(&mut internet, 5, Nat::Cone, stand_in).await;
     for peer in [&mut caller, &mut callee] {
         peer.network
             .dial(player.network.id(), Address { direct: public(6).parse().ok(), home: None });

@@ -5,7 +5,7 @@ use patchswarm_scenario::PeerIndex;
 use patchswarm_trust::PeerId;
 
 pub(super) enum Signal {
-    Offer { number: LinkId, callee: PeerId, home: u32, may_scan: bool, landlords: Vec<PeerIndex> },
+    Offer { number: LinkId, callee: PeerId, home: u32, may_scan: bool, stand_ins: Vec<PeerIndex> },
     Permit { number: LinkId, home: u32, way: Way },
 }
 

@@ -77,10 +77,10 @@ impl Net {
         self.agenda.add(now + CALL_MAX, Due::Unanswered(number));
         if let Some(host) = self.map.host_of(&peer).filter(|&host| host != self.host) {
             let may_scan = self.may_scan(Side::Caller, now);
-            let landlords = self.lodging.landlords.clone();
-            let len = SIGNAL_LEN * (1 + landlords.len());
+            let stand_ins = self.stand_ins.hosts.clone();
+            let len = SIGNAL_LEN * (1 + stand_ins.len());
             let offer =
-                Signal::Offer { number, callee: peer, home: home.server, may_scan, landlords };
+                Signal::Offer { number, callee: peer, home: home.server, may_scan, stand_ins };
             self.transmit(host, Body::Meeting(Box::new(offer)), len, 0, now);
         }
     }
@@ -92,10 +92,10 @@ impl Net {
         now: Nanos,
     ) -> Option<()> {
         match signal {
-            Signal::Offer { number, callee, home, landlords, .. }
+            Signal::Offer { number, callee, home, stand_ins, .. }
                 if !self.is_found_at_home(from, home, now) =>
             {
-                let detour = self.detour_by_landlord(from, &landlords, now);
+                let detour = self.detour_by_stand_in(from, &stand_ins, now);
                 let detour = detour.filter(|_| self.holds_key(&callee))?;
                 let way = match self.way_to(from, false, now) {
                     Way::Punch if !self.shuns(from, now) => Way::Punch,
@@ -268,15 +268,15 @@ impl Net {
 
     /// A peer behind a NAT keeps its home while that answers, and otherwise takes the nearest.
     pub(super) fn keep_home(&mut self, now: Nanos) {
-        self.keep_lodgings(now);
+        self.keep_stand_ins(now);
         if self.map.nat(self.host) == Nat::None {
             return;
         }
         let kept = self.home_relay.filter(|&home| self.map.relay(home, self.host, now).is_some());
         let kept = kept.or_else(|| self.map.nearest_listed(self.host, now, &mut self.rng));
         self.home_relay = kept.or_else(|| self.map.nearest_relay(self.host, now));
-        // A lodger still names a home, since that makes callers ask for it.
-        let home = self.home_relay.or(self.is_lodged().then_some(0));
+        // A peer with a stand-in still names a home, since that makes callers ask for it.
+        let home = self.home_relay.or(self.has_stand_in().then_some(0));
         if std::mem::replace(&mut self.said_home, home) != home {
             let peer = &self.map.plan.peers[self.host];
             let symmetric = peer.nat == Nat::Symmetric && peer.port_mapping.is_none();

@@ -1,4 +1,4 @@
-//! While no origin answers a peer, public neighbours put its calls through, as in `crates/net/src/nat/lodging.rs`.
+//! While no origin answers a peer, public neighbours put its calls through, as in `crates/net/src/nat/stand_ins.rs`.
 //!
 //! A seeder does no more here than a player. A real one also relays.
 
@@ -8,46 +8,46 @@ use super::Net;
 use super::link::State;
 use crate::time::{Nanos, SECOND};
 
-const LANDLORDS_MAX: usize = 4;
+const STAND_INS_MAX: usize = 4;
 
 /// How long a peer takes to give the origins up and to say so.
 const HOMELESS_AFTER: Nanos = 3 * SECOND;
 
 #[derive(Default)]
-pub(super) struct Lodging {
+pub(super) struct StandIns {
     unanswered_since: Option<Nanos>,
     /// The public neighbours that we have dialled and now ask.
-    pub(super) landlords: Vec<PeerIndex>,
+    pub(super) hosts: Vec<PeerIndex>,
 }
 
 impl Net {
-    pub(super) fn keep_lodgings(&mut self, now: Nanos) {
+    pub(super) fn keep_stand_ins(&mut self, now: Nanos) {
         if self.map.nearest_relay(self.host, now).is_some() {
-            return self.lodging = Lodging::default();
+            return self.stand_ins = StandIns::default();
         }
-        let since = *self.lodging.unanswered_since.get_or_insert(now);
+        let since = *self.stand_ins.unanswered_since.get_or_insert(now);
         let is_public = |host: &PeerIndex| {
             self.map.nat(*host) == Nat::None && self.map.plan.peers[*host].role != Role::Origin
         };
         let dialled = self.links.values().filter(|link| link.dialled && link.state == State::Open);
-        let most = if now - since >= HOMELESS_AFTER { LANDLORDS_MAX } else { 0 };
-        self.lodging.landlords = dialled.map(|it| it.host).filter(is_public).take(most).collect();
+        let most = if now - since >= HOMELESS_AFTER { STAND_INS_MAX } else { 0 };
+        self.stand_ins.hosts = dialled.map(|it| it.host).filter(is_public).take(most).collect();
     }
 
     /// Only an origin may permit a scan, so a peer behind a symmetric NAT does not register.
-    pub(super) fn is_lodged(&self) -> bool {
-        self.map.nat(self.host) == Nat::Cone && !self.lodging.landlords.is_empty()
+    pub(super) fn has_stand_in(&self) -> bool {
+        self.map.nat(self.host) == Nat::Cone && !self.stand_ins.hosts.is_empty()
     }
 
-    /// How much longer the way from a caller is through a landlord that it shares with us.
-    pub(super) fn detour_by_landlord(
+    /// How much longer the way from a caller is through a stand-in that it shares with us.
+    pub(super) fn detour_by_stand_in(
         &self,
         caller: PeerIndex,
         theirs: &[PeerIndex],
         now: Nanos,
     ) -> Option<Nanos> {
-        let shared = self.lodging.landlords.iter().filter(|it| theirs.contains(it));
+        let shared = self.stand_ins.hosts.iter().filter(|it| theirs.contains(it));
         let detours = shared.filter_map(|&via| self.map.detour_via(caller, via, self.host, now));
-        detours.min().filter(|_| self.is_lodged())
+        detours.min().filter(|_| self.has_stand_in())
     }
 }

@@ -35,7 +35,7 @@ const REQUEST_GAP: Duration = Duration::from_millis(100);
 const VACANCY_CHECK: Duration = Duration::from_secs(1);
 
 /// A neighbour that we have dialled by UDP.
-pub(crate) struct Landlord {
+pub(crate) struct StandIn {
     pub(crate) at: SocketAddr,
     pub(crate) key: Key,
     /// Cancelled when the link closes.
@@ -43,19 +43,19 @@ pub(crate) struct Landlord {
 }
 
 /// Runs until the link to the seeder closes.
-pub(crate) async fn lodge(nat: Arc<Nat>, Landlord { at, key, closed }: Landlord) {
-    lodge_until(&nat, Introducer::Seeder(at), key, closed.cancelled()).await;
+pub(crate) async fn register_with_seeder(nat: Arc<Nat>, StandIn { at, key, closed }: StandIn) {
+    register_until(&nat, Introducer::Seeder(at), key, closed.cancelled()).await;
 }
 
 /// The same with a public player, but only while no origin answers us.
-pub(crate) async fn lodge_at_need(nat: Arc<Nat>, Landlord { at, key, closed }: Landlord) {
+pub(crate) async fn register_at_need(nat: Arc<Nat>, StandIn { at, key, closed }: StandIn) {
     let mut unanswered = nat.is_unanswered.subscribe();
     while !closed.is_cancelled() {
         until(&closed, &mut unanswered, true).await;
         if !closed.is_cancelled() {
             let answered = until(&closed, &mut unanswered, false);
             // Boxed, since most links never need it.
-            Box::pin(lodge_until(&nat, Introducer::Player(at), key, answered)).await;
+            Box::pin(register_until(&nat, Introducer::Player(at), key, answered)).await;
             sleep(VACANCY_CHECK).await;
         }
     }
@@ -69,30 +69,30 @@ async fn until(closed: &CancellationToken, flag: &mut watch::Receiver<bool>, val
     }
 }
 
-async fn lodge_until(nat: &Nat, landlord: Introducer, key: Key, end: impl Future) {
-    if nat.config.is_origin() || nat.introducers.add(landlord, key).is_none() {
+async fn register_until(nat: &Nat, stand_in: Introducer, key: Key, end: impl Future) {
+    if nat.config.is_origin() || nat.introducers.add(stand_in, key).is_none() {
         return;
     }
-    let mut is_lodged = false;
+    let mut is_registered = false;
     tokio::select! {
         _ = end => {}
-        never = stay(nat, landlord, &mut is_lodged) => match never {},
+        never = stay(nat, stand_in, &mut is_registered) => match never {},
     }
-    nat.lodgings.fetch_sub(usize::from(is_lodged), Relaxed);
-    nat.introducers.remove(landlord);
+    nat.stand_ins.fetch_sub(usize::from(is_registered), Relaxed);
+    nat.introducers.remove(stand_in);
 }
 
-async fn stay(nat: &Nat, landlord: Introducer, is_lodged: &mut bool) -> Infallible {
+async fn stay(nat: &Nat, stand_in: Introducer, is_registered: &mut bool) -> Infallible {
     let introducers = &nat.introducers;
     let (mut news, mut pause) = (introducers.news(), RETRY);
     loop {
         let told = introducers.reach();
         // A call to a symmetric NAT takes a scan or a relay, and a player can give neither.
         let only_looks = told.kind == Kind::Public
-            || (told.kind == Kind::Symmetric && matches!(landlord, Introducer::Player(_)));
+            || (told.kind == Kind::Symmetric && matches!(stand_in, Introducer::Player(_)));
         match only_looks {
-            true => ask(nat, landlord, |_, _| Request::Look).await,
-            false => register(nat, landlord, told).await,
+            true => ask(nat, stand_in, |_, _| Request::Look).await,
+            false => register(nat, stand_in, told).await,
         };
         let mut due = Instant::now() + pause;
         pause = RENEWAL.min(pause * 2);
@@ -102,9 +102,9 @@ async fn stay(nat: &Nat, landlord: Introducer, is_lodged: &mut bool) -> Infallib
                 () = sleep_until(due) => break,
                 Ok(news) = news.recv() => news,
             };
-            let is_ours = news.from == landlord;
-            if is_ours && news.renew.is_some() && !std::mem::replace(is_lodged, true) {
-                nat.lodgings.fetch_add(1, Relaxed);
+            let is_ours = news.from == stand_in;
+            if is_ours && news.renew.is_some() && !std::mem::replace(is_registered, true) {
+                nat.stand_ins.fetch_add(1, Relaxed);
             }
             let is_served = is_ours && (news.renew.is_some() || only_looks);
             if introducers.reach() != told || (is_ours && news.is_new_cookie && !is_served) {
