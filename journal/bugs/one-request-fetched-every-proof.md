@@ -9,7 +9,7 @@ spread from player to player.
 
 **Cause.** Each name was wanted as urgently as our own, in one queue. Those that waited for `T/2` were asked of all neighbours, who did the same.
 
-**Fix.** A player hurries for 32 of its neighbours' proofs at a time, and they take turns (`justice/proofs/errands.rs`). Calling again buys no more. A name
+**Fix.** A player hurries for 32 of its neighbours' proofs at a time, and they take turns (`justice/proofs/proxy_fetches.rs`). Calling again buys no more. A name
 also takes only one place in a link's queue.
 
 **Test.** `a_callers_proof_does_not_wait_for_all_those_that_neighbours_have_asked_for` and
