@@ -108,6 +108,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 ## For the studio
 
 - [Updating an installed game](updates.md)
+- [A shorter manual](a-shorter-manual.md)
 - [A release as a folder of objects](a-folder-of-objects.md)
 - [A hotfix costs what it changes](a-hotfix-costs-what-it-changes.md)
 - [Guarding a release, and opening what users stored](guarding-a-release.md)
