@@ -10,8 +10,8 @@ The reader was a model. Every documented command worked. These things misled, or
 | Nothing said how to try the steps on one machine, or that the example account service takes no channel. | The pages say so. |
 | `status` has `condition: null` where `installed` says `absent`. | The page says so. |
 | `ticket` advised `--publisher`, which it does not take. | The message is mended. |
-| `withdraw` and `release --base` ask for copies that are needless after `promote --copy`. | The pages say so. The messages are unchanged. |
+| `withdraw` and `release --base` ask for copies that are needless after `promote --copy`. | The pages say so, and the message of `release` is mended. |
 
 The aim was 15,000 words for the eleven users' pages, from 19,000. Removing what stood twice, and moving corner cases to [two](../docs/protocol/releases.md)
-[pages](../docs/protocol/monitoring.md) of the specification, gave about 16,700, as `wc -w` counts them. Much of the rest is tables of options, events, exit codes and metrics.
+[pages](../docs/protocol/monitoring.md) of the specification, gave about 15,750, as `wc -w` counts them. Much of the rest is tables of options, events, exit codes and metrics.
 We could have moved those too, or packed the sentences tighter. We did neither, since users need the tables, and tight sentences were the fault that we set out to mend.
