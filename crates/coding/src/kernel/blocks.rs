@@ -3,7 +3,7 @@
 use std::ptr;
 
 use super::Kernel;
-use super::layout::{BAND_ROWS, Interleaved, Packed, Separate};
+use super::layout::{Interleaved, Packed, Separate, band_rows};
 use super::product::Product;
 use super::weights::{ByInput, ByOutput};
 use crate::{Coefficients, GENERATION_BLOCKS};
@@ -79,7 +79,7 @@ impl Kernel {
         let (rows, rest) = data.as_chunks::<LEN>();
         assert!(rest.is_empty(), "block lengths are multiples of 64");
         assert!(rows.len() <= a.len(), "the block is longer than this key was made for");
-        for (band, a) in rows.chunks(BAND_ROWS).zip(a.chunks(BAND_ROWS)) {
+        for (band, a) in rows.chunks(band_rows(LEN)).zip(a.chunks(band_rows(LEN))) {
             let weights = ByInput(&a[..band.len()]);
             let inputs = Packed::<LEN>(band.as_ptr().cast_mut().cast());
             let outputs = Packed::<LEN>(folded.as_mut_ptr().cast());

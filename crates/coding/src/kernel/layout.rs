@@ -8,9 +8,25 @@ use crate::{COLUMN_LEN, GENERATION_BLOCKS, STRIPE_LEN};
 /// How far along a row to prefetch: two of the widest tiles.
 const PREFETCH_AHEAD: usize = 256;
 
-/// Rows that the MAC sums before it moves along them. A band of a generation is then 32 KiB,
-/// so that all of it is read while it is near.
-pub(super) const BAND_ROWS: usize = 16;
+/// The processor follows a stream only within a page, and one stream gets two thirds of what a core
+/// can read from memory. So a generation is fetched this many pages side by side.
+const STREAMS: usize = 8;
+const PAGE: usize = 4096;
+
+/// Rows of `len` bytes that the MAC sums before it moves along them. A band of a generation is then
+/// 32 KiB, so that all of it is read while it is near. A band of a block is a page.
+pub(super) const fn band_rows(len: usize) -> usize {
+    if len > PAGE / 16 { 16 } else { PAGE / len }
+}
+
+/// Where to prefetch for the `part`th `width` bytes from `start`, of bytes that are read in order.
+/// While one group of pages is read, this goes round the pages of the next.
+#[inline(always)]
+fn across_pages(start: usize, part: usize, width: usize) -> usize {
+    let (group, within) = (start / (STREAMS * PAGE), start % (STREAMS * PAGE));
+    let page = (group + 1) * STREAMS + part % STREAMS;
+    page * PAGE + within / STREAMS + part / STREAMS * width
+}
 
 pub(super) trait Layout {
     /// From one stripe of a row to its next.
@@ -74,7 +90,7 @@ impl Layout for Interleaved {
 
     #[inline(always)]
     fn upcoming(&self, row: usize, offset: usize, width: usize) -> Option<*const u8> {
-        Some(self.at(0, offset + PREFETCH_AHEAD).wrapping_add(row * width))
+        Some(self.0.wrapping_add(across_pages(offset * GENERATION_BLOCKS, row, width)))
     }
 }
 
@@ -87,10 +103,10 @@ impl<const LEN: usize> Layout for Packed<LEN> {
         self.0.wrapping_add(row * LEN + offset)
     }
 
-    /// The same place in the next band, or a page ahead if bands are shorter than that.
+    /// The same place in the next band.
     #[inline(always)]
     fn upcoming(&self, row: usize, offset: usize, _width: usize) -> Option<*const u8> {
-        Some(self.at(row + BAND_ROWS.max(4096 / LEN), offset))
+        Some(self.at(row + band_rows(LEN), offset))
     }
 }
 
