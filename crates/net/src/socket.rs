@@ -1,5 +1,7 @@
 //! The UDP sockets. Each is owned by the task that reads it, and closes when that ends.
 
+mod watched;
+
 use std::{
     io::{self, ErrorKind, IoSliceMut},
     net::{IpAddr, SocketAddr},
@@ -13,14 +15,13 @@ use std::{
 use noq_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Protocol, Type};
 use tokio::{
-    io::Interest,
-    net::UdpSocket,
     runtime::Handle,
     sync::Notify,
     task::{JoinSet, yield_now},
     time::sleep,
 };
 
+use self::watched::Watched;
 use crate::{descriptors, inlet::Inlet, locks::lock, path::Path};
 
 /// What a socket asks of the system, each way. It may be granted less.
@@ -55,7 +56,8 @@ struct Slot {
 }
 
 struct Socket {
-    udp: UdpSocket,
+    bound: SocketAddr,
+    udp: Watched,
     state: UdpSocketState,
     /// The datagrams that one call may send. The library's own count falls to one for good after
     /// any `EINVAL`, which a stranger's choice of address can cause.
@@ -146,7 +148,7 @@ impl Sockets {
 
     fn open(&self, address: SocketAddr, scanning: Option<u16>) -> io::Result<Arc<Slot>> {
         let socket = Socket::bind(address)?;
-        let (bound, is_broken) = (socket.udp.local_addr()?, Notify::new());
+        let (bound, is_broken) = (socket.bound, Notify::new());
         let slot = Arc::new(Slot { bound, socket: Mutex::new(Arc::downgrade(&socket)), is_broken });
         lock(&self.readers).spawn(slot.clone().keep(socket, scanning, self.reading.clone()));
         Ok(slot)
@@ -190,7 +192,13 @@ impl Socket {
         socket.bind(&address.into())?;
         let state = UdpSocketState::new((&socket).into())?;
         let batch_max = AtomicUsize::new(state.max_gso_segments().get());
-        Ok(Arc::new(Self { udp: UdpSocket::from_std(socket.into())?, state, batch_max }))
+        let socket = std::net::UdpSocket::from(socket);
+        Ok(Arc::new(Self {
+            bound: socket.local_addr()?,
+            udp: Watched::new(socket)?,
+            state,
+            batch_max,
+        }))
     }
 
     fn send(
@@ -204,7 +212,7 @@ impl Socket {
             let segment_size = (contents.len() > each_len).then_some(each_len);
             let transmit =
                 Transmit { destination: remote, ecn: None, contents, segment_size, src_ip };
-            self.state.try_send((&self.udp).into(), &transmit)
+            self.state.try_send(self.udp.as_socket(), &transmit)
         };
         match send(local, batch) {
             Err(error)
@@ -231,7 +239,7 @@ impl Socket {
         let is_alone = Handle::current().metrics().num_workers() == 1;
         let reads_max = if is_alone { READS_PER_TURN.0 } else { READS_PER_TURN.1 };
         while errors < ERRORS_MAX {
-            match self.udp.async_io(Interest::READABLE, || self.read(scanning, reading)).await {
+            match self.udp.read_with(|| self.read(scanning, reading)).await {
                 Ok(count) => (errors, reads) = (0, reads + count),
                 // Windows reports here that an earlier datagram found no listener.
                 Err(error) if error.kind() == ErrorKind::ConnectionReset => {}
@@ -249,7 +257,7 @@ impl Socket {
         let mut parts = buffer.chunks_mut(READ_MAX).map(IoSliceMut::new);
         let mut parts: [_; BATCH_SIZE] =
             std::array::from_fn(|_| parts.next().expect("it is that long"));
-        let count = self.state.recv((&self.udp).into(), &mut parts, &mut metas)?;
+        let count = self.state.recv(self.udp.as_socket(), &mut parts, &mut metas)?;
         reading.inlet.take_all(metas.iter().zip(&mut parts).take(count).map(|(meta, part)| {
             let from = match scanning {
                 Some(socket) => Path::Scanned { socket, remote: meta.addr },
