@@ -103,6 +103,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [A seeder with 2,000 links](two-thousand-links.md)
 - [A cheaper seeder](a-cheaper-seeder.md)
 - [A seeder's lock, and other mends](a-seeders-lock.md)
+- [Three small savings](three-small-savings.md): profiles of a source and a waiting player, a wider prefetch, and two trials that were dropped.
 - [Modelling the full launch](modelling-the-full-launch.md)
 
 ## For the studio
