@@ -28,7 +28,10 @@ impl<W: Weights, I: Layout, O: Layout> Product<W, I, O> {
     #[inline(always)]
     pub(super) unsafe fn new(weights: W, inputs: I, outputs: O, len: usize) -> Self {
         assert!(len.is_multiple_of(BLOCK_ALIGN), "block lengths are multiples of 64, not {len}");
-        assert!(!I::ROWS_MAY_COLLIDE || weights.inputs() <= GENERATION_BLOCKS, "too many inputs for `strip` to copy");
+        assert!(
+            !I::ROWS_MAY_COLLIDE || weights.inputs() <= GENERATION_BLOCKS,
+            "too many inputs for `strip` to copy"
+        );
         Self { weights, inputs, outputs, len }
     }
 
