@@ -80,6 +80,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Symmetric NATs](symmetric-nats.md)
 - [Blocked UDP, port mapping and housemates](other-home-networks.md)
 - [Near first: regions, and thirty players behind one router](near-first.md)
+- [Filling a slow downlink](filling-a-slow-downlink.md)
 - [Five changes, measured together](five-changes-together.md)
 - [Why real launches were slower than simulated ones](one-disk-for-a-hundred.md)
 - [The coding kernel](coding-kernel.md)

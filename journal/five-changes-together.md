@@ -61,4 +61,4 @@ We simulated the commits just before and just after it, on the same three seeds.
 | the slow lines' median wait, in the east; in the west | 100 s; 99 to 100 | 107 s; 107 to 108 |
 | slowest expulsion, in key intervals | 1.82, 1.42, 1.61 | **2.06**, 1.42, 1.52 |
 
-The servers are all in the west, and slow players lose as much there. So it is not the far servers that they miss. The further links, or the sparing of far players by a full downlink, are the suspects. This is not mended.
+The servers are all in the west, and slow players lose as much there. So it is not the far servers that they miss. The further links, or the sparing of far players by a full downlink, were the suspects. [Filling a slow downlink](filling-a-slow-downlink.md) has the cause, and mends their wait but not the score.
