@@ -98,6 +98,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [The stampede at full size](the-stampede.md)
 - [20,000 players, and a launch at its real proportions](twenty-thousand.md)
 - [The stampede again, and 50,000 real peers](fifty-thousand.md)
+- [A restarted seeder's proofs](a-restarted-seeders-proofs.md)
 - [The pace and a million players, in the flow model](a-million-in-the-model.md)
 - [An origin under load](origin-under-load.md)
 - [Tagging far ahead](tagging-far-ahead.md)

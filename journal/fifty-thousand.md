@@ -57,7 +57,7 @@ The machines were 94% busy. From 60 s to 230 s the swarm delivered a tenth of a 
 That is 200,000 proofs a machine, and an eighth of this small patch. The players that we sampled took in four proofs a second, and one block.
 
 It feeds itself. Proofs follow each other at full speed while neither end's line is full, and a line is never full on a starved processor. Deliveries rose fourfold between 240 s and 320 s, as the sampled players ran out of proofs to collect.
-We have not shown the cause by a run without collecting. [The bug's page](bugs/starved-players-collect-proofs-at-full-speed.md) has what to try.
+We have not shown the cause by a run without collecting. [The bug's page](bugs/starved-players-collect-proofs-at-full-speed.md) has the fix.
 
 ## At 25,000, a region's failure made four expulsions late
 

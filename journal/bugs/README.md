@@ -20,6 +20,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | partly mended |
 | S2 | [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) | new | partly mended |
 | S2 | [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) | new | no fix is possible |
+| S2 | [A very slow uplink can stay too full to begin a handshake](a-full-slow-uplink-begins-no-handshake.md) | new | open |
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | open |
 | S2 | [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) | K19f | open |
 | S2 | [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) | new | no fix is possible |
@@ -30,11 +31,11 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [On an open patch, proofs filled disks without limit](proofs-filled-disks-on-an-open-patch.md) | K19i | partly mended |
 | S2 | [On slow lines, or among colluders, a bad block can take too long to reach a holder](evidence-is-late-to-reach-a-holder.md) | K15, H3 | partly mended |
 | S2 | [One origin whose clock went wrong got right clocks refused](one-wrong-origin-refuses-right-clocks.md) | H4, C7 | no fix is possible |
-| S2 | [Players that are short of processor time collect proofs at full speed](starved-players-collect-proofs-at-full-speed.md) | new | open |
+| S2 | [Players that are short of processor time collect proofs at full speed](starved-players-collect-proofs-at-full-speed.md) | new | partly mended |
 | S2 | [Some stress launches miss a deadline, for causes that have not been traced](some-late-launches-are-untraced.md) | new | open |
 | S2 | [The only bridge across a cut died before its link had opened](a-bridge-dies-before-its-link-opens.md) | new | partly mended |
 | S2 | [When a crowd of attackers turns at once, evidence queues on slow lines](evidence-waits-on-slow-lines.md) | K15 | partly mended |
-| S2 | [When a region's servers fail, its players mob some of the others](a-regions-players-mob-the-surviving-seeders.md) | new | open |
+| S2 | [When a region's servers fail, its players mob some of the others](a-regions-players-mob-the-surviving-seeders.md) | new | partly mended |
 | S2 | [While control messages filled a line, no block left it](control-messages-stopped-every-block.md) | new | partly mended |
 | S2 | [While no keys come, a few colluders could keep an audit from an honest holder](liars-slow-an-audit.md) | new | partly mended |
 | S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3 | no fix is possible |

@@ -1,21 +1,18 @@
 # When a region's servers fail, its players mob some of the others
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Partly mended.
 
 **Found by.** [A run of 25,000 real players](../fifty-thousand.md#at-25000-a-regions-failure-made-four-expulsions-late) on three continents.
 
-**How it showed.** Two of four origins and 400 of 800 seeders crashed at 60 s. Four polluters who struck 12 to 18 s later were expelled after 2.4 to 3.9 key intervals. The same launch with 1,600 players kept every promise.
+**How it showed.** Two of four origins and 400 of 800 seeders crashed at 60 s. Four polluters who struck 12 to 18 s later were expelled after 2.4 to 3.9 key intervals.
 
-**Cause.** Not traced. We have the records of four surviving seeders. Two hardly noticed the failure. The other two, which were the last peers to expel, opened up to 196 links in 5 s, where the others opened 35 at most.
-Their loops were on time, but their keys came up to 4 s late, and they sent as little as a tenth of their usual blocks. So their lines, of 20 Mbit/s, were probably full of calls.
+**Cause.** [Inferred from four seeders' records and the code](../a-restarted-seeders-proofs.md). An origin named only the few seeders that had called it, among them those that had just restarted.
+A restarted seeder read each proof that it was asked for from its disk, and its loop waited meanwhile.
 
-Both had restarted at 50 s. With a list of seeders, an origin may know of few but those that have called it lately, and name the same ones to all who fall back on it (`mesh/directory.rs`). That is a guess.
-We do not know why the first proofs were late, since we lack the witnesses' records.
+**Fix.** The loop no longer waits for those reads, and a source keeps what it has read. With a list of more than 128 seeders, an origin names any of them.
 
-**Fix.** None yet. Run `scenarios/kestrel-25k.toml` in the simulator first, and count the calls to each seeder.
+**Test.** `a_restarted_source_goes_on_while_it_reads_a_proof_that_is_asked_for` and `an_origin_spreads_a_crowd_over_the_list_and_not_over_the_few_seeders_that_have_called_it`.
 
-**Test.** None. It has shown only on 224 machines.
+**Cost.** An origin may name a listed seeder that is down.
 
-**Cost.** None.
-
-**Still open.** For half a minute after half of a large launch's servers had failed at once, expulsion took up to four key intervals. No bad block passed, and every player finished.
+**Still open.** After half of a large launch's servers had failed at once, expulsion took up to four key intervals. Two likely causes are mended, but no run of that size has confirmed it.
