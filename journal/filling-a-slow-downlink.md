@@ -46,7 +46,8 @@ That tail is not traced. Of 300 fresh stress launches from seed 96100000, the sa
 ## What lost
 
 - **Raising senders' caps while the queue is short** took the slow lines from 1.28 to between 1.22 and 1.25, and added 9 to 10 ms to their median queue. The household's ping must not get worse.
-- **No further near links on slow uplinks** gave 1.30 for 1.35 by itself, and nothing once prompt neighbours were outside the limit.
+- **No further near links on slow uplinks** gave 1.30 for 1.35 by itself, and nothing in the sixteenth once prompt neighbours were outside the limit.
+  **We dropped it too soon.** In one later run of the whole launch, on seed 9601, `NEAR_PLACES_BYTES` at 1,000,000 took the slowest 1% from 111.9 s to 103.7. The score was 1.756, and 36% of the bytes crossed between sites. No other launch was tried with it.
 - **Never sparing for a full downlink** was our first suspect. It gave 1.34 for 1.35.
 - **Never sparing at all** scored 1.55, with 46% of the bytes between sites, for 35.
 - **Letting a player with no near source spare while its lag is under 1.01** kept `regions` at 13.5%, but the sixteenth scored 1.70 and 1.59.
