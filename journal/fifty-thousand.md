@@ -68,3 +68,23 @@ For those two, 5 and 7 s passed between the first failed check and the first pro
 Some surviving seeders were mobbed in that half minute: see [the bug's page](bugs/a-regions-players-mob-the-surviving-seeders.md).
 
 The score is mostly the scaling's. Slow players set it, whose uplinks of 0.2 Mbit/s carry messages of full size: at those rates a simulated launch of only 150 players scores 1.7. The other groups scored 1.43 to 1.50.
+
+## With the fixes, the failure delays no expulsion, but ten proofs
+
+`kestrel-25k` ran again at `5a8875e9`, on the same seed and 224 machines ([the report](../bench/results/measured/kestrel-25k-2.json)). That build has [the two fixes](a-restarted-seeders-proofs.md), and new rules for sharing too.
+
+| | before | after |
+| --- | --- | --- |
+| saved | all | all |
+| wait: median, slowest 1% | 179 s, 240 s | **191 s**, 241 s |
+| violations of 4a | 24,048 | **2** |
+| slowest expulsion, in key intervals | 3.88 | **2.82** |
+| players late with a proof (3b) | 1 | **10** |
+
+No expulsion was late while the region was down. The two late players were among the 100 that restart every 10 s. Each recorded nothing for 11 to 12 s from its restart, at 124 s and 184 s, and so missed the deadline for the culprits of that moment: 36 between them.
+That looks like [a late start on a full machine](bugs/newcomers-start-late-on-a-full-machine.md), or a wait for the disk that 110 peers share. We did not fetch their records, so it is not traced.
+
+The ten late proofs were all owed by players of the failed region, within 15 s of the failure, and took 2.04 to 2.74 intervals. That is worse than before, and is not traced either.
+One guess is the fix's own cost: an origin now names listed seeders that are down.
+
+We did not run `kestrel-50k` again. With 26 peers a core in place of 15, it could not have kept the promises that this run broke.

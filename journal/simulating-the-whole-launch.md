@@ -73,6 +73,7 @@ Both guesses were wrong. Its score of 5.18 says little, since the median wait of
 
 ## What was not done
 
+- **`kestrel-1k-whole`,** with 1,000 players and all 40 GB. We stopped it at 15% and 1,129 simulated seconds, after 6,000 CPU-seconds and in 4.7 GB, for want of cores.
 - **A pair of a peer and a culprit** was to cost under 10 µs and 2 bytes. It costs roughly 15 µs, much of it the log's messages and the proofs that really travel.
   It takes two bytes in a player and two in its record, but twelve in the checker's summary, and 128 more for each batch of culprits. The nodes are freed by then,
   and the checker's 24 GB were under the simulation's peak.

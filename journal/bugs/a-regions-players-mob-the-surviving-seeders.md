@@ -15,4 +15,4 @@ A restarted seeder read each proof that it was asked for from its disk, and its 
 
 **Cost.** An origin may name a listed seeder that is down.
 
-**Still open.** After half of a large launch's servers had failed at once, expulsion took up to four key intervals. Two likely causes are mended, but no run of that size has confirmed it.
+**Still open.** When half of a large launch's servers fail at once, a few of their players are late in fetching a proof: ten of 25,000 took up to 2.7 key intervals, not 2. The cause is not traced. That failure delayed no expulsion in the same run.

@@ -25,5 +25,5 @@ another. With cores to spare it did not show: 8 of 8 had a link within 0.03 s, a
 
 **Cost.** None.
 
-**Still open.** A player that gets almost no processor time as it starts can take more than two key intervals to learn of earlier culprits. On full cores, two that woke from a long pause took up to 2.35 intervals, for a cause that is not proved. Expected failure:
+**Still open.** A player that gets almost no processor time as it starts can take more than two key intervals to learn of earlier culprits. On full cores, two that woke from a long pause took up to 2.35 intervals, and two of 25,000 that had been restarted took up to 2.8, for a cause that is not proved. Expected failure:
 `a_newcomer_on_a_full_machine_learns_of_old_culprits_in_time` in `lab/sim/tests/late_expulsions.rs`.
