@@ -24,7 +24,8 @@ def fields(kind, names):
 class Options(ctypes.Structure):
     _fields_ = fields(ctypes.c_size_t, "size") + fields(ctypes.c_char_p, "manifest publisher path state ticket listen mirrors")
     _fields_ += fields(ctypes.c_uint64, "linger_s up down budget deadline_s least disk_max")
-    _fields_ += fields(ctypes.c_bool, "playing map_port correct_clock repair allow_older")
+    _fields_ += fields(ctypes.c_bool, "playing map_port correct_clock repair allow_older replace quick")
+    _fields_ += fields(ctypes.c_char_p, "parts")
 
 
 class Event(ctypes.Structure):
