@@ -244,7 +244,7 @@ impl Error {
 
     /// Whether Windows refused us a file because another program has it.
     pub(crate) fn is_held(&self) -> bool {
-        matches!(self, Self::Runtime(HeldOpen { reason, .. }) if platform::is_held(reason))
+        matches!(self, Self::Runtime(HeldOpen { reason, .. }) if patchswarm_runtime::files::is_held(reason))
     }
 
     /// Such a refusal is told like any other file in use.

@@ -1,10 +1,12 @@
-//! Small files: manifests, keys and tickets, and writing them so that a crash leaves no half.
+//! The one layer through which downloads, installs and state folders reach their files.
 
 mod own;
 mod place;
+mod syncing;
+mod whole;
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 use std::time::Duration;
 
@@ -12,11 +14,17 @@ use patchswarm_trust::{Identity, Manifest, Ticket, UnlockKey};
 
 pub use crate::error::FileContext;
 pub use crate::paths::with_suffix;
-pub use crate::platform::{Access, Kind, Marks, is_executable, marks_at, version_of};
+pub use crate::platform::{
+    Access, Kind, Marks, is_executable, is_held, is_unreadable, marks_at, version_of,
+};
 use crate::{Error, platform};
 pub(crate) use own::ensure_own;
 pub use own::{Lock, create_own_folder, open_own, open_plain, read_own};
 pub use place::Place;
+pub use syncing::{sync_file, sync_file_system, sync_folder, sync_many};
+pub(crate) use syncing::{sync_folder_of, sync_if_file};
+pub use whole::{Change, Readers, replace_synced, write_durably, write_new};
+pub(crate) use whole::{write_secret_whole, write_whole};
 
 /// More than the largest manifest. Someone who gives the patch itself in place of a small file
 /// gets an error, and not 40 GB read into memory.
@@ -24,17 +32,6 @@ pub(crate) const SMALL_FILE_MAX: u64 = 65 << 20;
 
 /// Virus scanners and indexers let go of a new file well within this time.
 const HELD_OPEN_MAX: Duration = Duration::from_secs(10);
-
-/// Who may read a new file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Readers {
-    /// Whoever the system's defaults allow.
-    Anyone,
-    /// All, whatever the umask: for what a web server must not fail to show.
-    Everyone,
-    /// For secrets.
-    OwnerOnly,
-}
 
 /// Reads and checks a manifest as it was published. A launcher uses [`crate::load_manifest`], which also heeds a withdrawal.
 pub fn read_manifest(path: &Path) -> Result<Manifest, Error> {
@@ -90,38 +87,6 @@ pub fn read_small(path: &Path) -> Result<Vec<u8>, Error> {
     Ok(bytes)
 }
 
-/// Puts `bytes` at `path`, in place of whatever was there. After a power cut the file is either
-/// the old one or the new one, and once this returns it is the new one.
-pub fn write_durably(place: impl Into<Place>, bytes: &[u8], readers: Readers) -> Result<(), Error> {
-    let place = place.into();
-    let draft = place.with_suffix(".new");
-    write_draft(&draft, bytes, readers).and_then(|file| file.sync_all()).to("write", &place)?;
-    draft.replace(&place).to("write", &place)?;
-    sync_folder_of(&place)
-}
-
-/// Like [`write_durably`], but it fails if anything is there.
-pub fn write_new(place: impl Into<Place>, bytes: &[u8], readers: Readers) -> Result<(), Error> {
-    let place = place.into();
-    let draft = place.with_suffix(".new");
-    write_draft(&draft, bytes, readers).and_then(|file| file.sync_all()).to("write", &place)?;
-    draft.move_to(&place).inspect_err(|_| drop(draft.remove_file())).to("write", &place)?;
-    sync_folder_of(&place)
-}
-
-/// Like [`write_durably`] as far as a kill goes, but it never waits for the disk.
-pub(crate) fn write_whole(place: &Place, draft: &Place, bytes: &[u8]) -> Result<(), Error> {
-    write_draft(draft, bytes, Readers::Anyone).to("write", place)?;
-    draft.replace(place).to("write", place)
-}
-
-/// The same for a secret.
-pub(crate) fn write_secret_whole(place: &Place, bytes: &[u8]) -> Result<(), Error> {
-    let draft = place.with_suffix(".new");
-    write_draft(&draft, bytes, Readers::OwnerOnly).to("write", place)?;
-    draft.replace(place).to("write", place)
-}
-
 /// Opens, renames or deletes something, and tries again for a while if another program may have
 /// it open. Only on Windows does that get in the way.
 pub fn patiently<T>(mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
@@ -172,13 +137,7 @@ pub fn create_folder(place: impl Into<Place>) -> Result<(), Error> {
     create_folder_for(&place)?;
     let made = place.make_folder().or_else(|error| if is_there() { Ok(()) } else { Err(error) });
     made.to("create the folder", path)?;
-    match platform::sync_folder(folder_of(path)) {
-        // Windows lets a user make a folder in `C:\`, but not open that to sync it. Syncing the new
-        // folder writes out the same log.
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => sync_folder(path),
-        result => result,
-    }
-    .to("sync", folder_of(path))
+    syncing::sync_new_folder(path)
 }
 
 /// The same for the folder that is to hold `place`.
@@ -210,21 +169,6 @@ pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-/// Makes the names in a folder survive a power cut, on any disk that can be asked to.
-pub fn sync_folder(path: &Path) -> io::Result<()> {
-    patiently(|| platform::sync_folder(path))
-}
-
-pub(crate) fn sync_file(place: &Place) -> Result<(), Error> {
-    // Windows syncs only what is open for writing.
-    place.open(Access::Write).and_then(|file| file.sync_all()).to("sync", place)
-}
-
-/// Makes the creation or renaming of `path` survive a power cut.
-pub(crate) fn sync_folder_of(path: &Path) -> Result<(), Error> {
-    sync_folder(folder_of(path)).to("sync", folder_of(path))
-}
-
 pub(crate) fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
@@ -234,20 +178,6 @@ pub(crate) fn remove_if_present(place: &Place) -> io::Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result,
     }
-}
-
-fn write_draft(draft: &Place, bytes: &[u8], readers: Readers) -> io::Result<File> {
-    // A draft that a crash left may have other permissions, so it is never reused.
-    remove_if_present(draft)?;
-    let mut file = match readers {
-        Readers::Anyone | Readers::Everyone => draft.open(Access::CreateNew)?,
-        Readers::OwnerOnly => draft.open(Access::CreatePrivate)?,
-    };
-    if readers == Readers::Everyone {
-        crate::platform::let_all_read(&file);
-    }
-    file.write_all(bytes)?;
-    Ok(file)
 }
 
 #[cfg(test)]

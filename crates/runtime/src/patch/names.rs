@@ -146,7 +146,7 @@ impl Names {
         }
         // Even if it is empty: the run that emptied it may have died before it synced that.
         if files::if_present(self.mark.kind()).to("read", &self.mark)? == Some(Kind::File) {
-            self.mark.open(Access::Sync).and_then(|it| it.sync_all()).to("sync", &self.mark)?;
+            files::sync_file(&self.mark).to("sync", &self.mark)?;
         }
         Ok(())
     }

@@ -103,7 +103,7 @@ impl<T: Serialize + DeserializeOwned> Journal<T> {
 
     pub(crate) fn sync(&self) -> Result<(), Error> {
         let len = self.tail().len;
-        files::sync_file(&self.path)?;
+        files::sync_file(&self.path).to("sync", &self.path)?;
         files::sync_folder_of(&self.path)?;
         self.tail().synced_len = len;
         Ok(())

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::ownership::{self, KeptOwnership, Ownership};
 use super::{Labelled, State, lock, read_labelled};
 use crate::Error;
-use crate::files::{self, Access, Lock, Place, Readers};
+use crate::files::{self, Access, FileContext, Lock, Place, Readers};
 
 const OWNERSHIP: &str = "file.json";
 const PATHS: &str = "paths.json";
@@ -104,7 +104,7 @@ impl State {
         }
         let path = self.folder.join(OWNERSHIP);
         if self.ownership_unsynced.swap(false, Ordering::SeqCst) {
-            files::sync_file(&path)?;
+            files::sync_file(&path).to("sync", &path)?;
             files::sync_folder_of(&path)?;
         }
         Ok(())

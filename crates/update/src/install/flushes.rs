@@ -63,9 +63,7 @@ impl<'a> Flushes<'a> {
             false => Ok(place.open(Access::Sync)?),
         };
         match opened {
-            Err(error)
-                if platform::is_held(&error) || error.kind() == ErrorKind::PermissionDenied =>
-            {
+            Err(error) if files::is_held(&error) || error.kind() == ErrorKind::PermissionDenied => {
                 // Trying may have lifted a read-only mark, which counts as a change.
                 self.now.extend(version()?);
                 Ok(())

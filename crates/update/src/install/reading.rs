@@ -98,7 +98,7 @@ impl Patience {
 pub(super) fn unless_damaged<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
     for _ in 0..2 {
         match patiently(&mut read) {
-            Err(error) if platform::is_damage(&error) => {}
+            Err(error) if files::is_unreadable(&error) => {}
             result => return result.map(Some),
         }
     }

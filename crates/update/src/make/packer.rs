@@ -1,12 +1,11 @@
 //! Puts whole segments into objects, and writes those that the servers do not have yet.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_trust::{OBJECT_LEN_MAX, Object};
-use rayon::prelude::*;
 
 use crate::Error;
 use crate::format::{Segment, SegmentKey};
@@ -69,8 +68,8 @@ impl<'a> Packer<'a> {
 
     /// Syncs what was written, and returns all that is listed.
     pub(super) fn finish(self) -> Result<Vec<Object>, Error> {
-        let sync = |path: &PathBuf| File::options().write(true).open(path)?.sync_all();
-        self.written.par_iter().try_for_each(|path| sync(path).to("sync", path))?;
+        let sync = |path: &PathBuf| files::sync_file(&path.into()).to("sync", path);
+        files::sync_many(&self.written, || Ok(()), sync)?;
         let folders = BTreeSet::from_iter(self.written.iter().filter_map(|path| path.parent()));
         for folder in folders.into_iter().chain([self.folder]) {
             files::sync_folder(folder).to("sync", folder)?;

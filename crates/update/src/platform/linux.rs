@@ -1,4 +1,4 @@
-//! What only Linux can do: tell whether anybody at all has a file open, and sync a file system.
+//! What only Linux can do: tell whether anybody at all has a file open, or has fixed it in its place.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
@@ -26,11 +26,6 @@ const EXEC_MAX: Duration = Duration::from_millis(100);
 /// The files that are looked for, by their last names, which are the same through any mount. They are
 /// [folded](fold), since to some disks every spelling is one file, with a number of its own.
 type Sought<'a> = BTreeMap<String, Vec<&'a PathBuf>>;
-
-/// Asks for all of the file system that holds `folder` to be synced. It proves nothing of any file.
-pub(crate) fn sync_file_system(folder: &Path) -> io::Result<()> {
-    Ok(rustix::fs::syncfs(File::open(folder)?)?)
-}
 
 const FIXED: StatxAttributes = StatxAttributes::IMMUTABLE.union(StatxAttributes::APPEND);
 

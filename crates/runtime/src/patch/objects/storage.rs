@@ -47,7 +47,7 @@ impl ObjectFolder {
     fn sync_objects(&self) -> io::Result<()> {
         let is_due = |&it: &u32| self.unsynced[it as usize].swap(false, Ordering::SeqCst);
         let due = Vec::from_iter(self.wanted().filter(is_due));
-        storage::sync_many(&self.root_handle, &due, |&it| storage::sync_file(&self.current(it)))?;
+        storage::sync_many(&self.root_handle, &due, |&it| files::sync_if_file(&self.current(it)))?;
         self.sync_names(&due)
     }
 }
