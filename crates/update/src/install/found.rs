@@ -273,10 +273,14 @@ pub(super) fn settle_staged(disk: &Disk) -> Result<(), Error> {
     for path in reading::children(&disk.stage())? {
         if matches!(look(&path)?, Some(Found::File(file)) if !file.is_settled) {
             let opened = disk.place(&path).open_at_once(files::Access::Write);
-            opened.and_then(|file| file.set_modified(SystemTime::now() - 2 * TIME_STEP)).ok();
+            opened.and_then(|file| settle(&file)).ok();
         }
     }
     Ok(())
+}
+
+pub(super) fn settle(file: &File) -> io::Result<()> {
+    file.set_modified(SystemTime::now() - 2 * TIME_STEP)
 }
 
 /// Hashes nothing.

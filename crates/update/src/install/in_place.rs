@@ -1,9 +1,11 @@
 //! Begins a [rewrite](super::rewrite), once the rest of the update is sure to need nothing more.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use super::download::Supply;
 use super::finding::Finding;
+use super::found::Found;
 use super::known::Presume;
 use super::rewrite::{self, Rewrite};
 use super::survey::Survey;
@@ -52,7 +54,17 @@ impl Job<'_> {
         if presume == Presume::All {
             checked.rewritten = rewrite.unwritten_pieces();
         }
-        match rewrite.finish(disk, &checked.rewritten, self.pace) {
+        let (finished, mut untouched) =
+            disk.guards.during(|| rewrite.finish(disk, &checked.rewritten, self.pace));
+        if !untouched.is_empty() {
+            for (path, unwritten) in rewrite.unwritten_pieces() {
+                if let Some(Found::File(mut pak)) = untouched.remove(&disk.staged(&path)) {
+                    Arc::make_mut(&mut pak).pieces = unwritten;
+                    checked.staged.insert(path, Found::File(pak));
+                }
+            }
+        }
+        match finished {
             Ok(true) => self.judge_taken().map(|()| Outcome::Made(checked.into())),
             Ok(false) => self.judge_taken().map(|()| Outcome::Setback),
             // The paks are back in their places, so the game is as playable as it was.

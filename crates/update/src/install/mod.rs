@@ -29,6 +29,7 @@ mod finding;
 mod flushes;
 mod found;
 mod freeing;
+mod guards;
 mod in_place;
 mod kept_manifest;
 mod known;

@@ -62,6 +62,8 @@ pub(super) fn take(
         };
         if let Some(pieces) = trusted.get(path).filter(|_| now.inherit_after_a_move(old)) {
             now.pieces.clone_from(pieces);
+        } else {
+            disk.guards.add(&disk.place(file), old.len, disk.staged(path));
         }
         let pace = pace.untold();
         found::hash_files(

@@ -122,7 +122,7 @@ fn refusing_a_lease(paths: Vec<&PathBuf>) -> Result<Vec<&PathBuf>, Error> {
 }
 
 #[allow(unsafe_code, reason = "neither the standard library nor rustix wraps leases")]
-fn try_lease(file: &File) -> io::Result<()> {
+pub(super) fn try_lease(file: &File) -> io::Result<()> {
     const F_SETSIG: libc::c_int = 10;
     // Whoever opens the file meanwhile sends us a signal. The usual one would end the process, and
     // this one is ignored.

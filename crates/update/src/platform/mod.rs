@@ -23,7 +23,7 @@ pub(crate) use linux::*;
 pub(crate) use lsof::find_users;
 #[cfg(unix)]
 pub(crate) use unix::*;
-pub(crate) use watch::{WATCHED_MAX, Watch};
+pub(crate) use watch::{WATCHED_BYTES_MIN, WATCHED_MAX, Watch};
 #[cfg(windows)]
 pub(crate) use windows::*;
 

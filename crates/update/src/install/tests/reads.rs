@@ -148,3 +148,41 @@ fn an_error_on_any_of_the_threads_ends_the_update_and_the_next_one_finishes() {
         player.assert_holds(&[&game]);
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_rewritten_pak_is_hashed_again_only_if_somebody_else_may_have_written_to_it() {
+    use std::os::unix::fs::FileExt;
+    const LEN: usize = 2 << 20;
+    let (old, mut bytes) = (tree([("pak", file(2, LEN))]), noise(2, LEN));
+    bytes[7] ^= 1;
+    let new = tree([("pak", Node::File(bytes))]);
+    let first = release_as(&old, &[], 1, |recipe| recipe.block_len = Some(16 << 10));
+    let made = release_as(&new, &[&old], 2, |recipe| recipe.block_len = Some(16 << 10));
+    for keeps_it_open in [None, Some(false), Some(true)] {
+        let mut player = Player::with(&Tree::new());
+        player.update(&first).unwrap();
+        player.wishes.disk_max = LEN as u64 * 3 / 4;
+        let (disk, writer) = (Disk::new(player.root()).unwrap(), Mutex::new(None));
+        let has_meddled = AtomicBool::new(false);
+        player.gate = Some(Box::new(move |change, path| {
+            if let Some(keeps_it_open) = keeps_it_open
+                && (change, path) == (Change::Sync, &disk.staged("pak"))
+                && !has_meddled.swap(true, Ordering::SeqCst)
+            {
+                let pak = File::options().write(true).open(path)?;
+                pak.write_all_at(b"meddled", LEN as u64 / 2)?;
+                *writer.lock().unwrap() = keeps_it_open.then_some(pak);
+            }
+            Ok(())
+        }));
+        let reports = player.update(&made).unwrap().reports;
+        player.assert_holds(&[&new]);
+        let rewriting = |it: &Report| matches!(it, Report::Phase { phase: Phase::Rewriting, .. });
+        let read = reports.iter().skip_while(|it| !rewriting(it)).find_map(|it| match *it {
+            Report::Phase { phase: Phase::Checking, total_bytes, .. } => Some(total_bytes),
+            _ => None,
+        });
+        assert_eq!(read.unwrap() > LEN as u64 / 4, keeps_it_open.is_some());
+    }
+}
