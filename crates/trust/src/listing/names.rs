@@ -27,6 +27,9 @@ pub(super) fn objection(path: &str) -> Option<&'static str> {
 
 /// Equal for paths that differ only in case, or in how their accents are encoded.
 pub fn folded(path: &str) -> String {
+    if path.is_ascii() {
+        return path.to_ascii_uppercase();
+    }
     path.nfd().flat_map(char::to_lowercase).flat_map(char::to_uppercase).nfd().collect()
 }
 
