@@ -41,7 +41,10 @@ impl<T: Copy + Ord + Add<Duration, Output = T> + Sub<Output = Duration>> Bucket<
 
     /// Returns something that cost this much.
     pub fn give_back(&mut self, now: T, cost: Duration) {
-        self.forgive_beyond(now, self.debt(now).saturating_sub(cost));
+        // It is called for every packet, and there is hardly ever a debt.
+        if self.paid_at > now {
+            self.forgive_beyond(now, self.debt(now).saturating_sub(cost));
+        }
     }
 
     /// Takes something, unless more than `debt_max` is owed already.
