@@ -34,6 +34,12 @@ b3sum --check --quiet "$4"
 echo '{"event": "saved"}'
 """
 
+LAUNCHER_SCRIPT = """
+set -o pipefail
+cd "$(mktemp -d "$0-XXXX")"
+"$@" < /dev/null | sed -un 's/.*ready to play$/{"event": "saved"}/p'
+"""
+
 HOTFIXES = {"script": "game.lua", "pak": "0.pak"}
 
 
@@ -49,7 +55,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--gbit", type=float, help="the link's rate, if it is to have a limit")
     add("--memory-mib", type=int, help="the player's, page cache included, if it is to have a limit")
     add("--cgroup", type=Path, help="make that limit's cgroup under this one, not under our own")
-    add("--repeats", type=int, default=3, help="installs by each program")
+    add("--repeats", type=int, default=3, help="installs by each program; with 0, just one of ours")
+    add("--level", type=int, default=12, help="of the first release's compression")
+    add("--launchers", type=Path, nargs="+", help="time these example launchers by turns with the command, and nothing else")
     add("--hotfixes", nargs="*", choices=HOTFIXES, default=list(HOTFIXES), help="which to time")
     return parser.parse_args()
 
@@ -81,8 +89,9 @@ class Installs(Bench):
         self.link(args.gbit)
         self.prefix = confine(stack, args.cgroup, args.memory_mib * MIB) if args.memory_mib else []
         self.make_build(args.game_mib, args.paks)
-        run("sh", "-ec", 'tar --create -C "$0" . | zstd -12 -T0 > "$1"', self.build, self.folder / "patch.bin")
-        self.nginx = self.start_nginx(stack)
+        if args.repeats and not args.launchers:
+            run("sh", "-ec", 'tar --create -C "$0" . | zstd "-$2" -T0 > "$1"', self.build, self.folder / "patch.bin", args.level)
+            self.nginx = self.start_nginx(stack)
         self.sources, self.releases = stack.enter_context(contextlib.ExitStack()), 0
 
     def make_build(self, mib: int, paks: int) -> None:
@@ -142,14 +151,27 @@ class Installs(Bench):
         shutil.rmtree(self.game, ignore_errors=True)
         return self.time(command)
 
-    def first_installs(self, repeats: int) -> dict[str, Any]:
+    def first_installs(self, repeats: int, level: int) -> dict[str, Any]:
         rival = ["sh", "-ec", RIVAL_SCRIPT, "sh", self.folder / "cert.pem", self.game, URL, self.sums]
-        update = self.release()
+        update = self.release("--level", level)
         # A seeder hashes each generation when it first serves it, which is once in its life.
-        self.install(update)
+        first = self.install(update)
+        if not repeats:
+            return {"patchswarm": medians([first])}
         pairs = [(self.install(rival), self.install(update)) for _ in range(repeats)]
         theirs, ours = (medians(runs) for runs in zip(*pairs))
         return {"rival": theirs, "patchswarm": ours, "time_over_rival": round(ours["seconds"] / theirs["seconds"], 2)}
+
+    def with_launchers(self, launchers: Sequence[Path], repeats: int, level: int) -> dict[str, Any]:
+        """The examples take no options, so each program learns of the seeder from the origin."""
+        update = self.release("--level", level)
+        manifest, publisher = update[2], json.loads(run(self.program, "inspect", update[2], "--json"))["publisher"]
+        commands: dict[str, Words] = {"command": [self.program, "update", manifest, "--install", self.game, "--json"]}
+        for path in launchers:
+            commands[path.name] = ["bash", "-ec", LAUNCHER_SCRIPT, self.game, path.resolve(), "update", manifest, publisher, self.game]
+        self.install(update)
+        turns = [[self.install(command) for command in commands.values()] for _ in range(repeats)]
+        return {name: medians(runs) for name, runs in zip(commands, zip(*turns))}
 
     def hotfix(self, name: str, *options: str) -> dict[str, Any]:
         with open(self.build / name, "r+b") as file:
@@ -167,7 +189,10 @@ def main() -> None:
     args = parse_arguments()
     with contextlib.ExitStack() as stack:
         bench = Installs(stack, args)
-        figures = bench.first_installs(args.repeats)
+        if args.launchers:
+            print(json.dumps(bench.with_launchers(args.launchers, args.repeats, args.level)))
+            return
+        figures = bench.first_installs(args.repeats, args.level)
         for kind in args.hotfixes:
             figures[f"hotfix_to_a_{kind}"] = bench.hotfix(HOTFIXES[kind])
             if "--quick" in run(args.program, "update", "--help"):
