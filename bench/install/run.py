@@ -110,7 +110,8 @@ class Installs(Bench):
         last, out = (self.folder / f"release-{self.releases + step}" for step in (0, 1))
         self.releases += 1
         keys = ["--keys", last] if last.exists() else []
-        run(self.program, "release", self.build, "--origin", f"{SERVER_ADDRESS}:7400", "--open", "--out", out, *keys, *options)
+        said = run(self.program, "release", self.build, "--origin", f"{SERVER_ADDRESS}:7400", "--open", "--out", out, *keys, *options)
+        self.publisher = next(line.split()[1] for line in said.splitlines() if line.startswith("publisher "))
         shutil.rmtree(last, ignore_errors=True)
         self.sums.write_text(run("sh", "-ec", 'cd "$0"; b3sum -- *', self.build))
         manifest = out / "public/release.manifest"
@@ -165,7 +166,7 @@ class Installs(Bench):
     def with_launchers(self, launchers: Sequence[Path], repeats: int, level: int) -> dict[str, Any]:
         """The examples take no options, so each program learns of the seeder from the origin."""
         update = self.release("--level", level)
-        manifest, publisher = update[2], json.loads(run(self.program, "inspect", update[2], "--json"))["publisher"]
+        manifest, publisher = update[2], self.publisher
         commands: dict[str, Words] = {"command": [self.program, "update", manifest, "--install", self.game, "--json"]}
         for path in launchers:
             commands[path.name] = ["bash", "-ec", LAUNCHER_SCRIPT, self.game, path.resolve(), "update", manifest, publisher, self.game]
