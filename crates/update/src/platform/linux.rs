@@ -21,7 +21,7 @@ use super::{SOME_PROGRAM, Users, file_system_kind};
 const NETWORK_FILE_SYSTEMS: [u64; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 
 /// A launcher's child shares our descriptors from its fork until its exec, which is sooner than this.
-const EXEC_MAX: Duration = Duration::from_millis(100);
+pub(super) const EXEC_MAX: Duration = Duration::from_millis(100);
 
 /// The files that are looked for, by their last names, which are the same through any mount. They are
 /// [folded](fold), since to some disks every spelling is one file, with a number of its own.

@@ -6,6 +6,9 @@ use std::path::Path;
 #[cfg(target_os = "linux")]
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 
+#[cfg(target_os = "linux")]
+use super::linux::{EXEC_MAX, try_lease};
+
 /// Less than this is hashed sooner than a watch is ended.
 pub(crate) const WATCHED_BYTES_MIN: u64 = 1 << 20;
 
@@ -36,7 +39,10 @@ impl Watch {
 
     /// Whether the file is known to be open and mapped nowhere else.
     pub(crate) fn is_only_handle(&self, file: &File) -> bool {
-        super::linux::try_lease(file).is_ok()
+        try_lease(file)
+            .inspect_err(|_| std::thread::sleep(EXEC_MAX))
+            .or_else(|_| try_lease(file))
+            .is_ok()
     }
 
     pub(crate) fn has_seen_nothing(&self) -> bool {
