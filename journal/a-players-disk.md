@@ -50,4 +50,4 @@ We tried `cap-std` 4.0 in place of `files::Place`, and kept our own.
 | A rename that replaces nothing. | It has none. |
 | Rename a folder that is held open, as a save does. | By its source, it forbids that on Windows, where it renames and deletes by whole paths. |
 
-`get`, `update` and the state folder still each have their own durable notes.
+`get`, `update` and the state folder now share [one layer](one-hash-and-one-layer.md#one-layer-for-files).

@@ -30,7 +30,7 @@ The figures are the phases of the same runs, before and after. The download got 
   hours old at the commit, which promise 1d forbids.
 - **No hash after the renames, and no watch.** A rename moves the change time, so a write just before it that puts the modification time back would go unseen. A test shows that. Only `--quick` accepts it.
 - **A lease in place of the watch.** It would hold up a virus scanner's write for 45 s, and not only report it. On Windows, a handle that shares no writing should do the same job. That is not built.
-- **Hashing a rewritten pak only once.** Without the first hash, a rewrite could begin on a rotten pak, and then need the network. Without the second, a write to it during the rewrite would go unseen.
+- **Hashing a rewritten pak only once.** Without the first hash, a rewrite could begin on a rotten pak, and then need the network. Without the second, a write to it during the rewrite would go unseen. [A guard now sees that](one-hash-and-one-layer.md).
 
 ## Many files
 
