@@ -12,7 +12,6 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use patchswarm_runtime::files::{self, Access, Place};
 
-use super::found::{self, Found};
 use crate::platform::{WATCHED_BYTES_MIN, Watch};
 
 /// Each takes a descriptor.
@@ -30,8 +29,12 @@ struct Paks {
 }
 
 impl Guards {
-    /// Also returns what is now at the staged path of each pak that only `rewrite` has written to.
-    pub(super) fn during<T>(&self, rewrite: impl FnOnce() -> T) -> (T, BTreeMap<PathBuf, Found>) {
+    /// Also returns what `look` then finds at the staged path of each pak that only `rewrite` has written to.
+    pub(super) fn during<T, F>(
+        &self,
+        rewrite: impl FnOnce() -> T,
+        look: impl Fn(&File, &Path) -> Option<F>,
+    ) -> (T, BTreeMap<PathBuf, F>) {
         *self.paks() = Some(Paks::default());
         let result = rewrite();
         let Some(Paks { watch: Some(watch), handles }) = self.paks().take() else {
@@ -40,12 +43,11 @@ impl Guards {
         // The look comes first, so that its times show any write that the rest is too early for.
         let mut untouched =
             BTreeMap::from_iter(handles.iter().filter_map(|(path, (file, len))| {
-                found::settle(file).ok()?;
-                let found = found::look(path).ok()??;
+                let found = look(file, path)?;
                 let is_ours = same_file::Handle::from_file(file.try_clone().ok()?).ok()?
                     == same_file::Handle::from_path(path).ok()?;
                 let is_alone =
-                    is_ours && found.as_file()?.len == *len && watch.is_only_handle(file);
+                    is_ours && file.metadata().ok()?.len() == *len && watch.is_only_handle(file);
                 is_alone.then(|| (path.clone(), found))
             }));
         if !watch.has_seen_nothing() {

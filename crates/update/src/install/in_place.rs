@@ -54,8 +54,10 @@ impl Job<'_> {
         if presume == Presume::All {
             checked.rewritten = rewrite.unwritten_pieces();
         }
-        let (finished, mut untouched) =
-            disk.guards.during(|| rewrite.finish(disk, &checked.rewritten, self.pace));
+        let (finished, mut untouched) = disk.guards.during(
+            || rewrite.finish(disk, &checked.rewritten, self.pace),
+            |pak, path| found::settle(pak).ok().and_then(|()| found::look(path).ok()?),
+        );
         if !untouched.is_empty() {
             for (path, unwritten) in rewrite.unwritten_pieces() {
                 if let Some(Found::File(mut pak)) = untouched.remove(&disk.staged(&path)) {
