@@ -164,3 +164,5 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Withdrawals in the simulator](simulating-withdrawals.md)
 - [NATs in the simulator and the flow model](simulating-nats.md)
 - [Charging simulated peers for processor time](charging-for-processor-time.md)
+
+[Rules that were taken out again](rules-taken-out-again.md) says why the latest rules for scans, shares and introductions are not in the product.

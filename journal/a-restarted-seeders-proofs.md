@@ -1,5 +1,7 @@
 # A restarted seeder's proofs
 
+> **Not in the product.** These changes to the protocol's rules were [taken out again](rules-taken-out-again.md).
+
 In [a run of 25,000 players](fifty-thousand.md), some seeders got their keys up to 4 s late for half a minute after another region's servers had failed.
 
 **Wrong guess:** that their loops were on time, and their lines full of calls. The records of four seeders show otherwise.

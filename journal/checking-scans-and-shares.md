@@ -85,3 +85,8 @@ These were judged by reading.
 | The simulator's budget of scans | Yes. It has the same limits with the pace off, and the pace has its own test. |
 | The tests of regions | Yes. Their player now has a near source, as the rule needs, and a new test has none. |
 | Three tests of kept proofs | Stricter. Each proof must be in memory, where the disk used to do. |
+
+## After the changes to the disk
+
+At `a731b39e`, all the situations held, and so did histories 88647, 88649 and 88650. **88648 broke 4e:** a player left without judging a bad block. That is not traced.
+The new rules for scans and shares were [taken out](rules-taken-out-again.md) afterwards.

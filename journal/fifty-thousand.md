@@ -88,3 +88,5 @@ The ten late proofs were all owed by players of the failed region, within 15 s o
 One guess is the fix's own cost: an origin now names listed seeders that are down.
 
 We did not run `kestrel-50k` again. With 26 peers a core in place of 15, it could not have kept the promises that this run broke.
+
+Of that build's changes, all but the reading of proofs were [taken out again](rules-taken-out-again.md). What is left has not run at this size.

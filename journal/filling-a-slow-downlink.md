@@ -1,5 +1,7 @@
 # Filling a slow downlink
 
+> **Not in the product.** These changes to the protocol's rules were [taken out again](rules-taken-out-again.md).
+
 [Near first](near-first.md) took `slow-last` from a score of 1.64 to 1.79, and its slow lines' median wait from 100 s to 107.
 **The slow lines' wait is mended. The score is not.** All figures are simulated, one run each, on `ac2cdf52` with only these changes.
 We tuned on seed 1 of a sixteenth of `slow-last` without its attackers. The commit "Try rules that fill a slow downlink, behind variables" has that launch, the probe and the trials.

@@ -1,5 +1,7 @@
 # Who waits longest on home networks
 
+> **Not in the product.** These changes to the protocol's rules were [taken out again](rules-taken-out-again.md).
+
 `home-networks` scored 1.65, against a target of 1.35 and a floor of 1.14. **The target is still missed.** Figures here are simulated, on the seeds that we tuned on,
 and runs of one setting differ by up to 0.1. [Performance](../docs/performance.md) has the fresh seeds.
 

@@ -9,10 +9,10 @@ Found as new. Severity S2. Partly mended.
 **Cause.** [Inferred from four seeders' records and the code](../a-restarted-seeders-proofs.md). An origin named only the few seeders that had called it, among them those that had just restarted.
 A restarted seeder read each proof that it was asked for from its disk, and its loop waited meanwhile.
 
-**Fix.** The loop no longer waits for those reads, and a source keeps what it has read. With a list of more than 128 seeders, an origin names any of them.
+**Fix.** The loop no longer waits for those reads, and a source keeps what it has read. An origin that names any listed seeder was [tried](../rules-taken-out-again.md).
 
-**Test.** `a_restarted_source_goes_on_while_it_reads_a_proof_that_is_asked_for` and `an_origin_spreads_a_crowd_over_the_list_and_not_over_the_few_seeders_that_have_called_it`.
+**Test.** `a_restarted_source_goes_on_while_it_reads_a_proof_that_is_asked_for`.
 
-**Cost.** An origin may name a listed seeder that is down.
+**Cost.** None.
 
-**Still open.** When half of a large launch's servers fail at once, a few of their players are late in fetching a proof: ten of 25,000 took up to 2.7 key intervals, not 2. The cause is not traced. That failure delayed no expulsion in the same run.
+**Still open.** After half of a large launch's servers had failed at once, expulsion took up to four key intervals. One of two likely causes is mended. In a trial with both mended, ten players of 25,000 were late in fetching a proof.

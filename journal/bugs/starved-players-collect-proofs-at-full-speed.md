@@ -1,6 +1,6 @@
 # Players that are short of processor time collect proofs at full speed
 
-Found as new. Severity S2. Partly mended.
+Found as new. Severity S2. Open.
 
 **Found by.** [A run of 50,000 real players](../fifty-thousand.md#50000-peers-do-not-fit-on-2048-cores) on machines that were too few.
 
@@ -9,10 +9,10 @@ Found as new. Severity S2. Partly mended.
 **Cause.** Inferred from sixteen peers' records. A player collected the proofs that nobody waits for, one after another, while neither its downlink nor the giver's uplink was full (`justice/proofs/collecting.rs`).
 Without processor time no line is ever full, so collecting took the little that there was.
 
-**Fix.** For an interval after a timer has been 100 ms late, a player collects only within its small share. Its loop also no longer waits while it reads a proof for a neighbour.
+**Fix.** None yet. Collecting only within the small share while timers are late was [tried](../rules-taken-out-again.md).
 
-**Test.** `culprits_without_end_take_little_of_a_starved_processor`.
+**Test.** That trial has one.
 
-**Cost.** Such a player takes as long to hold every proof as one whose line is full.
+**Cost.** None.
 
-**Still open.** When most players lacked processor time while a thousand polluters were convicted, downloads crawled for minutes, and expulsions were late. The likely cause is mended, but no run of that size has confirmed it.
+**Still open.** When most players lacked processor time while a thousand polluters were convicted, downloads crawled for minutes, and expulsions were late.

@@ -51,7 +51,7 @@ pub use descriptors::raise_descriptor_limit;
 pub use error::BindError;
 pub use event::{Event, Events};
 pub use nap::{runtime, server_runtime};
-pub use nat::{pace as scan_pace, spare_addresses, usable_addresses};
+pub use nat::{spare_addresses, usable_addresses};
 pub use network::{Connection, Network};
 pub use panics::abort_on_fatal_panics;
 pub use patchswarm_pacing::Lane;

@@ -8,10 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{
-    pace::{ScanPace, Side},
-    signal::Kind,
-};
+use super::signal::Kind;
 use crate::socket::PORTS;
 
 /// What scans may cost a peer behind one kind of NAT, in mappings.
@@ -40,6 +37,13 @@ const PROBE_BITS: f64 = 560.0;
 /// No scan begins while those under way are expected to take this long, since all would time out.
 const BACKLOG_MAX: Duration = Duration::from_millis(1500);
 
+/// Our end of a call.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Side {
+    Caller,
+    Callee,
+}
+
 #[derive(Default)]
 pub(super) struct Budget {
     /// When each batch was sent, its size, and our end of its call.
@@ -50,7 +54,6 @@ pub(super) struct Budget {
     free_at: Option<Instant>,
     /// The time between probes that leaves half of the uplink to the links.
     uplink_gap: Duration,
-    pub(super) pace: ScanPace<Instant>,
 }
 
 /// Mappings, by our end of the call.

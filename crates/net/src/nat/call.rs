@@ -1,15 +1,19 @@
 //! The caller's part: finding the path on which to start the handshake.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures_util::future::join_all;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{
     Nat,
+    budget::Side,
     introducers::{Introducer, ask},
-    pace::{RELAY_DELAY, Side},
-    probing::{Attempt, Heard, has_few_links, repeat},
+    probing::{Attempt, Heard, repeat},
     reachable,
     signal::{Cookie, Key, Request, Signal, Token, Way},
     tunnel,
@@ -22,6 +26,10 @@ const CALL_MAX: Duration = Duration::from_secs(3);
 const CALL_PAUSE: Duration = Duration::from_millis(400);
 /// The repeat that goes to every introducer, since the callee may have found another home.
 const ASK_ALL_AT: u32 = 2;
+
+/// A peer with this many direct links does not burden a relay just because a scan has missed or
+/// must wait. It gives the dial up, and a later one tries again.
+const DIRECT_LINKS_ENOUGH: usize = 3;
 
 /// Takes no time if the peer is not behind a NAT, and our UDP works. If that `is_suspect`, TCP is
 /// tried too, and takes over unless UDP answers first.
@@ -76,13 +84,10 @@ async fn meet(nat: &Arc<Nat>, peer: &Key, address: Address, mut home: Introducer
             return Some(path);
         }
         known.clear();
-        let needs_relay = || least < Way::Relay && has_few_links(nat);
-        if permit.way == Way::Busy && needs_relay() {
-            sleep(RELAY_DELAY).await;
-        }
+        let is_needy = nat.direct_links.load(Relaxed) < DIRECT_LINKS_ENOUGH;
         least = match permit.way {
             Way::Punch if least == Way::Punch => Way::Scan,
-            Way::Scan | Way::Busy if needs_relay() => Way::Relay,
+            Way::Scan | Way::Busy if least < Way::Relay && is_needy => Way::Relay,
             _ => return None,
         };
     }

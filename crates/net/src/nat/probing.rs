@@ -9,7 +9,7 @@ use std::{
     convert::Infallible,
     future::pending,
     net::SocketAddr,
-    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
@@ -20,11 +20,9 @@ use tokio::{
 
 use super::{
     Nat,
-    budget::Reservation,
+    budget::{Reservation, Side},
     introducers::Introducer,
-    leave, lock,
-    pace::Side,
-    send,
+    leave, lock, send,
     signal::{Key, Kind, Nonce, Permit, Signal, Way},
     surroundings::is_global,
 };
@@ -46,10 +44,6 @@ const BATCH_PAUSE: (Duration, Duration) = (Duration::from_millis(8), Duration::f
 
 /// The pause after the first probe of a known address. It doubles up to the most.
 const REPEAT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(500));
-
-/// A peer with this many direct links does not burden a relay just because a scan has missed or
-/// must wait. It gives the dial up, and a later one tries again.
-const DIRECT_LINKS_ENOUGH: usize = 3;
 
 /// Who waits for news of each attempt.
 #[derive(Default)]
@@ -75,17 +69,11 @@ impl Attempts {
     }
 }
 
-pub(super) fn has_few_links(nat: &Nat) -> bool {
-    nat.direct_links.load(Relaxed) < DIRECT_LINKS_ENOUGH
-}
-
 impl Side {
     pub(super) fn may_scan(self, nat: &Nat) -> bool {
         let own = nat.introducers.reach().kind;
         let speed = nat.lines.pacer(Line::Internet).uplink_speed();
-        let (mut budget, now) = (lock(&nat.budget), Instant::now());
-        budget.pace.allows(now, self, has_few_links(nat))
-            && budget.on_uplink(speed).has_room(now, self, own)
+        lock(&nat.budget).on_uplink(speed).has_room(Instant::now(), self, own)
     }
 }
 
@@ -109,11 +97,7 @@ impl Attempt {
     ) -> impl Future<Output = Option<Path>> {
         let (nat, is_scan) = (&self.nat, permit.way == Way::Scan);
         let own = nat.introducers.reach().kind;
-        self.reservation = is_scan.then(|| {
-            let mut budget = lock(&nat.budget);
-            budget.pace.count(Instant::now(), side);
-            budget.begin(side, own)
-        });
+        self.reservation = is_scan.then(|| lock(&nat.budget).begin(side, own));
         async move {
             let Self { nat, nonce, heard, reservation } = &mut self;
             let (paths, patience) = match permit.way {

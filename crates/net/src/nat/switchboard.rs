@@ -14,8 +14,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     Nat,
+    budget::Side,
     introducers::{Introducer, ask},
-    pace::Side,
     probing::{Attempt, Heard},
     rendezvous::{Keeper, Rendezvous, Route},
     sending::send_answer,

@@ -86,12 +86,6 @@ impl Conduct {
         (paid / f64::from(taken)).min(1.0).powi(EXCESS_POWER).max(SHARE_LEAST)
     }
 
-    /// Whether this peer's useful blocks pay for all that it has taken.
-    pub(crate) fn has_paid(&self, peer: &PeerId) -> bool {
-        let trade = self.records.peek(peer).map(|it| it.trade).unwrap_or_default();
-        TAKEN_PER_GIVEN * f64::from(trade.given) > f64::from(trade.taken)
-    }
-
     /// How many players it takes to fill an uplink that carries so many `copies` in the usual wait.
     ///
     /// Each can take a block only once, and has most from elsewhere, so a fast uplink needs many.

@@ -14,7 +14,7 @@ impl Node {
         let suspended = evidence.culprits.list(cx, &names);
         if !suspended.is_empty() {
             let lacked = Vec::from_iter(suspended.iter().copied().map(CulpritId::Key));
-            evidence.proofs.listed(cx, &lacked, Some(link), routes);
+            evidence.proofs.listed(cx, &lacked, routes);
             self.suspend(&suspended);
         }
     }
@@ -29,7 +29,7 @@ impl Node {
         evidence.proofs.identified(&proven);
         let proven = BTreeSet::from_iter(proven.into_iter().map(|(name, _)| name));
         let lacked = Vec::from_iter(ids.iter().filter(|name| !proven.contains(name)));
-        evidence.proofs.listed(cx, &lacked, Some(link), routes);
+        evidence.proofs.listed(cx, &lacked, routes);
 
         let accused = evidence.accusations.signers().chain(evidence.suspects.signers());
         let met = mesh.known_keys().chain(accused).filter(|key| ids.find(key).is_some());

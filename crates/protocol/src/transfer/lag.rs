@@ -63,14 +63,6 @@ const SLOWEST_FROM: f64 = 2.0;
 const POWER: i32 = 50;
 pub(super) const SHARES: (f64, f64) = (1.0 / 8.0, 4.0);
 
-/// By that power nearly half of all takers get the largest share, so the last of them never catch up.
-/// A downloading player grades its shares instead: they rise evenly from the median taker to the one at
-/// this quantile, who gets so many times as much.
-const GRADED_TOP: (f64, f64) = (0.9, 8.0);
-
-/// The least and the most that count as that taker's lag, since a few liars can set it.
-const TOP_LAGS: (f64, f64) = (1.028, 1.4);
-
 /// An honest player states no greater lag than this, which already earns the largest share.
 const LAG_MAX: f64 = 2.0;
 
@@ -118,7 +110,7 @@ pub struct Forecast {
     pub solo: f64,
 }
 
-/// What is usual among one sender's takers. A few liars cannot set any of it but `top_lag`.
+/// What is usual among one sender's takers. A few liars cannot set any of it.
 #[derive(Clone, Copy, Debug)]
 pub struct Usual {
     pub(super) wait: f64,
@@ -128,8 +120,6 @@ pub struct Usual {
     common: f64,
     /// A wait over the fair one.
     stretch: f64,
-    /// See [`GRADED_TOP`].
-    top_lag: f64,
 }
 
 impl Usual {
@@ -143,17 +133,11 @@ impl Usual {
         let limited = takers.iter().filter(|it| it.wait < it.solo * LIMITED_BELOW).count();
         let part = (limited as f64 / takers.len() as f64).powi(SLACK_POWER);
         let slack = SLACK.0 + (SLACK.1 - SLACK.0) * part;
-        let mut usual = Self {
-            wait: quantile(0.5, &|it| it.wait)?,
-            slack,
-            common: 0.0,
-            stretch: 1.0,
-            top_lag: 1.0,
-        };
+        let mut usual =
+            Self { wait: quantile(0.5, &|it| it.wait)?, slack, common: 0.0, stretch: 1.0 };
         usual.common =
             quantile(CONTENT_MIN, &|it| if it.wait < it.solo * slack { 0.0 } else { it.wait })?;
         usual.stretch = quantile(0.5, &|it| it.wait / usual.fair_wait(it))?;
-        usual.top_lag = quantile(GRADED_TOP.0, &|it| usual.lag(it))?.clamp(TOP_LAGS.0, TOP_LAGS.1);
         Some(usual)
     }
 
@@ -176,19 +160,9 @@ impl Usual {
     /// one who really takes that long needs little at a time. But it falls no lower than the least,
     /// since liars who are the majority decide what is usual.
     pub fn share_for(&self, taker: Forecast) -> f64 {
-        self.bounded(taker, self.lag(taker).powi(POWER), SHARES.1)
-    }
-
-    /// The same at a player that still needs blocks.
-    pub(super) fn graded_share_for(&self, taker: Forecast) -> f64 {
         let lag = self.lag(taker);
-        let share =
-            if lag > 1.0 { GRADED_TOP.1.powf(lag.log(self.top_lag)) } else { lag.powi(POWER) };
-        self.bounded(taker, share, GRADED_TOP.1)
-    }
-
-    fn bounded(&self, taker: Forecast, share: f64, most: f64) -> f64 {
-        share.min(most * self.wait_max(taker.solo) / taker.wait).clamp(SHARES.0, most)
+        let share = lag.powi(POWER).min(SHARES.1 * self.wait_max(taker.solo) / taker.wait);
+        share.clamp(SHARES.0, SHARES.1)
     }
 }
 

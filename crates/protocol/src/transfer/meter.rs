@@ -46,11 +46,6 @@ impl Meter {
         }
     }
 
-    /// Until it has, the rate is too low.
-    pub(super) fn has_sample(&self) -> bool {
-        !self.samples.is_empty()
-    }
-
     /// Blocks a second.
     pub(super) fn rate(&self) -> f64 {
         self.best

@@ -94,10 +94,10 @@ pub(super) fn time_to_deadline(cx: &Context) -> Option<Duration> {
     Some(Duration::from_millis(cx.manifest.terms().deadline?.due_ms.saturating_sub(cx.wall_ms)))
 }
 
-/// How far a download is behind a steady rate, in bytes or in blocks.
+/// How many bytes a download is behind a steady rate.
 #[derive(Default)]
 pub(super) struct Debt {
-    amount: f64,
+    bytes: f64,
     /// When that was worked out, and how many were missing then.
     last: Option<(Time, f64)>,
 }
@@ -107,9 +107,9 @@ impl Debt {
     pub(super) fn advance(&mut self, now: Time, missing: f64, rate: f64, most: f64) -> f64 {
         if let Some((then, missing_then)) = self.last.replace((now, missing)) {
             let more = rate * (now - then).as_secs_f64() - (missing_then - missing);
-            self.amount = (self.amount + more).clamp(0.0, most);
+            self.bytes = (self.bytes + more).clamp(0.0, most);
         }
-        self.amount
+        self.bytes
     }
 }
 

@@ -141,14 +141,6 @@ fn culprits_without_end_take_little_of_a_full_downlink() {
     assert!((32..=32 + 3 * 10).contains(&rig.proofs.len()), "{}", rig.proofs.len());
 }
 
-/// Its downlink is never full, but its loop stands still for half of the twenty intervals.
-#[test]
-fn culprits_without_end_take_little_of_a_starved_processor() {
-    assert_eq!(beside_culprits_while(|_| {}).proofs.len(), 400);
-    let rig = beside_culprits_while(|rig| rig.pause(INTERVAL / 4));
-    assert!((32..=32 + 3 * 20).contains(&rig.proofs.len()), "{}", rig.proofs.len());
-}
-
 /// It has only the eager ones: 32 at first, and then one in each interval.
 #[test]
 fn culprits_without_end_take_less_of_a_paused_players() {

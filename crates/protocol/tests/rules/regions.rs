@@ -8,7 +8,6 @@ use patchswarm_protocol::{Input, Role};
 use patchswarm_trust::PeerId;
 
 use crate::keyed_player;
-use crate::paced::say_serving;
 use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, OWN_PEER, Rig, id};
 
 const NEAR: Range<Name> = 100..103;
@@ -65,10 +64,9 @@ impl Rig {
     }
 }
 
-/// It has dialled holders in its own region and in another. Its origin is near.
+/// It has dialled holders in its own region and in another.
 fn player() -> Rig {
     let mut rig = keyed_player(100);
-    say_serving(&mut rig, ORIGIN, true);
     for name in NEAR.chain(FAR) {
         rig.link_at(name, if NEAR.contains(&name) { NEAR_MS } else { FAR_MS }, true);
         rig.say(name, Message::Have((0..100).map(|generation| (generation, 32)).collect()));
@@ -86,16 +84,6 @@ fn far_neighbours_are_asked_only_by_a_player_that_is_behind() {
     let mut rig = player();
     assert_eq!(rig.trade(6, LONG_WAIT_MS, |_| true), 0);
     assert!(rig.trade(1, SHORT_WAIT_MS, |_| true) > FAR.len());
-}
-
-#[test]
-fn a_player_whose_sources_are_all_far_spares_no_far_neighbour() {
-    let mut rig = player();
-    rig.hang_up(ORIGIN);
-    rig.link_at(ORIGIN, FAR_MS, true);
-    rig.key_round(ORIGIN);
-    say_serving(&mut rig, ORIGIN, true);
-    assert!(rig.trade(6, LONG_WAIT_MS, |_| true) > FAR.len());
 }
 
 #[test]

@@ -300,17 +300,3 @@ fn idle_liars_cannot_take_an_honest_share_below_the_least() {
     }
     assert!(honest >= 1000 / 33, "{honest} blocks of 1,000");
 }
-
-#[test]
-fn only_a_taker_that_gives_blocks_gets_over_four_times_the_usual_share_of_a_player() {
-    let mut rig = keyed_player(100);
-    rig.link_holder(HONEST);
-    (0..64).for_each(|_| assert_eq!(rig.upload(HONEST, 1, Flaw::None), 1));
-    TAKERS.take(8).chain([ATTACKER]).for_each(|name| assert!(rig.link(name)));
-    TAKERS.take(8).for_each(|name| rig.say(name, Message::ExpectedWait(60_000)));
-    [HONEST, ATTACKER].into_iter().for_each(|name| rig.say(name, Message::ExpectedWait(90_000)));
-    rig.wait(INTERVAL / 2);
-    let shares =
-        [TAKERS.start, ATTACKER, HONEST].map(|name| rig.shares[&rig.link_to(name).unwrap()]);
-    assert_eq!(shares, [1.0, 4.0, 8.0]);
-}

@@ -164,20 +164,6 @@ fn a_prompt_sender_keeps_its_place_on_a_full_line_beside_a_crowd_of_silent_ones(
 }
 
 #[test]
-fn requests_that_stand_at_slow_neighbours_keep_no_prompt_one_from_being_asked() {
-    let mut rig = player_with_block_cost(40, true, 16 << 10);
-    let mut prompt = Holder::link(&mut rig, HONEST, millis(100), millis(20));
-    let slow = |name| Holder::link(&mut rig, name, millis(4500), millis(20));
-    let mut slow = Vec::from_iter((100..115).map(slow));
-    run(&mut rig, seconds(20), |rig| {
-        rig.give(Input::DownlinkFull);
-        slow.iter_mut().chain([&mut prompt]).for_each(|holder| holder.step(rig));
-    });
-    // The prompt one can send 200, and the others 60 between them.
-    assert!(received(&rig) > 250, "{} blocks came", received(&rig));
-}
-
-#[test]
 fn a_narrow_line_that_has_room_is_filled_though_silent_senders_hold_its_places() {
     let mut rig = player(8, true);
     rig.give(Input::DownlinkLimit(Some(190_000)));

@@ -5,11 +5,9 @@
 //! not sent one by one: the callee draws how many it takes, and both ends pay for that many.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
-use patchswarm_net::scan_pace::{RELAY_DELAY, ScanPace, Side};
 use patchswarm_protocol::wire::{Address, Home};
-use patchswarm_protocol::{Input, LinkId, Time};
+use patchswarm_protocol::{Input, LinkId};
 use patchswarm_scenario::{Crossing, Nat, PeerIndex};
 use patchswarm_trust::PeerId;
 use rand::RngExt;
@@ -59,9 +57,14 @@ pub(crate) struct Meetings {
     calls: BTreeMap<LinkId, Meeting>,
     /// When each scan began, the mappings that it opened, and our end of its call.
     scans: VecDeque<(Nanos, usize, Side)>,
-    pub(super) pace: ScanPace<Time>,
     /// Paces the probes.
     probing: Line,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Side {
+    Caller,
+    Callee,
 }
 
 struct Meeting {
@@ -124,35 +127,12 @@ impl Net {
             }
             Signal::Permit { number, home, way } => {
                 self.meetings.calls.get_mut(&number)?.is_answered = true;
-                if matches!(way, Way::Busy) && self.has_few_links() {
-                    self.agenda.add(
-                        now + RELAY_DELAY.as_nanos() as Nanos,
-                        Due::Declined(number, from, home),
-                    );
-                } else {
-                    self.follow_permit(number, from, home, way, now);
-                }
+                let (after, route) = self.outcome(from, home, way, now);
+                let held_up = self.pay_for_probes(from, way, Side::Caller, now);
+                self.agenda.add(now + after + held_up, Due::Met(number, route));
             }
         }
         Some(())
-    }
-
-    pub(super) fn follow_permit(
-        &mut self,
-        number: LinkId,
-        callee: PeerIndex,
-        home: u32,
-        way: Way,
-        now: Nanos,
-    ) {
-        let (after, route) = self.outcome(callee, home, way, now);
-        let held_up = self.pay_for_probes(callee, way, Side::Caller, now);
-        self.agenda.add(now + after + held_up, Due::Met(number, route));
-    }
-
-    fn has_few_links(&self) -> bool {
-        let direct = self.links.values().filter(|link| link.state == State::Open && !link.relayed);
-        direct.count() < DIRECT_LINKS_ENOUGH
     }
 
     /// A caller asks all origins in the end, but only the listed seeder that it was told of.
@@ -195,7 +175,8 @@ impl Net {
             Way::Busy => Some(0),
             Way::Relay => None,
         };
-        let is_needy = scanned_for.is_none() || self.has_few_links();
+        let direct = self.links.values().filter(|link| link.state == State::Open && !link.relayed);
+        let is_needy = scanned_for.is_none() || direct.count() < DIRECT_LINKS_ENOUGH;
         let Some(detour) = self.map.detour(self.host, home, callee, now).filter(|_| is_needy)
         else {
             return (scanned_for.unwrap_or(0), None);
@@ -208,12 +189,10 @@ impl Net {
 
     fn may_scan(&mut self, side: Side, now: Nanos) -> bool {
         let (most, needed) = BUDGETS[usize::from(self.map.nat(self.host) == Nat::Symmetric)];
-        let is_due = self.meetings.pace.allows(reading(now), side, self.has_few_links());
         let scans = &mut self.meetings.scans;
         scans.retain(|&(at, ..)| now - at < MAPPING_LIFE);
         let held = |by: Side| scans.iter().filter(|it| it.2 == by).map(|it| it.1).sum::<usize>();
-        is_due
-            && self.meetings.probing.queue(now) < BACKLOG_MAX
+        self.meetings.probing.queue(now) < BACKLOG_MAX
             && held(Side::Caller) + held(Side::Callee) + needed <= most
             && (side == Side::Caller || held(Side::Callee) + needed <= most * 3 / 4)
     }
@@ -227,7 +206,6 @@ impl Net {
             if self.map.nat(self.host) == Nat::Symmetric { PORTS_OPENED } else { SCANNED_MAX };
         let batches = (1..=most).step_by(BATCH).take_while(|&it| time_for_probes(it) <= ends_after);
         let probes = batches.count() * BATCH;
-        self.meetings.pace.count(reading(now), side);
         self.meetings.scans.push_back((now, probes, side));
         let mut left_at = now;
         for _ in 0..probes / BATCH {
@@ -289,22 +267,12 @@ impl Net {
 impl Meetings {
     pub(super) fn new(up_mbit: f64) -> Self {
         let probing = Line::new(PROBING_MAX.0.min(up_mbit * PROBING_MAX.1));
-        Self {
-            calls: BTreeMap::new(),
-            scans: VecDeque::new(),
-            pace: ScanPace::default(),
-            probing,
-            calls_by_origins: 0,
-        }
+        Self { calls: BTreeMap::new(), scans: VecDeque::new(), probing, calls_by_origins: 0 }
     }
 
     pub(super) fn forget(&mut self, peer: PeerId) {
         self.calls.retain(|_, meeting| meeting.peer != peer);
     }
-}
-
-fn reading(now: Nanos) -> Time {
-    Time::ZERO + Duration::from_nanos(now)
 }
 
 /// How long after a scan's first probe this one goes.

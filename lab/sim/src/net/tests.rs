@@ -278,34 +278,19 @@ fn symmetric_nats_meet_only_through_a_relay_which_limits_them() {
     assert!(numbers.len() == 16 && (4 * SECOND..6 * SECOND).contains(&(last_at - start)));
 }
 
-/// The links that twenty dials in twenty seconds bring, in each of forty rounds.
-fn links_by_scans(is_paced: bool) -> Vec<usize> {
+#[test]
+fn a_cone_and_a_symmetric_nat_meet_only_as_often_as_their_budgets_allow() {
     let carrier = "[[group]]\nname = 'c'\nrole = 'player'\ncount = 1\nup_mbit = 10\ndown_mbit = 10";
     let mut bench = Bench::new(10.0, &format!("nat = 'cone'\n{carrier}\nnat = 'symmetric'"));
     bench.run_for(SECOND);
     let mut links_from_twenty_dials = || {
-        let dial = |_| {
-            if !is_paced {
-                bench.nets.iter_mut().for_each(|net| net.meetings.pace = Default::default());
-            }
-            bench.dial_within(1, 4, Some(0), SECOND)
-        };
+        let dial = |_| bench.dial_within(1, 4, Some(0), SECOND);
         let links = (0..20).filter_map(dial).count();
         bench.run_for(31 * SECOND);
         links
     };
-    (0..40).map(|_| links_from_twenty_dials()).collect()
-}
-
-#[test]
-fn a_caller_keeps_half_of_its_scans_for_later() {
-    assert_eq!(links_by_scans(true).into_iter().max(), Some(5));
-}
-
-#[test]
-fn a_cone_and_a_symmetric_nat_meet_only_as_often_as_their_budgets_allow() {
     // A scan opens 16 to 1,024 mappings by chance, so only the mean of many rounds is known.
-    let rounds = links_by_scans(false);
+    let rounds: Vec<_> = (0..40).map(|_| links_from_twenty_dials()).collect();
     assert!((40 * 6..=40 * 9).contains(&rounds.iter().sum::<usize>()), "{rounds:?}");
 }
 

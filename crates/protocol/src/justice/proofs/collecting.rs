@@ -2,7 +2,7 @@
 //! can make it let a culprit in again.
 //!
 //! Both ends give this a small share of their lines, and every other proof comes out of that share
-//! first. Where both lines and our processor have room, proofs also follow each other one at a time.
+//! first. Where neither line has anything else to do, proofs also follow each other one at a time.
 //! A few new proofs cannot wait for that, since so few disks hold them. They are collected eagerly.
 //! A request is only a wish: nothing is owed or searched for on its account.
 
@@ -48,9 +48,6 @@ pub(super) struct Collection {
     is_answered: bool,
     /// Requests in a row that have not been answered, counted from the last to a nearer neighbour.
     misses: u8,
-    /// The neighbour that brought the latest word of a culprit. Of the nearer ones it is asked first:
-    /// anyone can claim a short route, but this one has shown that evidence comes through it.
-    informant: Option<LinkId>,
     downlink: Share,
     eager: Allowance,
     eager_until: Time,
@@ -58,10 +55,7 @@ pub(super) struct Collection {
 
 impl Collection {
     /// The newest go first: theirs are the proofs that few disks hold yet.
-    pub(super) fn listed(&mut self, cx: &Context, names: &[CulpritId], from: Option<LinkId>) {
-        if !names.is_empty() {
-            self.informant = from;
-        }
+    pub(super) fn listed(&mut self, cx: &Context, names: &[CulpritId]) {
         self.eager_until = cx.now + cx.interval * EAGER_INTERVALS;
         if self.lacked.len() == 0 || self.is_eager(cx) {
             self.ask_at = cx.now;
@@ -88,29 +82,19 @@ impl Proofs {
 
     /// Asks a neighbour for some of the proofs that we lack. Those that it does not send come up
     /// again later, for another. Our downlink has lately carried so many `blocks` in an interval.
-    /// If that or our processor `is_busy`, we keep to the share.
     pub(crate) fn collect(
         &mut self,
         cx: &mut Context,
         culprits: &Culprits,
         routes: &Routes,
         blocks: u32,
-        is_busy: bool,
+        is_downlink_full: bool,
     ) {
         let is_eager = self.collection.is_eager(cx);
-        let Collection {
-            lacked,
-            ask_at,
-            asked,
-            is_answered,
-            misses,
-            informant,
-            downlink,
-            eager,
-            ..
-        } = &mut self.collection;
+        let Collection { lacked, ask_at, asked, is_answered, misses, downlink, eager, .. } =
+            &mut self.collection;
         downlink.set_carried(cx, blocks);
-        let goes_on = *is_answered && (is_eager || !is_busy) && self.wanted.is_empty();
+        let goes_on = *is_answered && (is_eager || !is_downlink_full) && self.wanted.is_empty();
         if (cx.now < *ask_at && !goes_on) || culprits.count_proven() >= COLLECTED_MAX {
             return;
         }
@@ -138,10 +122,7 @@ impl Proofs {
         let sources = others.clone().filter(|(_, it)| it.is_source).map(|it| *it.0);
         let looks_up = is_eager && *misses >= MISSES_MAX;
         let nearer = others.map(|it| *it.0).filter(|&it| looks_up && routes.is_nearer(cx, it));
-        let mut nearer = Vec::from_iter(nearer);
-        if let Some(informant) = informant.take_if(|it| giver.is_none() && nearer.contains(it)) {
-            nearer = vec![informant];
-        }
+        let nearer = Vec::from_iter(nearer);
         let link = giver
             .or_else(|| origins.choose(&mut cx.rng))
             .or_else(|| nearer.choose(&mut cx.rng).copied())

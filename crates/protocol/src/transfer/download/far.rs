@@ -8,7 +8,6 @@ use std::time::Duration;
 use super::Download;
 use crate::context::Context;
 use crate::transfer::lag::LIMITED_BELOW;
-use crate::transfer::pace::Debt;
 use crate::transfer::{FULL, Gate, Inventory};
 use crate::{LinkId, Role, Time};
 
@@ -16,10 +15,8 @@ use crate::{LinkId, Role, Time};
 /// and at its start, when forecasts are rough and there is time to catch up.
 const LAG_MAX: (f64, f64) = (1.02, 1.1);
 
-/// A region with no source lives on what it takes from the others, and its forecasts show too late that
-/// it has taken too little. So keeping up also takes so many near sources: with a forecast, and for a
-/// newcomer, which has none.
-const NEAR_SOURCES_MIN: (usize, usize) = (1, 2);
+/// A newcomer has no forecast, and goes by whether it has so many sources in its region.
+const NEAR_SOURCES_MIN: usize = 2;
 
 /// A far neighbour with no more takers than this has uplink to spare, so to leave it idle helps nobody else.
 const IDLE_TAKERS: u8 = 3;
@@ -46,16 +43,20 @@ pub(super) struct Sparing {
     unneeded: usize,
     step_at: Time,
     /// The blocks by which we are behind a full downlink.
-    behind: Debt,
+    behind: f64,
+    /// When we last looked, and how many blocks were missing then.
+    last: (Time, f64),
 }
 
 impl Sparing {
     /// `capacity` is in blocks a second, while the downlink is full.
     fn follow_downlink(&mut self, now: Time, missing: f64, capacity: Option<f64>) {
+        let (at, missing_before) = std::mem::replace(&mut self.last, (now, missing));
         let rate = capacity.unwrap_or(0.0) * FULL_PART;
         let slack = rate * SLACK.0 + SLACK.1;
-        let behind = self.behind.advance(now, missing, rate, slack * 1.5);
-        match capacity.is_some() && behind < slack {
+        let lost = rate * (now - at).as_secs_f64() - (missing_before - missing);
+        self.behind = (self.behind + lost).clamp(0.0, slack * 1.5);
+        match capacity.is_some() && self.behind < slack {
             true if now >= self.step_at => {
                 (self.unneeded, self.step_at) = (self.unneeded + 1, now + STEP.0)
             }
@@ -102,8 +103,6 @@ impl Download {
             && gate.reserved().is_none()
             && missing > self.outlook.speed.rate() * LAST_SECONDS;
         let left = missing / f64::from(cx.wanted.max(1) * u32::from(FULL));
-        let sources = self.suppliers.values().filter(|it| it.role != Role::Player);
-        let near_sources = sources.filter(|it| !it.is_far && it.serving).count();
         let keeps_up = match lag {
             // What a full downlink loses, it can never make up.
             _ if f64::from(self.expected_wait_ms) / 1e3
@@ -112,11 +111,11 @@ impl Download {
             {
                 false
             }
-            Some(lag) => {
-                near_sources >= NEAR_SOURCES_MIN.0
-                    && lag <= LAG_MAX.0 + (LAG_MAX.1 - LAG_MAX.0) * left
+            Some(lag) => lag <= LAG_MAX.0 + (LAG_MAX.1 - LAG_MAX.0) * left,
+            None => {
+                let sources = self.suppliers.values().filter(|it| it.role != Role::Player);
+                sources.filter(|it| !it.is_far && it.serving).count() >= NEAR_SOURCES_MIN
             }
-            None => near_sources >= NEAR_SOURCES_MIN.1,
         };
         for (place, far) in self.suppliers.values_mut().filter(|it| it.is_far).enumerate() {
             let is_needed_elsewhere = keeps_up && far.takers > IDLE_TAKERS;

@@ -31,7 +31,7 @@ use relays::DirectSupply;
 
 /// Senders hear of a lag late, credit grows slowly, and the last blocks need repairs. All that takes
 /// about so many round trips, which is seconds on a satellite link.
-const LAST_ROUND_TRIPS: u32 = 6;
+const LAST_ROUND_TRIPS: u32 = 3;
 
 /// A partial holder that has nothing new this often in a row is asked less.
 const MISSES_BY_CHANCE: u32 = 4;

@@ -112,8 +112,6 @@ impl Outlook {
     /// Where we stand, if so many of the `wanted` blocks are `missing`.
     pub(super) fn progress(&self, missing: u32, wanted: u32) -> Progress {
         let rate = match self.full_at {
-            // Or a player that has restarted would state a wait of hours, which earns the least share.
-            _ if !self.speed.has_sample() => f64::INFINITY,
             Some(_) => self.capacity.unwrap_or(self.speed.rate()),
             // So we count on catching up only at a rate that we have shown, and find our limit in time.
             None => self.speed_max,
@@ -158,12 +156,6 @@ mod tests {
             outlook.count_block(now, true);
         }
         assert_eq!(outlook.capacity(now + Duration::from_secs(5)).map(f64::round), Some(100.0));
-    }
-
-    #[test]
-    fn a_player_that_has_just_restarted_goes_by_its_progress_so_far() {
-        let wait = Outlook::new().progress(2000, 4000).expected_wait(15.0, 0.0);
-        assert!((15.0..30.0).contains(&wait), "{wait}");
     }
 
     #[test]

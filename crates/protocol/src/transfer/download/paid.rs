@@ -25,7 +25,7 @@ const PLAYERS_FOR_SPARING: usize = 20;
 /// Sources keep the download at this part of the downlink's capacity, give or take so many seconds'
 /// worth. With the last figure's seconds to make up, they are asked for all that they can give.
 const LINE_PART: f64 = 0.98;
-const LINE_SLACK_S: (f64, f64) = (0.2, 0.95);
+const LINE_SLACK_S: (f64, f64) = (0.5, 1.25);
 
 /// Sources may owe this many times the shortfall. Their blocks take over a second through a full
 /// downlink, and the download would otherwise have to fall that far behind to keep them coming.

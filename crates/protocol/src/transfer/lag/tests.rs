@@ -110,24 +110,3 @@ fn an_absurd_wait_earns_the_least_share() {
     let share = |wait| usual(8, 2).share_for(Forecast { wait, solo: 0.0 });
     assert_eq!((share(18_000.0), share(9.0)), (SHARES.0, SHARES.0));
 }
-
-#[test]
-fn graded_shares_tell_apart_all_who_are_behind() {
-    let takers = Vec::from_iter((20..40).map(|wait| Forecast { wait: wait.into(), solo: 0.0 }));
-    let usual = Usual::among(&takers).unwrap();
-    let shares = Vec::from_iter(takers.iter().map(|&taker| usual.graded_share_for(taker)));
-    assert!(shares[10..19].is_sorted_by(|a, b| a * 1.2 < *b), "{shares:?}");
-    assert_eq!([shares[0], shares[10], shares[19]], [SHARES.0, 1.0, GRADED_TOP.1]);
-}
-
-#[test]
-fn liars_gain_no_more_than_the_top_grade_and_leave_one_that_is_behind_its_lead() {
-    let behind = Forecast { wait: FIBRE.wait * 1.2, ..FIBRE };
-    for wait in [0.001, 20.0, 36.0, 1e3, 4e6] {
-        let lie = Forecast { wait, solo: 0.0 };
-        let usual = Usual::among(&[vec![FIBRE; 8], vec![behind, lie, lie]].concat()).unwrap();
-        assert_eq!(usual.graded_share_for(FIBRE), 1.0);
-        assert!(usual.graded_share_for(lie) <= GRADED_TOP.1, "{wait}");
-        assert!(usual.graded_share_for(behind) > 3.0, "{wait}");
-    }
-}

@@ -72,8 +72,6 @@ pub(crate) struct Rig {
     /// What each neighbour last said of its route.
     distances: BTreeMap<LinkId, Option<u8>>,
     scheduler: Scheduler,
-    /// Each link's share of the uplink, as the node last set it.
-    pub(crate) shares: BTreeMap<LinkId, f64>,
     rng: ChaCha8Rng,
 }
 
@@ -138,7 +136,6 @@ impl Rig {
             links_made: 0,
             distances: BTreeMap::new(),
             scheduler: Scheduler::default(),
-            shares: BTreeMap::new(),
             rng,
         };
         rig.give(Input::Woke);
@@ -234,10 +231,7 @@ impl Rig {
                 Output::SendUrgentProof(link, culprit) => {
                     self.post(link, Message::UrgentProof(Box::new(self.proofs[&culprit].clone())));
                 }
-                Output::Share(link, share) => {
-                    self.shares.insert(link, share);
-                    self.scheduler.set_share(link.0, share);
-                }
+                Output::Share(link, share) => self.scheduler.set_share(link.0, share),
                 Output::Recall(link) => {
                     let is_block = |it: &Message| matches!(it, Message::Block(_)).then_some(());
                     let blocks = self.take(self.links[&link], is_block).len();
