@@ -10,18 +10,17 @@ use patchswarm_sim::random::{self, Summary};
 use patchswarm_sim::{Options, simulate};
 use rayon::prelude::*;
 
-const LAUNCHES_PER_CORE: u64 = 25;
-const LAUNCHES_MAX: u64 = 400;
+const LAUNCHES: u64 = 400;
 
 /// If this fails, mend the system. Do not narrow it: see journal/what-the-simulator-found.md.
 #[test]
 fn random_launches_keep_every_promise() {
-    let count = LAUNCHES_MAX.min(LAUNCHES_PER_CORE * rayon::current_num_threads() as u64);
     let launch = |seed| {
         let scenario = random::scenario(seed);
         Summary::of(&scenario, simulate(&scenario, Options::stressed(seed)).unwrap())
     };
-    let summary = (0..count).into_par_iter().map(launch).reduce(Summary::default, Summary::merge);
+    let summary =
+        (0..LAUNCHES).into_par_iter().map(launch).reduce(Summary::default, Summary::merge);
     assert!(summary.totals["bad_blocks_received"] > 0, "no attack reached an honest peer");
     let failures: Vec<_> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
@@ -159,6 +158,14 @@ fn so_it_does_when_attackers_run_side_by_side() {
     let run = |parallel| outcome(&busy_scenario(1), Options { parallel, ..large.clone() });
     let threads = rayon::ThreadPoolBuilder::new().num_threads(3).build().unwrap();
     assert_eq!(run(false), threads.install(|| run(true)));
+}
+
+#[test]
+fn a_salt_changes_the_run_and_replays() {
+    let run = |salt| outcome(&busy_scenario(1), Options { salt, ..Options::default() });
+    let salted = run(1);
+    assert_eq!(salted, run(1));
+    assert_ne!(salted.1, run(0).1);
 }
 
 #[test]

@@ -15,14 +15,15 @@ use crate::random::{Summary, Variant};
 use crate::{Options, simulate};
 
 thread_local! {
-    /// The random launch that this thread is simulating.
-    static SEED: Cell<Option<u64>> = const { Cell::new(None) };
+    /// The seed and the salt of the launch that this thread is simulating.
+    static SEED: Cell<Option<(u64, u8)>> = const { Cell::new(None) };
 }
 
 impl SimArgs {
     pub(super) fn run_random(&self, count: u64) -> Result<bool> {
+        let runs = count.saturating_mul(self.salts.into());
         anyhow::ensure!(
-            count == 1 || (self.keep.is_none() && self.trace.is_empty()),
+            runs == 1 || (self.keep.is_none() && self.trace.is_empty()),
             "--keep and --trace follow one launch; give --random 1 and its --seed"
         );
         let first = self.seed.unwrap_or(0);
@@ -38,12 +39,14 @@ impl SimArgs {
         }
         name_seed_on_panic(self.variant.clone());
         let (progress, ended) = (Progress::new(), AtomicU64::new(0));
-        let launch = |seed| {
-            let summary = self.run_seed(seed, count == 1, &progress)?;
+        let launch = |(seed, salt)| {
+            let summary = self.run_seed((seed, salt), runs == 1, &progress)?;
             let ended = ended.fetch_add(1, Ordering::Relaxed) + 1;
-            progress.show(ended, count, format!("{ended} of {count} launches"));
+            progress.show(ended, runs, format!("{ended} of {runs} launches"));
             anyhow::Ok(summary)
         };
+        let salted = |seed| (0..self.salts).map(move |it| (seed, self.salt.wrapping_add(it)));
+        let seeds = Vec::from_iter(seeds.into_iter().flat_map(salted));
         // One at a time, since a launch that fails runs to its deadline.
         let summaries = seeds.into_par_iter().with_max_len(1).map(launch);
         let summary = summaries.try_reduce(Summary::default, |a, b| Ok(a.merge(b)))?;
@@ -54,22 +57,29 @@ impl SimArgs {
         Ok(summary.failures.is_empty())
     }
 
-    fn run_seed(&self, seed: u64, alone: bool, progress: &Progress) -> Result<Summary> {
-        SEED.set(Some(seed));
+    fn run_seed(
+        &self,
+        (seed, salt): (u64, u8),
+        alone: bool,
+        progress: &Progress,
+    ) -> Result<Summary> {
+        SEED.set(Some((seed, salt)));
         let (scenario, options) = (self.variant.scenario(seed), self.variant.options(seed));
         let parallel = alone && options.parallel;
         let show_progress = parallel && self.trace.is_empty();
-        let options = self.watched(Options { parallel, show_progress, ..options });
-        let report = simulate(&scenario, options).with_context(|| self.variant.replay(seed))?;
+        let options = self.watched(Options { parallel, show_progress, salt, ..options });
+        let replay = replay(&self.variant, seed, salt);
+        let report = simulate(&scenario, options).with_context(|| replay.clone())?;
         if alone {
             println!("{report}");
+        } else if self.salts > 1 {
+            progress.print(&format!("salt {salt}, {}", in_one_line(&report)));
         } else if self.variant.is_believable() {
             progress.print(&in_one_line(&report));
         }
         let summary = Summary::of(&scenario, report);
         for failure in &summary.failures {
             let path = self.write_scenario(&scenario, &self.failures)?;
-            let replay = self.variant.replay(seed);
             progress.print(&format!("{failure}\n  {replay}\n  scenario: {}", path.display()));
         }
         Ok(summary)
@@ -82,6 +92,11 @@ impl SimArgs {
         write_file(&path, format!("{header}\n{}", toml::to_string(scenario)?))?;
         Ok(path)
     }
+}
+
+fn replay(variant: &Variant, seed: u64, salt: u8) -> String {
+    let command = variant.replay(seed);
+    if salt == 0 { command } else { format!("{command} --salt {salt}") }
 }
 
 fn in_one_line(report: &Report) -> String {
@@ -98,8 +113,8 @@ fn in_one_line(report: &Report) -> String {
 fn name_seed_on_panic(variant: Variant) {
     let usual = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |info| {
-        if let Some(seed) = SEED.get() {
-            eprintln!("seed {seed} panicked\n  {}", variant.replay(seed));
+        if let Some((seed, salt)) = SEED.get() {
+            eprintln!("seed {seed} panicked\n  {}", replay(&variant, seed, salt));
         }
         usual(info);
     }));

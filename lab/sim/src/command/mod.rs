@@ -54,6 +54,13 @@ pub struct SimArgs {
     /// Replaces the scenario's seed; with --random, the first seed (by default 0)
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// Changes every node's random choices, and nothing of the plan
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    salt: u8,
+    /// With --random, run each launch under this many salts, from --salt on
+    #[arg(long, value_name = "COUNT", default_value_t = 1, conflicts_with = "scenario")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..))]
+    salts: u8,
     /// [default: messages for up to 2,000 peers, else flows]
     #[arg(long, conflicts_with = "random")]
     engine: Option<Engine>,
@@ -122,7 +129,7 @@ impl SimArgs {
         }
         let options =
             if self.stress { Options::stressed(scenario.seed) } else { Options::default() };
-        let options = Options { show_progress: self.trace.is_empty(), ..options };
+        let options = Options { show_progress: self.trace.is_empty(), salt: self.salt, ..options };
         let report = simulate(&scenario, self.watched(options))?;
         println!("simulated message by message\n{report}");
         let page = Page::of(&report, "Simulated message by message.");
@@ -133,8 +140,8 @@ impl SimArgs {
 
     fn run_flows(&self, scenario: &Scenario) -> Result<bool> {
         anyhow::ensure!(
-            !self.stress && self.keep.is_none() && self.trace.is_empty(),
-            "the flow model has no messages to stress, keep or trace; add --engine messages"
+            !self.stress && self.salt == 0 && self.keep.is_none() && self.trace.is_empty(),
+            "the flow model has no messages to stress, salt, keep or trace; add --engine messages"
         );
         let run = self.compare.as_deref().map(|path| read_waits(path, scenario)).transpose()?;
         let mut plan = Plan::draw(scenario);
