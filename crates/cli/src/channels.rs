@@ -127,8 +127,9 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
     let grant = ChannelGrant {
         product: product.clone(),
         name: file_name_of(&args.channel),
-        // By the clock too, so that it outranks a channel whose file has been lost.
-        serial: before.map_or(0, |it| it.serial.saturating_add(1)).max(unix_ms()),
+        serial: (old.as_ref())
+            .map_or(Ok(unix_ms()), |it| it.channel.serial_after(&lineage, unix_ms()))
+            .map_err(|reason| Failure::Channel { path: args.channel.clone(), reason })?,
         highest_number: before.map_or(0, |it| it.highest_number).max(number),
         releases,
         renewer,

@@ -3,12 +3,15 @@
 //! The publisher signs the [`ChannelGrant`], and a lesser key signs its expiry. So the key that signs builds
 //! can stay offline, and a thief of the other can name no build.
 
+mod handover;
+
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::handover::Handover;
 use crate::domain::{ChannelPart, Message};
 use crate::{Digest, Identity, PatchId, PeerId, Signature};
 
@@ -124,6 +127,15 @@ pub enum ChannelError {
          a folder of its own, and upload it before the channel"
     )]
     OtherRelease,
+    #[error("this channel is of one game, but names a release of another; tell the publisher")]
+    OtherProduct,
+    #[error("this channel names a release that none of its keys has signed; tell the publisher")]
+    OtherPublisher,
+    #[error(
+        "this channel's serial cannot rise, which `promote` never causes; take the publisher's key \
+         for stolen, and hand over to a new one with --previous-key"
+    )]
+    SerialsUsedUp,
 }
 
 impl Lineage {
@@ -140,6 +152,11 @@ impl Lineage {
     /// Oldest first.
     pub fn keys(&self) -> impl Iterator<Item = PeerId> {
         std::iter::once(self.first).chain(self.handovers.iter().map(|(next, _)| *next))
+    }
+
+    /// Whether this is one of them.
+    pub fn has(&self, key: PeerId) -> bool {
+        self.keys().any(|it| it == key)
     }
 
     /// The one that signs now.
@@ -226,7 +243,7 @@ impl Channel {
 
     /// Whether this key has signed it, or has handed over to the one that has.
     pub fn has_key(&self, pinned: PeerId) -> bool {
-        self.0.lineage.keys().any(|key| key == pinned)
+        self.0.lineage.has(pinned)
     }
 
     /// The Unix time, in milliseconds, from which it says nothing.

@@ -59,7 +59,7 @@ pub use batch::{BatchSignature, VerifiedBatches};
 pub use block::{Block, SignedHeader};
 pub use chain::{CHAIN_LEN_MAX, Chain, Key, KeyRelease};
 pub use chain_id::ChainId;
-pub use channel::{Channel, ChannelError, ChannelGrant, Lineage, Listed, Via};
+pub use channel::{Channel, ChannelError, ChannelGrant, Handover, Lineage, Listed, Via};
 pub use deadline::Deadline;
 pub use error::{ParseError, VerifyError};
 pub use excerpt::{Excerpt, PRINTS_MAX, Print, Sketch};

@@ -46,6 +46,12 @@ impl Release {
                 None => (stand_in(&sealed.outline)?, Some(Arc::new(sealed.outline)), None),
             },
         };
+        if let Some(channel) = manifest.channel()
+            && let Err(reason) = channel.may_name(&manifest, &index.product)
+        {
+            let path = channel.grant().name.clone().into();
+            return Err(patchswarm_runtime::Error::Channel { path, reason }.into());
+        }
         let index = Arc::new(index);
         Ok(Self { manifest, whole: index.clone(), index, outline, key })
     }

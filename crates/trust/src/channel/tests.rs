@@ -99,3 +99,22 @@ fn a_handover_needs_the_key_before_it_and_holds_for_one_product() {
         assert_eq!(Channel::sign(lineage, grant(1), &identity(2), 0), Err(ChannelError::Signature));
     }
 }
+
+#[test]
+fn a_handover_ends_the_old_key_for_its_product_alone() {
+    let handover = signed(&[1, 2], grant(5)).handovers().next().unwrap();
+    let ends = |product, keys: &[u8]| handover.ends(product, &lineage(product, keys));
+    assert!(ends("game", &[1]) && ends("game", &[1, 3]) && ends("game", &[4, 1]));
+    assert!(!ends("game", &[1, 2]) && !ends("game", &[1, 2, 3]) && !ends("game", &[2]));
+    assert!(!ends("other", &[1]));
+}
+
+#[test]
+fn a_serial_always_rises_but_a_new_key_counts_afresh() {
+    let (same, new) = (lineage("game", &[1]), lineage("game", &[1, 2]));
+    assert_eq!(signed(&[1], grant(500)).serial_after(&same, 70), Ok(501));
+    assert_eq!(signed(&[1], grant(5)).serial_after(&same, 70), Ok(70));
+    let used_up = signed(&[1], grant(u64::MAX));
+    assert_eq!(used_up.serial_after(&same, 70), Err(ChannelError::SerialsUsedUp));
+    assert_eq!(used_up.serial_after(&new, 70), Ok(70));
+}
