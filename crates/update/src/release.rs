@@ -47,7 +47,7 @@ impl Release {
             },
         };
         if let Some(channel) = manifest.channel()
-            && let Err(reason) = channel.may_name(&manifest, &index.product)
+            && let Err(reason) = channel.may_name(manifest.publisher(), &index.product)
         {
             let path = channel.grant().name.clone().into();
             return Err(patchswarm_runtime::Error::Channel { path, reason }.into());

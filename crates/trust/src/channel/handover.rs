@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Channel, ChannelError, Lineage};
-use crate::{Manifest, PeerId};
+use crate::PeerId;
 
 /// One change of the publisher's key. Whoever has seen it in any channel applies it to all.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,12 +36,12 @@ impl Channel {
         self.lineage().handovers(&self.grant().product)
     }
 
-    /// Fails unless the release, whose index names this `product`, is one for which this channel's keys
+    /// Fails unless a release with this `signer` and `product` is one for which this channel's keys
     /// speak. Otherwise a key that was handed one game could sign for the publisher's others.
-    pub fn may_name(&self, release: &Manifest, product: &str) -> Result<(), ChannelError> {
+    pub fn may_name(&self, signer: PeerId, product: &str) -> Result<(), ChannelError> {
         if product != self.grant().product {
             Err(ChannelError::OtherProduct)
-        } else if !self.has_key(release.publisher()) {
+        } else if !self.has_key(signer) {
             Err(ChannelError::OtherPublisher)
         } else {
             Ok(())
@@ -64,12 +64,5 @@ impl Lineage {
     pub fn handovers(&self, product: &str) -> impl Iterator<Item = Handover> {
         let pairs = self.keys().zip(self.keys().skip(1));
         pairs.map(move |(old, new)| Handover { product: product.into(), old, new })
-    }
-}
-
-impl Manifest {
-    /// The keys on whose word it is taken: its channel's, or else its own alone.
-    pub fn lineage(&self) -> Lineage {
-        self.channel().map_or(Lineage::new(self.publisher()), |it| it.lineage().clone())
     }
 }

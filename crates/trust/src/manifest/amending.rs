@@ -10,8 +10,8 @@ use std::sync::Arc;
 use super::{Amendment, Manifest};
 use crate::domain::Derive;
 use crate::{
-    Change, Channel, Digest, Identity, Notice, Origin, PeerId, SeederList, SeederListError,
-    Statement, StatementError, TermsError, Via,
+    Change, Channel, Digest, Identity, Lineage, Notice, Origin, PeerId, SeederList,
+    SeederListError, Statement, StatementError, TermsError, Via,
 };
 
 impl Manifest {
@@ -78,6 +78,11 @@ impl Manifest {
     /// hash, so it may have been signed with an earlier key.
     pub fn signer(&self) -> PeerId {
         self.channel().map_or(self.publisher(), Channel::publisher)
+    }
+
+    /// That key, and those that have handed over to it.
+    pub fn lineage(&self) -> Lineage {
+        self.channel().map_or(Lineage::new(self.publisher()), |it| it.lineage().clone())
     }
 
     /// Whether that is the `pinned` key, or one to which that has handed over.
