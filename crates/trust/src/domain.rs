@@ -116,6 +116,7 @@ pub(crate) enum Derive {
     BlockLeaf,
     BlockNode,
     StatementHome,
+    GrantMark,
 }
 
 impl Derive {
@@ -135,6 +136,7 @@ impl Derive {
             Self::BlockLeaf => "patchswarm 1 block leaf",
             Self::BlockNode => "patchswarm 1 block node",
             Self::StatementHome => "patchswarm 1 statement home",
+            Self::GrantMark => "patchswarm 1 grant mark",
         }
     }
 

@@ -79,7 +79,7 @@ pub use proof::{Conviction, Proof, ProofError, Quote};
 pub use register::{PeerSet, Register, ShortSet};
 pub use seeder_list::{ListedSeeder, SeederList, SeederListError};
 pub use short_id::{CulpritId, SHORT_IDS_MAX, ShortIds};
-pub use stamp::{Fresh, Stamp};
+pub use stamp::{Fresh, GRANTS_MAX, GrantMark, Stamp, Word};
 #[cfg(feature = "stand-in-signatures")]
 pub use stand_in::{StandIn, take_signature_counts};
 pub use statement::{Change, Notice, Statement, StatementError, UnlockKey};

@@ -1,7 +1,10 @@
 //! An origin's word that a key was still secret when it saw a nonce. No clock is involved.
 
+mod word;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::word::{GRANTS_MAX, GrantMark, Word};
 use crate::domain::{Kind, Message};
 use crate::{
     ChainId, Digest, Identity, MacKey, Manifest, NONCE_STEPS_MAX, NoncePath, Signature, VerifyError,
@@ -20,9 +23,8 @@ pub struct Stamp {
     pub earliest_ms: u64,
     /// The end of that span. Clocks are refused by it; freshness does not rest on it.
     pub latest_ms: u64,
-    /// A bit for each origin, by its index, of which the signer says that it knows of no withdrawal.
-    /// Zero from one that cannot say so of itself.
-    pub speaks_for: u16,
+    /// Whether the release may be installed.
+    pub word: Word,
     /// How many entries the origin has of all logs of culprits together.
     pub logged: u32,
     /// By the chain's origin.
@@ -49,8 +51,8 @@ impl Stamp {
         latest_ms: u64,
     ) -> Self {
         let speaks_for = 1_u16.checked_shl(chain.origin.into()).unwrap_or(0);
-        let signature = Signature([0; 64]);
-        Self { chain, index, root, earliest_ms, latest_ms, speaks_for, logged: 0, signature }
+        let (word, signature) = (Word { speaks_for, ..Word::default() }, Signature([0; 64]));
+        Self { chain, index, root, earliest_ms, latest_ms, word, logged: 0, signature }
             .signed(manifest, origin)
     }
 
@@ -85,8 +87,8 @@ impl Stamp {
             .field(self.root.0)
             .field(self.earliest_ms.to_le_bytes())
             .field(self.latest_ms.to_le_bytes())
-            .field(self.speaks_for.to_le_bytes())
             .field(self.logged.to_le_bytes())
+            .field(postcard::to_stdvec(&self.word).expect("a word is plain data"))
     }
 }
 

@@ -239,7 +239,7 @@ fn stamp_and_nonce_path() {
         &[2, 0, 0, 0],
         &root,
         times,
-        &[1, 0, 0, 0, 0, 0],
+        &[0, 0, 0, 0, 1],
     ]);
     let stamp = Stamp::issue(&manifest, &identity(), chain, 2, batch.root(), 10, 20);
     assert_eq!(

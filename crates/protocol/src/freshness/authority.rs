@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use patchswarm_trust::{
     Chain, ChainId, Digest, Key, KeyRelease, PageKey, Signature, Stamp, TRIPWIRES, TripwireRelease,
+    Word,
 };
 
 use crate::context::Context;
@@ -55,12 +56,12 @@ impl Authority {
         cx: &Context,
         root: Digest,
         span: (u64, u64),
-        (speaks_for, logged): (u16, u32),
+        (word, logged): (Word, u32),
     ) -> Stamp {
         let ((earliest_ms, latest_ms), signature) = (span, Signature([0; 64]));
         let key = self.key(self.next);
         let (chain, index) = (key.chain(), key.index());
-        Stamp { chain, index, root, earliest_ms, latest_ms, speaks_for, logged, signature }
+        Stamp { chain, index, root, earliest_ms, latest_ms, word, logged, signature }
             .signed(&cx.manifest, &cx.identity)
     }
 

@@ -201,7 +201,7 @@ impl Seals {
         routes: &mut Routes,
         authority: &Authority,
         clock: &mut Clock,
-        word: (u16, u32),
+        word: (patchswarm_trust::Word, u32),
     ) {
         let batch = self.close_batch(cx);
         if !batch.members.is_empty() {

@@ -39,7 +39,7 @@ impl Node {
             &self.cx,
             seal,
             span,
-            (self.statements.speaks_for(), self.evidence.logs.total()),
+            (self.statements.word(), self.evidence.logs.total()),
         );
         let reply = StampReply { seal, path: NoncePath::default(), stamp };
         self.cx.send(link, Message::Stamp(Box::new(reply)));

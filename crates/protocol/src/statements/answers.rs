@@ -5,6 +5,8 @@
 //! | --- | --- | --- | --- |
 //! | a stamp for a fresh nonce of ours | yes, and the say of each origin that it speaks for | | |
 //! | one that speaks for nobody | that origin's say, and no yes | | |
+//! | one that marks an unknown grant of our channel | no yes from anyone, until we have seen that grant | | |
+//! | an origin's word that it does not serve the patch | that origin's say, and no yes | | |
 //! | a current statement that has not expired | nothing: anyone can replay it | yes | yes where it was written, since a copy is never replaced |
 //! | no such file, or only a list of servers | | yes for a patch that has no current statement | nothing |
 //! | a channel that names the patch, and has not expired | | yes | yes |
@@ -160,6 +162,6 @@ impl Meaning {
 /// and whether it is a yes.
 pub(super) fn read_stamp(stamp: &Stamp) -> (u16, bool) {
     let signer = 1 << stamp.chain.origin;
-    let is_yes = stamp.speaks_for & signer != 0;
-    (if is_yes { stamp.speaks_for } else { signer }, is_yes)
+    let is_yes = stamp.word.speaks_for & signer != 0;
+    (if is_yes { stamp.word.speaks_for } else { signer }, is_yes)
 }

@@ -104,6 +104,12 @@ impl Calls {
             .is_none_or(|it| it.addresses.len() > 1)
     }
 
+    /// Whether each of the peer's addresses has had a dial, which has ended, or it has no address.
+    pub(super) fn has_tried(&self, peer: &PeerId) -> bool {
+        let mut callees = self.callees.iter().filter(|it| it.target.peer() == *peer);
+        callees.any(|it| it.covered_at.is_some() && it.pending == 0)
+    }
+
     /// A dial has linked or failed.
     pub(super) fn ended(&mut self, peer: &PeerId) {
         let mut callees = self.callees.iter_mut();

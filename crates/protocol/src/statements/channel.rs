@@ -1,46 +1,111 @@
 //! What a channel adds to the rules, for a peer whose manifest came by one.
 //!
-//! Its expiry bounds every yes: once that has passed, an origin gives none and a player takes none.
-//! So a withdrawal that nobody could deliver holds by then.
+//! Any file of it may be a stale copy, so an origin tells of its own: whole on each link, and by a mark
+//! in each stamp. Its expiry bounds every yes: once that has passed, an origin gives none and a player
+//! takes none. So a withdrawal that nobody could deliver holds by then.
 
-use patchswarm_trust::{Channel, Manifest, Via};
+use std::collections::VecDeque;
+
+use patchswarm_trust::{Channel, GRANTS_MAX, GrantMark, Manifest, Via, Word};
 
 use super::{Answer, Meaning, Order, Shared, Why};
+use crate::wire::Message;
 
-/// The channel in this answer, if it is the manifest's own and no older than the one that we hold.
-fn offered(manifest: &Manifest, answer: &Answer) -> Option<Channel> {
-    match answer {
-        Answer::Cached(answer) => offered(manifest, answer),
-        Answer::File { bytes, .. } => {
-            let held = manifest.channel()?;
-            Channel::from_bytes(bytes).ok().filter(|it| it.follows(held))
+/// Origins are seldom more than one grant behind a player.
+const OUTGROWN_MAX: usize = 32;
+
+/// The newest that a peer has of each channel: its manifest's first and, at an origin, the others that
+/// its server follows.
+pub(super) struct Channels {
+    newest: Vec<(GrantMark, Channel)>,
+    /// Grants that are known to be earlier than those.
+    outgrown: VecDeque<GrantMark>,
+    /// See [`Heard::Replaced`](super::Heard::Replaced).
+    pub(super) is_replaced: bool,
+}
+
+impl Channels {
+    pub(super) fn of(manifest: &Manifest) -> Self {
+        let newest = Vec::from_iter(manifest.channel().map(|it| (GrantMark::of(it), it.clone())));
+        Self { newest, outgrown: VecDeque::new(), is_replaced: false }
+    }
+
+    /// For an origin's links.
+    pub(super) fn messages(&self) -> impl Iterator<Item = Message> {
+        self.newest.iter().filter_map(|(_, channel)| Message::channel(channel))
+    }
+
+    /// The grant that this word gives for our manifest's channel.
+    pub(super) fn ours_in(&self, word: &Word) -> Option<GrantMark> {
+        let (ours, _) = self.newest.first()?;
+        word.grants.iter().find(|it| it.channel == ours.channel).copied()
+    }
+
+    /// Whether this grant may be later than ours.
+    pub(super) fn is_unknown(&self, mark: &GrantMark) -> bool {
+        self.newest.iter().all(|(held, _)| held != mark) && !self.outgrown.contains(mark)
+    }
+
+    /// Says whether it is a later grant of a channel that we have.
+    fn take(&mut self, channel: &Channel) -> bool {
+        let mark = GrantMark::of(channel);
+        let outgrown = match self.newest.iter_mut().find(|(it, _)| it.channel == mark.channel) {
+            Some(held) if channel.outranks(&held.1) => {
+                std::mem::replace(held, (mark, channel.clone())).0
+            }
+            Some((_, held)) if held.follows(channel) => mark,
+            _ => return false,
+        };
+        if self.is_unknown(&outgrown) {
+            self.outgrown.push_front(outgrown);
+            self.outgrown.truncate(OUTGROWN_MAX);
         }
+        outgrown != mark
+    }
+}
+
+/// The channel in this answer.
+pub(super) fn offered(answer: &Answer) -> Option<Channel> {
+    match answer {
+        Answer::Cached(answer) => offered(answer),
+        Answer::File { bytes, .. } => Channel::from_bytes(bytes).ok(),
         _ => None,
     }
 }
 
 /// A channel's file is never a withdrawal, so damage to it says nothing.
 pub(super) fn meaning(manifest: &Manifest, answer: &Answer, wall_ms: u64) -> Meaning {
-    let says_yes = |it: Channel| it.live().patch == manifest.id() && !it.has_expired(wall_ms);
-    if offered(manifest, answer).is_some_and(says_yes) { Meaning::Yes } else { Meaning::Nothing }
+    let says_yes = |it: Channel| {
+        manifest.channel().is_some_and(|held| it.follows(held))
+            && it.live().patch == manifest.id()
+            && !it.has_expired(wall_ms)
+    };
+    if offered(answer).is_some_and(says_yes) { Meaning::Yes } else { Meaning::Nothing }
 }
 
 impl Shared {
-    /// Takes a renewal or a later grant from the channel's place.
-    pub(super) fn follow_channel(&mut self, answer: &Answer) {
-        let (Some(channel), Some(via)) = (offered(&self.manifest, answer), self.manifest.via())
-        else {
-            return;
-        };
-        if channel.outranks(&via.channel) {
+    /// Takes a renewal or a later grant, and says whether it was the latter.
+    pub(super) fn follow_channel(&mut self, channel: &Channel) -> bool {
+        if let Some(via) = self.manifest.via().filter(|via| channel.outranks(&via.channel)) {
             let live = channel.live().patch;
             let is_news = live != self.manifest.id() && live != via.channel.live().patch;
             self.manifest =
                 self.manifest.found_via(Via { channel: channel.clone(), ..via.clone() });
+            self.order(Order::Changed(self.manifest.clone()));
             if is_news {
-                self.order(Order::Superseded(channel));
+                self.order(Order::Superseded(channel.clone()));
             }
         }
+        self.channels.take(channel)
+    }
+
+    /// The same for one that our server follows. Only those of our own product concern our players.
+    pub(super) fn follow_servers_channel(&mut self, channel: &Channel) -> bool {
+        let (newest, grant) = (&mut self.channels.newest, channel.grant());
+        let is_new = newest.first().is_some_and(|(_, own)| own.grant().product == grant.product)
+            && newest.iter().all(|(_, held)| held.grant().name != grant.name);
+        newest.extend(is_new.then(|| (GrantMark::of(channel), channel.clone())));
+        is_new || self.follow_channel(channel)
     }
 
     /// Why the channel allows no commit at this Unix time, whoever says yes.
@@ -52,9 +117,16 @@ impl Shared {
         }
     }
 
-    /// Whether the channel, if there is one, lets an origin say yes.
-    pub(super) fn channel_vouches(&self) -> bool {
-        let vouches = |it: &Channel| it.serves(self.manifest.id()) && !it.has_expired(self.wall_ms);
-        self.manifest.channel().is_none_or(vouches)
+    /// The word of an origin that, but for its channels, `speaks_for` these origins.
+    pub(super) fn word(&self, speaks_for: u16) -> Word {
+        let (newest, id) = (&self.channels.newest, self.manifest.id());
+        let vouches = |it: &Channel| it.serves(id) && !it.has_expired(self.wall_ms);
+        let is_sure = self.manifest.channel().is_none_or(vouches) && newest.len() <= GRANTS_MAX;
+        let is_live = newest.is_empty() || newest.iter().any(|(_, it)| it.live().patch == id);
+        Word {
+            speaks_for: if is_sure { speaks_for } else { 0 },
+            is_replaced: self.channels.is_replaced || !is_live,
+            grants: newest.iter().take(GRANTS_MAX).map(|&(mark, _)| mark).collect(),
+        }
     }
 }

@@ -3,23 +3,20 @@
 //! The usual question ends with one stamp that speaks for every origin. Otherwise each origin that has
 //! not had its say is called. Without a yes, so are the peers that we know of, and the web is asked.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use patchswarm_trust::{Digest, Manifest, Origin, PeerId, Stamp};
+use patchswarm_trust::{Digest, Manifest, Origin, PeerId};
 use rand::RngExt;
 
-use super::answers::read_stamp;
 use super::calls::{Calls, Target};
+use super::says::DIAL_TIME;
 use super::{Act, Exchange, Meaning, Order, Place, SLEEP, Shared, Statements, Why};
 use crate::wire::{Message, StampReply};
 use crate::{Event, LinkId, Output, Time};
 
 /// For the links that are open or opening, which nearly always make further calls needless.
 const HEAD_START: Duration = Duration::from_secs(1);
-
-/// About the time that a dial takes to fail.
-const DIAL_TIME: Duration = Duration::from_millis(3500);
 
 /// An origin has time for two dials: in a crowd it may ignore one, and on a long path by TCP the first
 /// may only open the way. With another origin's yes in hand it has time for one.
@@ -50,6 +47,7 @@ const COMPANY_LASTS: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 pub struct Cleared {
     is_confirmed: bool,
+    is_replaced: bool,
     wall_ms: u64,
 }
 
@@ -57,6 +55,11 @@ impl Cleared {
     /// Whether there was a yes. A commit has none only if the launcher has chosen to go on without.
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed
+    }
+
+    /// Whether an origin has said that it serves this release only as an earlier one.
+    pub fn is_replaced(&self) -> bool {
+        self.is_replaced
     }
 
     /// Whether the machine may have slept since, by this Unix time. It must then ask again.
@@ -67,7 +70,7 @@ impl Cleared {
     /// For tests that have nobody to ask.
     #[cfg(feature = "testing")]
     pub fn unasked() -> Self {
-        Self { is_confirmed: false, wall_ms: u64::MAX }
+        Self { is_confirmed: false, is_replaced: false, wall_ms: u64::MAX }
     }
 }
 
@@ -99,69 +102,6 @@ pub(super) struct Hearing {
     again_at: Option<Time>,
     pause: Duration,
     told: Option<Why>,
-}
-
-/// What the origins have said since we woke. Each time is that of the nonce, or of the link's opening.
-#[derive(Default)]
-pub(super) struct Says {
-    by_origin: BTreeMap<PeerId, Time>,
-    yes: Option<Time>,
-    unsure: Option<Time>,
-    /// The Unix time in the last stamp, and when that came.
-    clock: Option<(u64, Time)>,
-    /// The first and the last failure of our dials to each, since it last answered.
-    failing: BTreeMap<PeerId, (Time, Time)>,
-    /// How often we have called ahead of a save, and when we last did.
-    called_ahead: Option<(u32, Time)>,
-}
-
-impl Says {
-    pub(super) fn stamped(&mut self, cx: &Shared, stamp: &Stamp, drawn_at: Time) {
-        if drawn_at < cx.awake_since {
-            return;
-        }
-        self.clock = Some((stamp.earliest_ms, cx.now));
-        let (origins, is_yes) = read_stamp(stamp);
-        let latest = if is_yes { &mut self.yes } else { &mut self.unsure };
-        *latest = Some(drawn_at).max(*latest);
-        for (index, origin) in cx.manifest.terms().origins.iter().enumerate() {
-            if origins >> index & 1 == 1 {
-                self.note(origin.key, drawn_at);
-                self.answered(&origin.key);
-            }
-        }
-    }
-
-    pub(super) fn note(&mut self, origin: PeerId, at: Time) {
-        self.by_origin.entry(origin).and_modify(|it| *it = at.max(*it)).or_insert(at);
-    }
-
-    pub(super) fn answered(&mut self, peer: &PeerId) {
-        self.failing.remove(peer);
-    }
-
-    pub(super) fn failed(&mut self, cx: &Shared, peer: PeerId) {
-        if cx.is_origin(&peer) {
-            self.failing.entry(peer).or_insert((cx.now, cx.now)).1 = cx.now;
-        }
-    }
-
-    pub(super) fn last_stamp(&self) -> Option<Time> {
-        self.yes.max(self.unsure)
-    }
-
-    /// Our own clock or an origin's, whichever is later. So a clock that is behind keeps no channel alive.
-    fn latest_wall_ms(&self, cx: &Shared) -> u64 {
-        let by_now = |(ms, at): (u64, Time)| ms.saturating_add((cx.now - at).as_millis() as u64);
-        self.clock.map_or(0, by_now).max(cx.wall_ms)
-    }
-
-    /// Whether the node's own dials have just given this origin its time, so that it needs no more.
-    fn has_been_silent(&self, cx: &Shared, origin: &PeerId, has_yes: bool) -> bool {
-        self.failing.get(origin).is_some_and(|&(first, last)| {
-            cx.now - last < cx.word_lasts().max(DIAL_TIME) && (has_yes || last - first >= DIAL_TIME)
-        })
-    }
 }
 
 impl Hearing {
@@ -261,6 +201,9 @@ impl Statements {
                 true
             }
             Purpose::CatchUp => self.hear_out(&mut hearing),
+            Purpose::Act(Act::Keep) => {
+                self.hear_an_origin(&mut hearing) && self.judge(&mut hearing, Act::Keep)
+            }
             Purpose::Act(act) => self.hear_out(&mut hearing) && self.judge(&mut hearing, act),
         };
         self.hearing = Some(hearing).filter(|_| !has_ended);
@@ -292,7 +235,7 @@ impl Statements {
         let (has_yes, age) = (self.says.yes >= Some(hearing.since), self.cx.now - hearing.began_at);
         let is_catching_up = matches!(hearing.purpose, Purpose::CatchUp);
         let has_spoken = |origin: &&Origin| {
-            self.says.by_origin.get(&origin.key) >= Some(&hearing.since)
+            self.says.has_spoken(&self.cx, &origin.key, hearing.since)
                 || (is_catching_up && hearing.greeted.contains(&origin.key))
         };
         let unheard = Vec::from_iter(self.cx.other_origins().filter(|it| !has_spoken(it)).cloned());
@@ -309,11 +252,9 @@ impl Statements {
         wanted
             .extend(seeders().filter(|_| awaits_seeder).map(|&it| (Target::Known(it), DIAL_TIME)));
         let (cx, links) = (&mut self.cx, &self.links);
-        let uplink = cx.uplink.clamp(UPLINKS.0, UPLINKS.1);
-        let gap = Duration::from_millis(2000 * DEAD_DIAL_BITS / uplink);
         let is_linked = |peer: &_| links.is_linked(peer, hearing.began_at);
         let may_call = is_late || (cx.peer.is_none() && links.is_empty());
-        let have_called = may_call && hearing.calls.step(cx, &wanted, gap, is_linked);
+        let have_called = may_call && hearing.calls.step(cx, &wanted, dial_gap(cx), is_linked);
 
         // A machine that was left running where an origin once was says yes, and knows no better than we do.
         let has_moved = cx.other_origins().any(|it| former_place(&cx.manifest, it).is_some());
@@ -322,6 +263,24 @@ impl Statements {
         let has_channel = !matches!(hearing.purpose, Purpose::Act(Act::Commit))
             || self.places.hear_the_channel(cx, hearing.began_at);
         self.places.hear_out(cx, hearing.began_at, everywhere) && have_called && has_channel
+    }
+
+    /// The same for a player that waits to play: the first yes will do, and each origin has one dial.
+    fn hear_an_origin(&mut self, hearing: &mut Hearing) -> bool {
+        if hearing.nonce.is_none() {
+            self.draw_nonce(hearing);
+        }
+        let (cx, says, links) = (&mut self.cx, &self.says, &self.links);
+        let is_linked = |peer: &_| links.is_linked(peer, hearing.began_at);
+        let is_awaited = |it: &&Origin| {
+            !says.has_spoken(cx, &it.key, hearing.since)
+                && (is_linked(&it.key) || !hearing.calls.has_tried(&it.key))
+        };
+        let awaited = cx.other_origins().filter(is_awaited);
+        let wanted = Vec::from_iter(awaited.map(|it| (Target::Named(it.clone()), DIAL_TIME)));
+        (says.yes >= Some(hearing.since) && says.ahead(cx, hearing.since).is_empty())
+            || cx.now - hearing.began_at >= DIAL_TIME
+            || hearing.calls.step(cx, &wanted, dial_gap(cx), is_linked)
     }
 
     /// A node's neighbours carry its usual seal. Ours goes straight to the origins, or to everyone
@@ -378,11 +337,20 @@ impl Statements {
             !matches!(place, Place::File(_)) && *meaning != Meaning::Silence
         };
         let forbidden = self.cx.channel_forbids(self.says.latest_wall_ms(&self.cx));
-        let needs_yes = act == Act::Commit && (forbidden.is_some() || !self.goes_on_unconfirmed);
+        let is_behind = !self.says.ahead(&self.cx, hearing.since).is_empty();
+        let needs_yes = match act {
+            Act::Save => false,
+            _ if forbidden.is_some() => true,
+            _ if self.goes_on_unconfirmed => false,
+            Act::Commit => true,
+            Act::Keep => is_behind,
+        };
         let lacks_yes = match () {
             () if forbidden.is_some() => forbidden,
+            () if is_behind => Some(Why::StaleChannel),
             () if self.says.yes >= Some(hearing.since) => None,
             () if self.says.unsure >= Some(hearing.since) => Some(Why::OriginUnsure),
+            () if self.says.not_served >= Some(hearing.since) => Some(Why::NotServed),
             () if damaged.is_some() => Some(Why::Damaged),
             () if meanings.iter().any(|&(_, it)| it == Meaning::Yes) => None,
             () if meanings.iter().any(|&(_, it)| it == Meaning::OldYes) => Some(Why::Cached),
@@ -404,7 +372,12 @@ impl Statements {
             _ => {
                 let is_confirmed = lacks_yes.is_none();
                 cx.outputs.push_back(Output::Event(Event::Cleared { act, is_confirmed }));
-                cx.order(Order::Cleared(Cleared { is_confirmed, wall_ms: cx.wall_ms }));
+                let is_replaced = self.says.replaced >= Some(hearing.since);
+                cx.order(Order::Cleared(Cleared {
+                    is_confirmed,
+                    is_replaced,
+                    wall_ms: cx.wall_ms,
+                }));
             }
         }
         true
@@ -416,6 +389,10 @@ impl Statements {
                 || (self.links.is_empty() && self.places.used_at > Some(at))
         })
     }
+}
+
+fn dial_gap(cx: &Shared) -> Duration {
+    Duration::from_millis(2000 * DEAD_DIAL_BITS / cx.uplink.clamp(UPLINKS.0, UPLINKS.1))
 }
 
 /// Where this origin was published, if that is elsewhere. It may have been moved back by a statement

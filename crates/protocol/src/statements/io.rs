@@ -17,6 +17,9 @@ pub enum Act {
     Save,
     /// Make the first change to a game. Only a yes allows that.
     Commit,
+    /// Call a game up to date. It needs no yes, since a game must start with no network. But an origin
+    /// that answers at once may know better.
+    Keep,
 }
 
 /// From the driver.
@@ -28,6 +31,10 @@ pub enum Heard {
     GoOnUnconfirmed,
     /// For each [`Order::Fetch`], within a bounded time.
     Answer(Place, Answer),
+    /// For an origin: the newest that its server has of each channel that it follows.
+    Channels(Vec<Channel>),
+    /// For an origin: its server has been given a later release of the same game too.
+    Replaced,
     /// The mirror with this URL has supplied part of the patch.
     Used(String),
     /// For each [`Order::LookUp`], within a bounded time. There may be none.
@@ -47,7 +54,7 @@ pub enum Order {
     LookUp(Origin),
     /// Keep these statements across restarts, for [`Settings::manifest`](crate::Settings::manifest).
     Keep(Manifest),
-    /// A better statement has come.
+    /// A better statement has come, or a later state of the channel.
     Changed(Manifest),
     /// Tell the user. The withdrawal is kept by now, unless the disk has failed. It ends a caller's question.
     Withdrawn,
@@ -79,6 +86,10 @@ pub enum Why {
     Damaged,
     /// An origin answers, but is still catching up or cannot read its own statement.
     OriginUnsure,
+    /// An origin answers that it does not serve the release, or not yet.
+    NotServed,
+    /// An origin has another grant of the channel, which may be later, and has not come.
+    StaleChannel,
     /// The channel has expired, so nobody's yes counts.
     Expired,
     /// The channel names another release.
@@ -88,7 +99,7 @@ pub enum Why {
 /// What came of telling some peers.
 #[derive(Clone, Debug)]
 pub struct Exchange {
-    /// With the best statement that anyone held.
+    /// With the best statement that anyone held, and the newest state of its channel that an origin did.
     pub manifest: Manifest,
     /// The best withdrawal or list of servers that anyone showed which ours has replaced.
     pub replaced: Option<Statement>,

@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use patchswarm_pacing::SlimMap;
-use patchswarm_trust::{Change, PeerId, Statement};
+use patchswarm_trust::{Change, Channel, PeerId, Statement};
 
 use super::{Shared, Statements};
 use crate::wire::{Lane, Message};
-use crate::{Input, LinkId, Output, Time};
+use crate::{Input, LinkId, Output, Role, Time};
 
 /// A stranger's seals are answered at most this often.
 const STRANGERS_PAUSE: Duration = Duration::from_millis(500);
@@ -71,6 +71,7 @@ impl Statements {
         };
         self.links.all.insert(id, link);
         self.links.origins.extend(cx.is_origin(&peer).then_some(id));
+        tell_of_channels(cx, id);
         tell(cx, id);
         if let Some(hearing) = &mut self.hearing {
             hearing.linked(cx, id, &peer);
@@ -97,6 +98,18 @@ impl Statements {
                     self.says.stamped(&self.cx, &reply.stamp, at);
                     return None;
                 }
+            }
+            // Not yet the origin's say: our own channel may be the next one.
+            Message::Channel(file) => {
+                let channel = self.links.origins.contains(&id).then(|| Channel::from_bytes(file));
+                if channel.and_then(Result::ok).is_some_and(|it| self.cx.follow_channel(&it)) {
+                    self.links.tell_all_of_channels(&mut self.cx);
+                }
+                return Some(Input::Message(id, message));
+            }
+            Message::NotServed if self.links.origins.contains(&id) => {
+                let Link { peer, opened_at, .. } = self.links.all[&id];
+                self.says.refused(&self.cx, peer, opened_at);
             }
             _ => {}
         }
@@ -199,6 +212,10 @@ impl Links {
         }
     }
 
+    pub(super) fn tell_all_of_channels(&self, cx: &mut Shared) {
+        self.all.keys().for_each(|&id| tell_of_channels(cx, id));
+    }
+
     pub(super) fn writing(&mut self) {
         self.disk = Disk::Writing;
     }
@@ -253,4 +270,11 @@ impl Links {
 fn tell(cx: &mut Shared, id: LinkId) {
     let message = |it: &Statement| Output::Send(id, Message::Statement(Box::new(it.clone())));
     cx.outputs.extend(cx.manifest.statements().map(message));
+}
+
+/// Only an origin does, since any other peer could be a thief of a key that has been handed over.
+fn tell_of_channels(cx: &mut Shared, id: LinkId) {
+    if cx.role() == Some(Role::Origin) {
+        cx.outputs.extend(cx.channels.messages().map(|it| Output::Send(id, it)));
+    }
 }

@@ -8,7 +8,8 @@
 //! | `answers` | the table of what each answer means, from each source |
 //! | `hearing` | one question: whose say it waits for, and how it ends |
 //! | `calls`, `places` | when peers are dialled for it, and when files and URLs are read |
-//! | `channel` | what a channel's expiry and its later grants forbid |
+//! | `channel` | the newest state of each channel, and what that forbids |
+//! | `says` | what the origins have said since we woke |
 //! | `links` | statements and receipts on the open links |
 //! | `withdrawn` | all that a node still does once it holds a withdrawal |
 //!
@@ -21,21 +22,24 @@ mod hearing;
 mod io;
 mod links;
 mod places;
+mod says;
 mod withdrawn;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use patchswarm_trust::{Manifest, Origin, PeerId, Stamp, Statement, StatementError};
+use patchswarm_trust::{Manifest, Origin, PeerId, Stamp, Statement, StatementError, Word};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
 pub use self::answers::{Answer, Meaning, Place, Reading};
+use self::channel::Channels;
 pub use self::hearing::{Cleared, former_place};
-use self::hearing::{Hearing, Purpose, Says};
+use self::hearing::{Hearing, Purpose};
 pub use self::io::{Act, Exchange, Heard, Order, Why};
 use self::links::Links;
 use self::places::Places;
+use self::says::Says;
 use self::withdrawn::Withdrawn;
 use crate::wire::Contact;
 use crate::{Event, Input, Now, Output, Role, Settings, Time};
@@ -66,6 +70,7 @@ pub struct Statements {
 /// What every part of the machine needs.
 struct Shared {
     manifest: Manifest,
+    channels: Channels,
     /// `None` for a caller, which has no node and no disk.
     peer: Option<(Role, PeerId)>,
     contacts: Vec<Contact>,
@@ -99,6 +104,7 @@ impl Statements {
         };
         let cx = Shared {
             contacts: contacts.iter().filter(is_worth_a_call).take(CONTACTS_MAX).copied().collect(),
+            channels: Channels::of(&manifest),
             manifest,
             peer: None,
             now: now.monotonic,
@@ -203,15 +209,15 @@ impl Statements {
         self.withdrawn.is_some()
     }
 
-    /// For an origin's next [stamp](Stamp::speaks_for). It speaks for those that it is linked to,
+    /// For an origin's next [stamp](Stamp::word). It speaks for those that it is linked to,
     /// since they would have told it. So one stamp is every origin's say while all is well.
-    pub(crate) fn speaks_for(&self) -> u16 {
-        if self.hearing.is_some() || self.places.has_trouble(&self.cx) || !self.cx.channel_vouches()
-        {
-            return 0;
+    pub(crate) fn word(&self) -> Word {
+        if self.hearing.is_some() || self.places.has_trouble(&self.cx) {
+            return self.cx.word(0);
         }
         let origins = self.links.live_origins(&self.cx).chain(self.cx.peer.map(|(_, id)| id));
-        origins.filter_map(|it| self.cx.manifest.origin_index(&it)).fold(0, |all, it| all | 1 << it)
+        let indexes = origins.filter_map(|it| self.cx.manifest.origin_index(&it));
+        self.cx.word(indexes.fold(0, |all, it| all | 1 << it))
     }
 
     /// The stamp has been verified, for a nonce of ours that was drawn at this time.
@@ -248,13 +254,21 @@ impl Statements {
             Heard::GoOnUnconfirmed => self.goes_on_unconfirmed = true,
             Heard::Answer(place, answer) => {
                 let is_asked = self.hearing.is_some();
-                if let Place::Channel { .. } = place {
-                    self.cx.follow_channel(&answer);
+                if let Place::Channel { .. } = place
+                    && channel::offered(&answer).is_some_and(|it| self.cx.follow_channel(&it))
+                {
+                    self.links.tell_all_of_channels(&mut self.cx);
                 }
                 for statement in self.places.answered(&mut self.cx, &place, &answer, is_asked) {
                     self.adopt(&statement).ok();
                 }
             }
+            Heard::Channels(channels) => {
+                if channels.iter().filter(|it| self.cx.follow_servers_channel(it)).count() > 0 {
+                    self.links.tell_all_of_channels(&mut self.cx);
+                }
+            }
+            Heard::Replaced => self.cx.channels.is_replaced = true,
             Heard::Used(mirror) => self.places.used(&mut self.cx, mirror),
             Heard::Addresses(callee, found) => {
                 self.hearing.iter_mut().for_each(|it| it.calls.found(&self.cx, &callee, &found));

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use patchswarm_coding::GENERATION_BLOCKS;
 use patchswarm_trust::{
-    Block, CHUNK_COLUMNS, Change, LOG_PAGE_LEN, LogPart, MIRRORS_MAX, Manifest, NONCE_STEPS_MAX,
-    ORIGINS_MAX, PRINTS_MAX, Review, Scope, TagPage,
+    Block, CHUNK_COLUMNS, Change, Channel, LOG_PAGE_LEN, LogPart, MIRRORS_MAX, Manifest,
+    NONCE_STEPS_MAX, ORIGINS_MAX, PRINTS_MAX, Review, Scope, TagPage,
 };
 use serde::Serialize;
 
@@ -70,6 +70,11 @@ pub fn alpn(manifest: &Manifest) -> Vec<u8> {
 pub struct Malformed;
 
 impl Message {
+    /// A [`Message::Channel`], unless this channel is too long for a frame. Players then wait for the web's copy.
+    pub fn channel(channel: &Channel) -> Option<Self> {
+        Some(Self::Channel(channel.to_bytes())).filter(|it| it.encoded_len() <= CONTROL_FRAME_MAX)
+    }
+
     /// The lane that this travels on.
     pub fn lane(&self) -> Lane {
         match self {

@@ -172,6 +172,10 @@ pub enum Message {
     HurryProofs(Vec<CulpritId>),
     /// To an origin, in place of a hello: the sender has given up. That origin tells the others.
     Failed(Box<Failure>),
+    /// From an origin: the file of a channel that it follows. It counts even before a hello.
+    Channel(Vec<u8>),
+    /// From an origin, in place of a hello: it does not serve this patch, or not yet.
+    NotServed,
 }
 
 /// See [`Message::Failed`]. It has no text, so a player can put none before an operator.

@@ -7,10 +7,10 @@ use patchswarm_trust::{Channel, ChannelGrant, Lineage, Listed, PatchId, Via};
 use crate::publishers_word::{A_ROUND, BOTH, file, mirror, started};
 use crate::rig::{ORIGIN, PUBLISHER, Rig, id, identity};
 
-const HOUR_MS: u64 = 3_600_000;
-const OTHER: PatchId = PatchId([9; 32]);
+pub(crate) const HOUR_MS: u64 = 3_600_000;
+pub(crate) const OTHER: PatchId = PatchId([9; 32]);
 
-fn channel(serial: u64, releases: &[PatchId], expires_ms: u64) -> Channel {
+pub(crate) fn channel(serial: u64, releases: &[PatchId], expires_ms: u64) -> Channel {
     let listed = |&patch| Listed { patch, place: "manifest".into(), is_served: true };
     let grant = ChannelGrant {
         product: String::new(),
@@ -25,7 +25,7 @@ fn channel(serial: u64, releases: &[PatchId], expires_ms: u64) -> Channel {
 }
 
 /// A node that came by a channel with the serial 5, which holds for so long.
-fn following(role: Role, lasts_ms: u64) -> (Rig, Channel) {
+pub(crate) fn following(role: Role, lasts_ms: u64) -> (Rig, Channel) {
     let place = Place::Channel { location: "http://site.test/live".into(), is_on_the_web: true };
     let mut rig = started(role, &[place, mirror()]);
     let channel = channel(5, &[rig.launch.manifest.id()], rig.now.wall_ms + lasts_ms);
@@ -36,7 +36,7 @@ fn following(role: Role, lasts_ms: u64) -> (Rig, Channel) {
     (rig, channel)
 }
 
-fn serving(answer: Answer) -> impl Fn(&Place) -> Answer {
+pub(crate) fn serving(answer: Answer) -> impl Fn(&Place) -> Answer {
     move |place| {
         if matches!(place, Place::Channel { .. }) { answer.clone() } else { Answer::Silent }
     }

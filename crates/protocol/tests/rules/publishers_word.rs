@@ -5,7 +5,7 @@ use std::time::Duration;
 use patchswarm_protocol::statements::{Act, Answer, Heard, Order, Place, Why};
 use patchswarm_protocol::wire::{Message, StampReply};
 use patchswarm_protocol::{Event, Input, Role};
-use patchswarm_trust::{Change, Digest, Stamp, Statement};
+use patchswarm_trust::{Change, Digest, Stamp, Statement, Word};
 
 use crate::rig::{Launch, Name, ORIGIN, OWN_ORIGIN, PUBLISHER, Rig, id, identity};
 
@@ -62,10 +62,14 @@ impl Rig {
 
     /// Stamps the seals that went to this neighbour, as the scripted origin.
     pub(crate) fn stamps(&mut self, via: Name, speaks_for: u16) -> Vec<Message> {
+        self.stamps_with(via, &Word { speaks_for, ..Word::default() })
+    }
+
+    pub(crate) fn stamps_with(&mut self, via: Name, word: &Word) -> Vec<Message> {
         let plain = self.stamp_seals(via);
         let restamp = |message| {
             let Message::Stamp(reply) = message else { unreachable!() };
-            let stamp = Stamp { speaks_for, ..reply.stamp };
+            let stamp = Stamp { word: word.clone(), ..reply.stamp };
             let stamp = stamp.signed(&self.launch.manifest, &identity(ORIGIN));
             Message::Stamp(Box::new(StampReply { stamp, ..*reply }))
         };
@@ -115,11 +119,15 @@ impl Rig {
 
     /// For whom the node, an origin, speaks to a stranger.
     pub(crate) fn speaks_for(&mut self) -> Option<u16> {
+        self.word().map(|it| it.speaks_for)
+    }
+
+    pub(crate) fn word(&mut self) -> Option<Word> {
         const STRANGER: Name = 77;
         self.connect(STRANGER, false);
         self.say(STRANGER, Message::Seal(Digest([1; 32])));
         let mut stamps = self.take(STRANGER, |it| match it {
-            Message::Stamp(reply) => Some(reply.stamp.speaks_for),
+            Message::Stamp(reply) => Some(reply.stamp.word.clone()),
             _ => None,
         });
         self.hang_up(STRANGER);

@@ -67,7 +67,7 @@ fn a_forged_stamp_is_no_yes() {
     rig.question(Act::Commit);
     for mut stamp in rig.stamps(ORIGIN, 0).into_iter().rev() {
         let Message::Stamp(reply) = &mut stamp else { unreachable!() };
-        reply.stamp.speaks_for = BOTH;
+        reply.stamp.word.speaks_for = BOTH;
         rig.say(ORIGIN, stamp);
     }
     rig.drive(A_ROUND, |_| Answer::Silent);

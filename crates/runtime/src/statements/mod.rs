@@ -51,6 +51,8 @@ pub(crate) fn unconfirmed(reason: Why) -> Report {
         }
         Why::Damaged => "no origin answers, and a copy of the publisher's statement is damaged",
         Why::OriginUnsure => "an origin answers, but cannot tell yet",
+        Why::NotServed => "an origin answers that it does not serve this release, or not yet",
+        Why::StaleChannel => "an origin has another state of the channel, which has not come yet",
         Why::Expired => "the channel has expired, and no renewal of it has come",
         Why::Superseded => "the channel names another release",
     };

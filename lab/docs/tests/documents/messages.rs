@@ -53,6 +53,7 @@ impl Speller<'_> {
             Format::Str => "string".into(),
             Format::Option(inner) => format!("option<{}>", self.format(inner)),
             Format::Seq(inner) => format!("list<{}>", self.format(inner)),
+            Format::Tuple(parts) if parts.is_empty() => "counted".into(),
             Format::Tuple(parts) if parts.len() == 1 => self.format(&parts[0]),
             Format::Tuple(parts) => format!("({})", self.unnamed(parts).join(", ")),
             _ => byte_count(format).map_or(format!("{format:?}"), |len| format!("byte[{len}]")),

@@ -128,7 +128,7 @@ impl Host {
     fn watch_stamp(&mut self, process: &Process, StampReply { seal, path, stamp }: &StampReply) {
         if let Some(sent_at) = process.statements.watch.seals.get(seal)
             && stamp.verify(&self.launch.manifest, seal, path).is_ok()
-            && stamp.speaks_for >> stamp.chain.origin & 1 == 1
+            && stamp.word.speaks_for >> stamp.chain.origin & 1 == 1
         {
             let origin = Some(self.launch.map.origin_host(stamp.chain.origin));
             self.see(Seen::Yes { origin, age_us: self.now / MICROSECOND - sent_at / MICROSECOND });

@@ -1,0 +1,109 @@
+//! What the origins have said, and which of them have been silent.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use patchswarm_trust::{GrantMark, PeerId, Stamp};
+
+use super::Shared;
+use super::answers::read_stamp;
+use crate::Time;
+
+/// About the time that a dial takes to fail.
+pub(super) const DIAL_TIME: Duration = Duration::from_millis(3500);
+
+/// What the origins have said since we woke. Each time is that of the nonce, or of the link's opening.
+#[derive(Default)]
+pub(super) struct Says {
+    pub(super) by_origin: BTreeMap<PeerId, Time>,
+    pub(super) yes: Option<Time>,
+    pub(super) unsure: Option<Time>,
+    pub(super) not_served: Option<Time>,
+    /// The last stamp that called the release [replaced](patchswarm_trust::Word::is_replaced).
+    pub(super) replaced: Option<Time>,
+    /// The grant of our channel in the last stamp of each origin, by its index.
+    grants: BTreeMap<u8, (Time, GrantMark)>,
+    /// The Unix time in the last stamp, and when that came.
+    clock: Option<(u64, Time)>,
+    /// The first and the last failure of our dials to each, since it last answered.
+    failing: BTreeMap<PeerId, (Time, Time)>,
+    /// How often we have called ahead of a save, and when we last did.
+    pub(super) called_ahead: Option<(u32, Time)>,
+}
+
+impl Says {
+    pub(super) fn stamped(&mut self, cx: &Shared, stamp: &Stamp, drawn_at: Time) {
+        if drawn_at < cx.awake_since {
+            return;
+        }
+        self.clock = Some((stamp.earliest_ms, cx.now));
+        let (origins, is_yes) = read_stamp(stamp);
+        let latest = if is_yes { &mut self.yes } else { &mut self.unsure };
+        *latest = Some(drawn_at).max(*latest);
+        self.replaced = self.replaced.max(stamp.word.is_replaced.then_some(drawn_at));
+        if let Some(mark) = cx.channels.ours_in(&stamp.word)
+            && self.grants.get(&stamp.chain.origin).is_none_or(|&(at, _)| at <= drawn_at)
+        {
+            self.grants.insert(stamp.chain.origin, (drawn_at, mark));
+        }
+        for (index, origin) in cx.manifest.terms().origins.iter().enumerate() {
+            if origins >> index & 1 == 1 {
+                self.note(origin.key, drawn_at);
+                self.answered(&origin.key);
+            }
+        }
+    }
+
+    pub(super) fn refused(&mut self, cx: &Shared, origin: PeerId, opened_at: Time) {
+        if opened_at >= cx.awake_since {
+            self.not_served = self.not_served.max(Some(opened_at));
+            self.note(origin, opened_at);
+        }
+    }
+
+    /// The indexes of the origins whose stamps since then may rest on a later grant of our channel.
+    pub(super) fn ahead(&self, cx: &Shared, since: Time) -> Vec<u8> {
+        let is_ahead = |(at, mark): &(Time, _)| *at >= since && cx.channels.is_unknown(mark);
+        self.grants.iter().filter(|(_, it)| is_ahead(it)).map(|(&index, _)| index).collect()
+    }
+
+    /// One that is [ahead](Self::ahead) has more to say: a link to it brings its channel.
+    pub(super) fn has_spoken(&self, cx: &Shared, origin: &PeerId, since: Time) -> bool {
+        self.by_origin.get(origin) >= Some(&since)
+            && cx
+                .manifest
+                .origin_index(origin)
+                .is_none_or(|it| !self.ahead(cx, since).contains(&it))
+    }
+
+    pub(super) fn note(&mut self, origin: PeerId, at: Time) {
+        self.by_origin.entry(origin).and_modify(|it| *it = at.max(*it)).or_insert(at);
+    }
+
+    pub(super) fn answered(&mut self, peer: &PeerId) {
+        self.failing.remove(peer);
+    }
+
+    pub(super) fn failed(&mut self, cx: &Shared, peer: PeerId) {
+        if cx.is_origin(&peer) {
+            self.failing.entry(peer).or_insert((cx.now, cx.now)).1 = cx.now;
+        }
+    }
+
+    pub(super) fn last_stamp(&self) -> Option<Time> {
+        self.yes.max(self.unsure)
+    }
+
+    /// Our own clock or an origin's, whichever is later. So a clock that is behind keeps no channel alive.
+    pub(super) fn latest_wall_ms(&self, cx: &Shared) -> u64 {
+        let by_now = |(ms, at): (u64, Time)| ms.saturating_add((cx.now - at).as_millis() as u64);
+        self.clock.map_or(0, by_now).max(cx.wall_ms)
+    }
+
+    /// Whether the node's own dials have just given this origin its time, so that it needs no more.
+    pub(super) fn has_been_silent(&self, cx: &Shared, origin: &PeerId, has_yes: bool) -> bool {
+        self.failing.get(origin).is_some_and(|&(first, last)| {
+            cx.now - last < cx.word_lasts().max(DIAL_TIME) && (has_yes || last - first >= DIAL_TIME)
+        })
+    }
+}

@@ -1,0 +1,98 @@
+//! An origin's fresh answer tells of the player's channel, can say no, and beats every file.
+
+use std::time::Duration;
+
+use patchswarm_protocol::Role;
+use patchswarm_protocol::statements::{Act, Answer, Heard, Order, Why};
+use patchswarm_protocol::wire::Message;
+use patchswarm_trust::{Channel, ChannelGrant, GrantMark, Word};
+
+use crate::HONEST;
+use crate::channels::{HOUR_MS, OTHER, channel, following, serving};
+use crate::publishers_word::{A_ROUND, BOTH, file};
+use crate::rig::{ORIGIN, PUBLISHER, Rig, identity};
+
+impl Rig {
+    /// For two rounds the origin says yes under `its` channel, while the web gives the one that is `held`.
+    fn hear_yes_under(&mut self, its: &Channel, held: &Channel) {
+        let word = Word { speaks_for: BOTH, is_replaced: false, grants: vec![GrantMark::of(its)] };
+        for _ in 0..A_ROUND.as_millis() / 100 * 2 {
+            self.stamps_with(ORIGIN, &word).into_iter().for_each(|it| self.say(ORIGIN, it));
+            self.drive(Duration::from_millis(100), serving(file(held.to_bytes())));
+        }
+    }
+
+    fn is_superseded(&self) -> bool {
+        self.orders.iter().any(|it| matches!(it, Order::Superseded(_)))
+    }
+}
+
+#[test]
+fn a_stamp_under_an_unknown_grant_is_no_yes_until_that_grant_has_come() {
+    for act in [Act::Commit, Act::Keep] {
+        for (serial, is_later) in [(4, false), (6, true)] {
+            let (mut rig, held) = following(Role::Player, HOUR_MS);
+            let its = channel(serial, &[OTHER, held.live().patch], u64::MAX);
+            rig.link(ORIGIN);
+            rig.question(act);
+            rig.hear_yes_under(&its, &held);
+            assert_eq!((rig.cleared(), rig.why()), (None, Some(Why::StaleChannel)));
+            rig.say(ORIGIN, Message::channel(&its).unwrap());
+            rig.hear_yes_under(&its, &held);
+            assert_eq!(rig.is_superseded(), is_later);
+            assert_eq!(rig.cleared(), (!is_later).then_some(true));
+        }
+    }
+}
+
+#[test]
+fn only_an_origin_may_bring_a_channel_or_say_no() {
+    let (mut rig, held) = following(Role::Player, HOUR_MS);
+    rig.question(Act::Commit);
+    rig.link(HONEST);
+    rig.say(HONEST, Message::channel(&channel(6, &[OTHER], u64::MAX)).unwrap());
+    rig.say(HONEST, Message::NotServed);
+    rig.drive(A_ROUND, serving(file(held.to_bytes())));
+    assert_eq!(rig.cleared(), Some(true));
+}
+
+#[test]
+fn an_origin_that_does_not_serve_the_release_beats_the_webs_yes() {
+    let (mut rig, held) = following(Role::Player, HOUR_MS);
+    rig.question(Act::Commit);
+    rig.connect(ORIGIN, true);
+    rig.say(ORIGIN, Message::NotServed);
+    rig.hang_up(ORIGIN);
+    rig.drive(A_ROUND, serving(file(held.to_bytes())));
+    assert_eq!((rig.cleared(), rig.why()), (None, Some(Why::NotServed)));
+}
+
+#[test]
+fn a_game_is_kept_soon_if_nobody_answers() {
+    let (mut rig, _) = following(Role::Player, HOUR_MS);
+    rig.question(Act::Keep);
+    rig.drive(Duration::from_secs(4), |_| Answer::Silent);
+    assert_eq!(rig.cleared(), Some(false));
+}
+
+#[test]
+fn an_origin_tells_of_each_channel_of_the_game_that_its_server_follows() {
+    let (mut rig, held) = following(Role::Origin, HOUR_MS);
+    let later = channel(6, &[OTHER, held.live().patch], u64::MAX);
+    let named = |product: &str, name: &str| {
+        let grant =
+            ChannelGrant { product: product.into(), name: name.into(), ..later.grant().clone() };
+        Channel::sign(held.lineage().clone(), grant, &identity(PUBLISHER), 0).unwrap()
+    };
+    let beta = named("", "beta");
+    assert!(!rig.word().unwrap().is_replaced);
+    rig.connect(HONEST, false);
+    rig.hear(Heard::Channels(vec![beta.clone(), named("another game", "live"), later.clone()]));
+    let word = rig.word().unwrap();
+    assert!(word.is_replaced && word.grants == [&later, &beta].map(GrantMark::of));
+    let told = rig.take(HONEST, |it| match it {
+        Message::Channel(file) => Channel::from_bytes(file).ok(),
+        _ => None,
+    });
+    assert_eq!(told, [held, later, beta]);
+}
