@@ -1,8 +1,9 @@
 //! What the network tells its owner, through a queue that strangers cannot inflate.
 
 use std::{
+    collections::BTreeMap,
     net::SocketAddr,
-    sync::{Arc, PoisonError, RwLock, RwLockReadGuard},
+    sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard},
     time::Duration,
 };
 
@@ -17,6 +18,7 @@ use crate::{
 
 /// The bits of a link's number above these name its swarm.
 const SERIAL_BITS: u32 = 48;
+const SWARM_NUMBERS: usize = 1 << (u64::BITS - SERIAL_BITS);
 
 /// Something that happened. A link's events come in order, from `Linked` to `Closed`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -117,16 +119,31 @@ impl Events {
 /// hold their link's credit, `Closed` holds its link's place, those about paths are timed, and the
 /// rest answer a call by the owner.
 #[derive(Clone, Debug)]
-pub(crate) struct Reporter(Arc<RwLock<Vec<Swarm>>>);
+pub(crate) struct Reporter(Arc<RwLock<Swarms>>);
+
+#[derive(Debug, Default)]
+struct Swarms {
+    by_number: BTreeMap<usize, Swarm>,
+    next_number: usize,
+}
 
 /// One of the swarms that share the port. A slow owner holds up no other's links.
 #[derive(Debug)]
 struct Swarm {
     /// Absent once it has left.
-    alpn: Option<Vec<u8>>,
+    takes: Option<Takes>,
     /// In place of the one that the port was opened with.
     frame_max: Option<[usize; 3]>,
     sender: mpsc::UnboundedSender<Waiting>,
+}
+
+/// Which calls a swarm takes.
+#[derive(Debug)]
+pub(crate) enum Takes {
+    /// Those that give this name.
+    Name(Vec<u8>),
+    /// Those that no swarm takes by name, if theirs begins so.
+    Others(Vec<u8>),
 }
 
 impl Reporter {
@@ -136,40 +153,57 @@ impl Reporter {
 
     /// Adds a swarm, and returns its number.
     pub(crate) fn join(&self, alpn: Vec<u8>) -> (usize, Events) {
-        self.join_with(alpn, None)
+        self.join_with(Takes::Name(alpn), None)
     }
 
     pub(crate) fn frame_max_of(&self, link: u64) -> Option<[usize; 3]> {
-        self.swarms()[(link >> SERIAL_BITS) as usize].frame_max
+        self.swarms().by_number.get(&swarm_of(link))?.frame_max
     }
 
-    pub(crate) fn join_with(
-        &self,
-        alpn: Vec<u8>,
-        frame_max: Option<[usize; 3]>,
-    ) -> (usize, Events) {
+    pub(crate) fn join_with(&self, takes: Takes, frame_max: Option<[usize; 3]>) -> (usize, Events) {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let mut swarms = self.0.write().unwrap_or_else(PoisonError::into_inner);
-        swarms.push(Swarm { alpn: Some(alpn), frame_max, sender });
-        (swarms.len() - 1, Events(receiver))
+        let Swarms { by_number, next_number } = &mut *self.swarms_mut();
+        // A port may outlast any number of swarms.
+        by_number.retain(|_, it| it.takes.is_some() || !it.sender.is_closed());
+        let mut numbers = (*next_number..SWARM_NUMBERS).chain(0..*next_number);
+        let number = numbers.find(|it| !by_number.contains_key(it)).expect("each has a thread");
+        by_number.insert(number, Swarm { takes: Some(takes), frame_max, sender });
+        *next_number = number + 1;
+        (number, Events(receiver))
     }
 
     pub(crate) fn leave(&self, swarm: usize) {
-        self.0.write().unwrap_or_else(PoisonError::into_inner)[swarm].alpn = None;
+        self.swarms_mut().by_number.entry(swarm).and_modify(|it| it.takes = None);
+    }
+
+    pub(crate) fn has_left(&self, swarm: usize) -> bool {
+        self.swarms().by_number.get(&swarm).is_none_or(|it| it.takes.is_none())
     }
 
     pub(crate) fn alpns(&self) -> Vec<Vec<u8>> {
-        self.swarms().iter().filter_map(|swarm| swarm.alpn.clone()).collect()
+        self.swarms().by_number.values().filter_map(Swarm::alpn).map(Vec::from).collect()
     }
 
     pub(crate) fn alpn_of(&self, swarm: usize) -> Option<Vec<u8>> {
-        self.swarms()[swarm].alpn.clone()
+        self.swarms().by_number.get(&swarm)?.alpn().map(Vec::from)
+    }
+
+    pub(crate) fn takes_others(&self) -> bool {
+        self.swarms().by_number.values().any(|it| matches!(it.takes, Some(Takes::Others(_))))
+    }
+
+    /// The swarm that takes calls with this name.
+    pub(crate) fn swarm_for(&self, alpn: &[u8]) -> Option<usize> {
+        let swarms = &self.swarms().by_number;
+        let by_start =
+            |it: &Swarm| matches!(&it.takes, Some(Takes::Others(start)) if alpn.starts_with(start));
+        let by_name = swarms.iter().find(|(_, it)| it.alpn() == Some(alpn));
+        by_name.or_else(|| swarms.iter().find(|(_, it)| by_start(it))).map(|(number, _)| *number)
     }
 
     /// The number for a new link, which tells whose its events are. `None` if its swarm has left.
     pub(crate) fn link_number(&self, alpn: &[u8], serial: u64) -> Option<u64> {
-        let swarm = self.swarms().iter().position(|swarm| swarm.alpn.as_deref() == Some(alpn))?;
-        Some((swarm as u64) << SERIAL_BITS | serial)
+        Some((self.swarm_for(alpn)? as u64) << SERIAL_BITS | serial)
     }
 
     pub(crate) fn report(&self, event: Event) {
@@ -177,7 +211,7 @@ impl Reporter {
     }
 
     pub(crate) fn report_to(&self, swarm: usize, event: Event) {
-        self.swarms()[swarm].send(event, None);
+        self.send(swarm, (event, (None, None)));
     }
 
     pub(crate) fn report_holding(&self, event: Event, room: Option<OwnedSemaphorePermit>) {
@@ -185,33 +219,51 @@ impl Reporter {
             Event::Linked { link, .. }
             | Event::Frame { link, .. }
             | Event::Sent { link }
+            | Event::Flooded { link }
             | Event::Recalled { link, .. }
             | Event::RoundTrip { link, .. }
             | Event::Closed { link }
             | Event::Local { link }
-            | Event::Relayed { link, .. } => self.swarms()[swarm_of(link)].send(event, room),
-            _ => self.swarms().iter().for_each(|swarm| swarm.send(event.clone(), None)),
+            | Event::Relayed { link, .. } => self.send(swarm_of(link), (event, (room, None))),
+            _ => {
+                for swarm in self.swarms().by_number.values() {
+                    swarm.sender.send((event.clone(), (None, None))).ok();
+                }
+            }
         }
     }
 
     /// The `bell` hears when the owner has taken it.
     pub(crate) fn report_frame(&self, link: u64, lane: Lane, bytes: Bytes, bell: &Arc<Bell>) {
         let room = (None, Some(Receipt(bell.clone(), (link, lane, bytes.len()))));
-        self.swarms()[swarm_of(link)].sender.send((Event::Frame { link, lane, bytes }, room)).ok();
+        self.send(swarm_of(link), (Event::Frame { link, lane, bytes }, room));
     }
 
-    fn swarms(&self) -> RwLockReadGuard<'_, Vec<Swarm>> {
+    fn send(&self, swarm: usize, waiting: Waiting) {
+        if let Some(swarm) = self.swarms().by_number.get(&swarm) {
+            // An owner that dropped its `Events` no longer cares.
+            swarm.sender.send(waiting).ok();
+        }
+    }
+
+    fn swarms(&self) -> RwLockReadGuard<'_, Swarms> {
         self.0.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn swarms_mut(&self) -> RwLockWriteGuard<'_, Swarms> {
+        self.0.write().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl Swarm {
-    fn send(&self, event: Event, room: Option<OwnedSemaphorePermit>) {
-        // An owner that dropped its `Events` no longer cares.
-        self.sender.send((event, (room, None))).ok();
+    fn alpn(&self) -> Option<&[u8]> {
+        match &self.takes {
+            Some(Takes::Name(alpn)) => Some(alpn),
+            _ => None,
+        }
     }
 }
 
-fn swarm_of(link: u64) -> usize {
+pub(crate) fn swarm_of(link: u64) -> usize {
     (link >> SERIAL_BITS) as usize
 }

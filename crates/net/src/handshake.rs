@@ -18,6 +18,7 @@ mod tests;
 mod tls;
 mod version_two;
 
+pub(crate) use self::tls::only_name_in;
 pub use self::{
     callee::{ANSWERS_MAX, COOKIE_PERIOD, Callee, ask_for_proof},
     caller::{Caller, Failure, LastFlight},

@@ -64,6 +64,8 @@ pub(crate) struct Host {
 #[derive(Clone)]
 pub(crate) struct Neighbour {
     pub(crate) peer: Key,
+    /// The name that its handshake gave.
+    pub(crate) alpn: Vec<u8>,
     pub(crate) dialled: bool,
     pub(crate) by_udp: bool,
     /// Cancelled when the link has closed.

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     callers::Extras,
     channel::{Channel, Hearing, PathFacts},
-    event::Event,
+    event::{Event, swarm_of},
     handshake::{Agreement, LastFlight},
     host::{Host, Neighbour},
     lines::Line,
@@ -76,6 +76,10 @@ pub(crate) fn open(
         matches!(path, Path::Relayed { .. }).then_some(Event::Relayed { link, relayed: true }),
     ];
     let mut neighbours = host.neighbours();
+    // A swarm that has left since has closed its links, and would never close this one.
+    if host.reporter.has_left(swarm_of(link)) {
+        return None;
+    }
     // Under the pacer's lock, so that no packet of ours overtakes the flight, nor the callee's the link.
     let mut pacer = host.pacer_on(line);
     let orders = pacer.add(link, parts, opening.into_iter().flatten())?;
@@ -84,7 +88,7 @@ pub(crate) fn open(
     }
     neighbours.insert(
         link,
-        Neighbour { peer, dialled, by_udp: !path.is_tcp(), closed: CancellationToken::new() },
+        Neighbour { peer, alpn, dialled, by_udp: !path.is_tcp(), closed: CancellationToken::new() },
     );
     Some(Link { number: link, peer, path, place, last_flight, orders })
 }

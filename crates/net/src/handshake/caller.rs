@@ -49,7 +49,18 @@ impl Caller {
         by_udp: bool,
         now: Instant,
     ) -> Option<Self> {
-        let mut session = Session::client(identity, alpn)?;
+        Self::asking_for(identity, (peer, vec![alpn]), call, by_udp, now)
+    }
+
+    /// The same, for the first of these names that the callee has.
+    pub(crate) fn asking_for(
+        identity: &Identity,
+        (peer, alpns): ([u8; 32], Vec<Vec<u8>>),
+        call: u64,
+        by_udp: bool,
+        now: Instant,
+    ) -> Option<Self> {
+        let mut session = Session::client(identity, alpns)?;
         let (hello, calls) = (session.exchange(&[])?, Calls::new(by_udp, now));
         Some(Self { session, peer, call, hello, cookie: None, calls })
     }

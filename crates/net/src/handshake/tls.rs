@@ -14,7 +14,7 @@ use rustls::{
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
     server::{
-        AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
+        Acceptor, AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
         danger::{ClientCertVerified, ClientCertVerifier},
     },
     sign::CertifiedKey,
@@ -104,9 +104,9 @@ impl Identity {
 }
 
 impl Session {
-    pub(super) fn client(identity: &Identity, alpn: Vec<u8>) -> Option<Self> {
+    pub(super) fn client(identity: &Identity, alpns: Vec<Vec<u8>>) -> Option<Self> {
         let mut config = identity.client.clone();
-        config.alpn_protocols = vec![alpn];
+        config.alpn_protocols = alpns;
         // rustls needs a name, which it neither sends nor checks.
         let name = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
         Some(Self(ClientConnection::new(Arc::new(config), name).ok()?.into()))
@@ -144,6 +144,17 @@ impl Session {
         let mut secret = Secret::default();
         self.0.export_keying_material(secret.as_flattened_mut(), KEY_LABEL, None).ok()?;
         Some(Agreement { peer, alpn, secret, round_trip })
+    }
+}
+
+/// The name that a caller's first flight asks for, if it asks for just one.
+pub(crate) fn only_name_in(mut hello: &[u8]) -> Option<Vec<u8>> {
+    let mut acceptor = Acceptor::default();
+    acceptor.read_tls(&mut hello).ok()?;
+    let accepted = acceptor.accept().ok()??;
+    match accepted.client_hello().alpn()?.collect::<Vec<_>>()[..] {
+        [name] => Some(name.into()),
+        _ => None,
     }
 }
 

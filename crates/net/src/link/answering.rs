@@ -186,8 +186,12 @@ impl Door {
         }
         let (call, line) = (Datagram::decode(&bytes)?, host.line_of(&path));
         let Body::Call(_, hello) = call.body else { return None };
-        // A host with no swarm is stopping. To call it another swarm's would blame the caller's manifest.
-        let alpns = Some(host.reporter.alpns()).filter(|it| !it.is_empty())?;
+        let asked = host.reporter.takes_others().then(|| handshake::only_name_in(hello)).flatten();
+        let alpns = match asked.filter(|it| host.reporter.swarm_for(it).is_some()) {
+            Some(taken) => vec![taken],
+            // A host with no swarm is stopping. To call it another swarm's would blame the caller's manifest.
+            None => Some(host.reporter.alpns()).filter(|it| !it.is_empty())?,
+        };
         let Some(mut callee) =
             Callee::new(&host.identity, alpns, hello, !path.is_tcp(), Instant::now())
         else {

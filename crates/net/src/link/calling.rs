@@ -18,9 +18,11 @@ const WAITING_MAX: usize = 4;
 struct Listening<'a>(&'a Host, u64);
 
 /// Goes as far as the callee's answer. The callee has no link until it is sent the last flight.
+///
+/// With a `second` name, the call is taken only by the swarm itself, and not by whoever answers for others.
 pub(crate) async fn call(
     host: &Host,
-    swarm: usize,
+    (swarm, second): (usize, Option<&[u8]>),
     peer: Key,
     path: &Path,
 ) -> Result<(Agreement, LastFlight), Failure> {
@@ -31,7 +33,9 @@ pub(crate) async fn call(
         .ok_or(Failure::Stranger)?;
     let (number, line, (sender, mut answers)) =
         (rand::random(), host.line_of(path), mpsc::channel(WAITING_MAX));
-    let caller = Caller::new(&host.identity, (peer, alpn), number, !path.is_tcp(), Instant::now());
+    let alpns = [alpn].into_iter().chain(second.map(Vec::from)).collect();
+    let caller =
+        Caller::asking_for(&host.identity, (peer, alpns), number, !path.is_tcp(), Instant::now());
     // Boxed, or the link's task would keep room for it all its life.
     let mut caller = Box::new(caller.ok_or(Failure::Stranger)?);
     lock(&host.calls).insert(number, sender);

@@ -143,7 +143,7 @@ impl Dial<'_> {
     }
 
     async fn connect(&self, remote: Path) -> Option<Answered> {
-        let outcome = call(self.host, self.swarm, self.id, &remote).await;
+        let outcome = call(self.host, (self.swarm, None), self.id, &remote).await;
         if matches!(outcome, Err(handshake::Failure::Unanswered)) {
             self.blame_udp(&remote, Failure::Unanswered);
         }
