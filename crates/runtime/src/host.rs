@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, OnceLock, RwLock};
 
 use patchswarm_net::{BindError, Config, Events, Network};
-use patchswarm_trust::{Change, Manifest, PeerId};
+use patchswarm_trust::{Change, Channel, Manifest, PeerId};
 use tokio::runtime::Runtime;
 use tokio::sync::Mutex;
 
-use crate::Error;
 use crate::workers::cores;
+use crate::{Archive, Error};
 
 /// A source has a network thread for every two cores, within these bounds. Handshakes and tag pages
 /// at a full launch's rate keep between one and two busy, and sending is about half of a seeder's work.
@@ -34,6 +34,7 @@ struct Shared {
     /// How many peers have joined it, and may have left since.
     joined: AtomicUsize,
     banned_from_relay: Arc<RwLock<BTreeSet<PeerId>>>,
+    archive: OnceLock<Archive>,
     /// The network's tasks must outlive whichever peer started them.
     runtime: Arc<Runtime>,
 }
@@ -60,6 +61,18 @@ impl Host {
             .ok_or(Error::CannotShare)
     }
 
+    /// Gives the port's peers what the server knows beyond their own patches. Call it before any starts.
+    #[must_use]
+    pub fn with_archive(self, archive: &Archive) -> Self {
+        self.0.archive.get_or_init(|| archive.clone());
+        self
+    }
+
+    /// The newest state of each channel that the server follows.
+    pub fn channels(&self) -> Vec<Channel> {
+        self.0.archive.get().map(Archive::channels).unwrap_or_default()
+    }
+
     fn with(manifests: Vec<Manifest>, is_lasting: bool) -> Result<Self, Error> {
         Ok(Self(Arc::new(Shared {
             manifests,
@@ -67,6 +80,7 @@ impl Host {
             network: Mutex::default(),
             joined: AtomicUsize::new(0),
             banned_from_relay: Arc::default(),
+            archive: OnceLock::new(),
             runtime: Arc::new(network_threads().map_err(Error::System)?),
         })))
     }

@@ -41,6 +41,7 @@
 //! A peer has one thread for the network and the protocol, and a few for everything that touches
 //! payloads. Whatever waits for the disk to sync runs on a thread of its own.
 
+mod archive;
 mod clock;
 mod code;
 mod controls;
@@ -69,6 +70,7 @@ mod totals;
 mod web;
 mod workers;
 
+pub use archive::Archive;
 pub use code::Code;
 pub use controls::{Controls, on_stop_signal};
 pub use copying::copy_patch;

@@ -163,7 +163,8 @@ impl Statement {
         digits.filter(|(found, wanted)| found == wanted).count() >= TAG_DIGITS_MIN
     }
 
-    pub(crate) fn verify(&self, patch: PatchId, publisher: PeerId) -> Result<(), StatementError> {
+    /// Checks it without a manifest, which only a list of servers needs.
+    pub fn verify(&self, patch: PatchId, publisher: PeerId) -> Result<(), StatementError> {
         let signed = publisher.verify(&self.change.message(patch), &self.signature);
         signed.map_err(|_| StatementError::Signature)?;
         match &self.change {

@@ -7,7 +7,7 @@ mod whole;
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use patchswarm_trust::{Identity, Manifest, Ticket, UnlockKey};
@@ -167,6 +167,12 @@ pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         }
         result => result.map(Some),
     }
+}
+
+/// The paths in a folder. One that is not there has none.
+pub fn children(folder: &Path) -> Result<Vec<PathBuf>, Error> {
+    let entries = if_present(std::fs::read_dir(folder)).to("read", folder)?;
+    entries.into_iter().flatten().map(|it| Ok(it.to("read", folder)?.path())).collect()
 }
 
 pub(crate) fn folder_of(path: &Path) -> &Path {

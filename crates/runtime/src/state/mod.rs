@@ -33,6 +33,7 @@ pub use moving::move_records;
 pub(crate) use noting::{Known, known_in};
 pub(crate) use ownership::{Claim, Fingerprint, Ownership};
 pub(crate) use resume::Resume;
+pub(crate) use statements::keep_statements_in;
 pub use statements::{amended_manifest, remember_withdrawal};
 
 const TICKET: &str = "ticket";

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use patchswarm_trust::{Manifest, Statement};
+use patchswarm_trust::{Manifest, PatchId, Statement};
 
 use super::State;
 use crate::files::{self, FileContext, Place, Readers};
@@ -36,13 +36,18 @@ impl State {
     /// Once this returns, no power cut takes them.
     pub(crate) fn keep_statements(&self, manifest: &Manifest) -> Result<(), Error> {
         let file = Statement::to_file(manifest.statements());
-        let write = |path| files::write_durably(path, &file, Readers::Anyone);
-        paths(&self.folder, manifest).into_iter().try_for_each(write)
+        keep_statements_in(&self.folder, manifest.id(), &file)
     }
 }
 
+/// Writes the `file` of this patch's statements where [`amended_manifest`] finds it.
+pub(crate) fn keep_statements_in(folder: &Place, patch: PatchId, file: &[u8]) -> Result<(), Error> {
+    let write = |path| files::write_durably(path, file, Readers::Anyone);
+    paths(folder, patch).into_iter().try_for_each(write)
+}
+
 fn amended(state: &Place, manifest: &Manifest) -> Result<Manifest, Error> {
-    let statements = match paths(state, manifest).map(|path| read(&path)) {
+    let statements = match paths(state, manifest.id()).map(|path| read(&path)) {
         // Both are synced before anything is confirmed, so either can stand for the other.
         [Ok(sound), Err(Error::File { reason, .. })]
         | [Err(Error::File { reason, .. }), Ok(sound)]
@@ -64,6 +69,6 @@ fn read(path: &Place) -> Result<Vec<Statement>, Error> {
 
 /// Named for their patch, so that a withdrawal outlasts the folder's use for another. There are two,
 /// since a lone origin could not learn of it again after rot.
-fn paths(state: &Place, manifest: &Manifest) -> [Place; 2] {
-    ["statement", "statement-spare"].map(|kind| state.join(format!("{}.{kind}", manifest.id())))
+fn paths(state: &Place, patch: PatchId) -> [Place; 2] {
+    ["statement", "statement-spare"].map(|kind| state.join(format!("{patch}.{kind}")))
 }
