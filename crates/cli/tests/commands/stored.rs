@@ -10,10 +10,10 @@ use crate::harness::{GENERATION, Launch, Process, ROOT};
 use crate::updates::{assert_holds, release};
 use crate::withdrawals::withdrawal_of;
 
-const ALL: [&str; 4] = ["5455195", "892281a", "1607d67b", "f24b8f31"];
-const WITH_RELEASES: [&str; 3] = ["892281a", "1607d67b", "f24b8f31"];
+const ALL: [&str; 5] = ["5455195", "892281a", "1607d67b", "f24b8f31", "fea3be8c"];
+const WITH_RELEASES: [&str; 4] = ["892281a", "1607d67b", "f24b8f31", "fea3be8c"];
 
-fn unpacked(commit: &str) -> Launch {
+pub(crate) fn unpacked(commit: &str) -> Launch {
     println!("stored by {commit}");
     let mut launch = Launch::new(0, "");
     let mut tar = Command::new("tar");
@@ -37,7 +37,7 @@ fn origin(launch: &Launch, out: &str, manifest: &str, path: &str) -> Process {
     origin
 }
 
-fn line_in(launch: &Launch, name: &str) -> String {
+pub(crate) fn line_in(launch: &Launch, name: &str) -> String {
     files::text(&launch.read(name)).trim().into()
 }
 
@@ -196,7 +196,10 @@ fn a_withdrawal_that_a_seeder_kept_beside_the_payloads_still_stands() {
 
 #[test]
 fn a_channel_goes_on_to_a_stored_hotfix_and_its_install_refuses_an_older_one() {
-    let launch = unpacked("f24b8f31");
+    ["f24b8f31", "fea3be8c"].map(unpacked).into_iter().for_each(go_on_to_the_hotfix);
+}
+
+fn go_on_to_the_hotfix(launch: Launch) {
     let renew = "renew live.channel --key r1/renewal.key";
     let update = || launch.start("update live.channel --install following");
     let latest = launch.read("live.channel");

@@ -5,7 +5,7 @@ use std::process::Command;
 use super::*;
 use crate::install::{kept_manifest, pinned_publisher};
 
-const PROGRAMS: [&str; 2] = ["892281a", "1607d67b"];
+const PROGRAMS: [&str; 3] = ["892281a", "1607d67b", "fea3be8c"];
 const URL: &str = "http://127.0.0.1:8000/r2/release.manifest";
 
 struct Stored {
@@ -21,10 +21,19 @@ impl Stored {
         let archive = format!("{here}/src/install/tests/stored/{program}.tar.gz");
         let tar = Command::new("tar").args(["-xzf", &archive]).current_dir(&folder).status();
         assert!(tar.unwrap().success());
-        let read = |name| fs::read(folder.path().join("r2").join(name)).unwrap();
+        let read = |name: &Path| fs::read(folder.path().join("r2").join(name)).unwrap();
         let release =
-            Release::new(Manifest::from_bytes(&read(Release::MANIFEST)).unwrap()).unwrap();
-        let made = Made { release, payloads: read(Release::PAYLOADS).into(), is_withdrawn: false };
+            Release::new(Manifest::from_bytes(&read(Release::MANIFEST.as_ref())).unwrap()).unwrap();
+        let (manifest, mut payloads) = (release.manifest(), Vec::new());
+        if manifest.layout().has_objects() {
+            for (generation, object) in (0..).zip(manifest.objects()) {
+                payloads.resize(manifest.layout().offset(generation) as usize, 0);
+                payloads.extend(read(&Path::new(Release::OBJECTS).join(object.path())));
+            }
+        } else {
+            payloads = read(Release::PAYLOADS.as_ref());
+        }
+        let made = Made { release, payloads: payloads.into(), is_withdrawn: false };
         let [old, new] = ["v1", "v2"].map(|build| {
             let mut tree = read_tree(&folder.path().join(build));
             tree.insert("data/save".into(), Node::File(b"mine\n".into()));
