@@ -90,7 +90,7 @@ async fn no_mutated_answer_about_a_relays_owner_causes_a_panic() {
     let player = Peer::start(Config { relays: vec![at.to_string()], links_max: 256, ..config(1) });
     let (player, owner) = (player.await.network, [2; 32]);
     let answer = format!(
-        "HTTP/1.1 200 OK\r\nServer: patchswarm/3\r\nRetry-After: 3\r\n\r\n{}",
+        "HTTP/1.1 200 OK\r\nServer: patchswarm/4\r\nRetry-After: 3\r\n\r\n{}",
         hex::encode(owner)
     );
     tokio::spawn(async move {
