@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
-use patchswarm_trust::ENTRIES_MAX;
+use patchswarm_trust::{ENTRIES_MAX, folded};
 
 use super::Recipe;
 use super::listing::Unhashed;
@@ -129,8 +129,9 @@ impl Recipe {
         let files = new.entries().iter().filter(|it| matches!(it.kind, Kind::File { .. }));
         let (mut kept, mut others): (Vec<_>, Vec<_>) =
             files.map(|it| it.path.clone()).partition(|path| patterns.cover(path));
-        let last = self.last_made();
-        others.retain(|path| last.is_some_and(|it| it.kept.contains(path)));
+        let marked = self.last_made().into_iter().flat_map(|it| &it.kept);
+        let marked: HashSet<_> = marked.map(|path| folded(path)).collect();
+        others.retain(|path| !marked.is_empty() && marked.contains(&folded(path)));
         if self.keep.is_empty() {
             kept = others;
         } else if !others.is_empty() {

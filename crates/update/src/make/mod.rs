@@ -13,7 +13,7 @@ mod played;
 mod sealing;
 mod tree;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
@@ -174,13 +174,12 @@ impl Recipe {
         let packer = Packer::new(output, stride, on_servers, self.seal.is_some());
         let mut maker = Maker { recipe: self, new, old, parts, packer, watcher };
         let scratch = self.scratch.as_deref().unwrap_or(output).join("base.unpacked");
-        let index = maker.pack(&scratch);
+        let index = maker.pack(kept, &scratch);
         files::if_present(std::fs::remove_file(&scratch)).to("delete", &scratch)?;
         let (mut index, objects) = (index?, maker.packer.finish()?);
         let progress = Progress::new("checking the build".into(), maker.new.build.size(), watcher);
         maker.new.check_unchanged(&lister, &progress)?;
 
-        index.kept = kept;
         self.add_history(&mut index, &maker.old)?;
         let index = match &self.seal {
             None => index.to_bytes(),
@@ -280,11 +279,11 @@ fn overlong(index_len: usize) -> Option<String> {
 
 impl Maker<'_> {
     /// Returns the index, but for its history. What is needed of the base is unpacked to `scratch`.
-    fn pack(&mut self, scratch: &Path) -> Result<Index, Error> {
+    fn pack(&mut self, kept: BTreeSet<String>, scratch: &Path) -> Result<Index, Error> {
         let Recipe { product, version, number, base, .. } = self.recipe;
         let (product, version, number) = (product.clone(), version.clone(), *number);
         let (cuts, build) = (self.cut()?, self.new.build.clone());
-        let mut index = Index { product, version, number, cuts, ..Index::of(build) };
+        let mut index = Index { product, version, number, cuts, kept, ..Index::of(build) };
         (index.parts, index.part_patterns) =
             (self.parts.names.clone(), self.parts.patterns.clone());
         index.part_of = self.parts.marks(&index.build);
@@ -301,7 +300,7 @@ impl Maker<'_> {
             let others = self.old.iter().chain([&self.new]);
             self.old.push(base.tree(others, &index.cuts, scratch, &progress)?);
         }
-        let owners = self.parts.ownership(&index.cuts, &index.build);
+        let owners = self.parts.ownership(&index.cuts, &index.build, &BTreeSet::new());
         self.pack_whole(&mut index, &owners)?;
         self.pack_deltas(&mut index, &owners)?;
         earlier.inspect(|base| base.carry_deltas(&mut index, &mut self.packer));
@@ -337,11 +336,12 @@ impl Maker<'_> {
         Ok(())
     }
 
-    /// A part's delta reads only what the players of that part have.
+    /// A part's delta reads only what the players of that part have, and no file that the game changes.
     fn pack_deltas(&mut self, index: &mut Index, owners: &Ownership) -> Result<(), Error> {
         for old @ Tree { name, build, .. } in &self.old {
             let mut delta = Payload::new(name.clone(), build.clone());
-            let (had, mut seen) = (self.parts.ownership(&index.cuts, build), HashSet::new());
+            let (had, mut seen) =
+                (self.parts.ownership(&index.cuts, build, &index.kept), HashSet::new());
             let mut groups =
                 owners.groups(index.cuts.of(&index.build).filter(|it| seen.insert(it.chunk())));
             groups.retain(|parts, chunks| {

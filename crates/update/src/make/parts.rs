@@ -1,7 +1,9 @@
 //! Sorts a build's files and chunks into parts, so that no object holds what its players do not need.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
+
+use patchswarm_trust::folded;
 
 use super::patterns::Patterns;
 use crate::format::{Build, Chunk, Cuts, Index, PATTERNS_MAX, Piece, with_starts};
@@ -83,9 +85,19 @@ impl Partition {
         empty.chain(lost.cloned().map(Mistake::PartLeftOut)).collect()
     }
 
-    pub(super) fn ownership(&self, cuts: &Cuts, build: &Build) -> Ownership {
+    /// Nobody can be counted on to have the files at the `changing` paths, in any spelling.
+    pub(super) fn ownership(
+        &self,
+        cuts: &Cuts,
+        build: &Build,
+        changing: &BTreeSet<String>,
+    ) -> Ownership {
+        let changing = BTreeSet::from_iter(changing.iter().map(|path| folded(path)));
         let mut all = HashMap::<_, Owners>::new();
         for (place, entry) in build.entries().iter().enumerate() {
+            if !changing.is_empty() && changing.contains(&folded(&entry.path)) {
+                continue;
+            }
             let part = self.part_of(&entry.path);
             for chunk in cuts.of_entry(build, place) {
                 let owners = all.entry(chunk.chunk()).or_default();

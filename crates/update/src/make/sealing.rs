@@ -21,6 +21,7 @@ pub(super) fn outline(
             let new = index.build.only(|path| parts.part_of(path) == part);
             let changed = new.entries().iter().filter(|it| old.find(&it.path) != Some(it));
             let changed_mib = changed.map(|it| it.size()).sum::<u64>().div_ceil(1 << 20) as u32;
+            let old = old.only(|path| !index.kept.contains(path));
             let route = index.route_between(first..first + 1, Some(&old), &new, layout);
             Need { generations: route.generations, changed_mib }
         };

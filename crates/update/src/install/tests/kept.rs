@@ -1,5 +1,6 @@
 //! Files that the game changes, and that a release therefore writes only if they are absent.
 
+use super::bases::{adjusted_on, on, relinked};
 use super::*;
 use crate::verify;
 
@@ -64,4 +65,23 @@ fn a_release_that_names_none_keeps_those_of_the_last() {
             release_as(&game(5), &[], 1, |it| (it.earlier, it.keep) = (Some(last.clone()), keep));
         assert_eq!(Vec::from_iter(&next.release.index().kept), [kept]);
     }
+}
+
+#[test]
+fn a_mark_outlasts_a_new_spelling() {
+    let next = on(&keeping(&game(1), &[]), &tree([("Config/Video.ini", file(2, 40))]));
+    assert_eq!(Vec::from_iter(&next.release.index().kept), ["Config/Video.ini"]);
+}
+
+#[test]
+fn changed_settings_spoil_no_part_of_a_preload() {
+    let (pak, settings) = (noise(1, 9 * PIECE), noise(2, PIECE / 2));
+    let with = |pak, it| tree([("a.pak", Node::File(pak)), ("config/video.ini", Node::File(it))]);
+    let new = with(relinked(&pak, 1), [&settings, &b"vsync"[..]].concat());
+    let (first, mut player) = (keeping(&with(pak, settings), &[]), Player::with(&Tree::new()));
+    let sealed = adjusted_on(&first, &new, |_| true, super::sealed::seal);
+    player.update(&first).unwrap();
+    fs::write(player.path("config/video.ini"), "mine").unwrap();
+    player.update(&sealed.locked()).unwrap();
+    assert_eq!(player.update(&sealed).unwrap().bytes, 0);
 }
