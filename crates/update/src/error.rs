@@ -128,6 +128,15 @@ pub enum Error {
          that file only if it stays unreadable"
     )]
     NoteUnreadable(PathBuf),
+    #[error(
+        "{0} and its copy are damaged or cannot be read; check the disk and try again, and delete \
+         both only if they stay so, since the install then forgets what they said"
+    )]
+    NoteDamaged(PathBuf),
+    #[error(
+        "the note of the parts that were chosen for {0} is damaged; name them again with --parts"
+    )]
+    ChoiceDamaged(PathBuf),
     #[error("{0} is read-only; make it writable, and update again")]
     ReadOnly(PathBuf),
     #[error(
@@ -213,6 +222,8 @@ impl Error {
             | Self::HalfUpdated(_)
             | Self::SealedMidway { .. }
             | Self::NewerInstall(_)
+            | Self::NoteDamaged(_)
+            | Self::ChoiceDamaged(_)
             | Self::OtherOwner(_)
             | Self::OtherDisk(_)
             | Self::Immovable(_)

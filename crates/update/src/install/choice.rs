@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Job;
 use super::disk::Disk;
+use super::notes::Note;
 use super::record::Record;
 use super::state::{Held, Start, State};
 use crate::{Error, Parts, Release};
@@ -21,6 +22,9 @@ pub(crate) struct Choice {
     parts: Parts,
     /// For the releases that the record names, and the last to be begun.
     releases: BTreeMap<PatchId, Noted>,
+    /// Both copies are damaged, so nothing is known.
+    #[serde(skip)]
+    is_lost: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -33,7 +37,11 @@ struct Noted {
 
 impl Choice {
     pub(crate) fn read(disk: &Disk) -> Result<Self, Error> {
-        disk.recall_either(COPIES, FORMAT)
+        Ok(match disk.read_twice(COPIES, FORMAT)? {
+            Note::Present(choice) => choice,
+            Note::Absent => Self::default(),
+            Note::Unknown => Self { is_lost: true, ..Self::default() },
+        })
     }
 
     /// Opens the release, if its key is out or has been used here.
@@ -50,9 +58,13 @@ impl Choice {
         release: &Release,
         asked: Option<&Parts>,
     ) -> Result<BTreeSet<u8>, Error> {
+        let has_parts = !release.numbers(&Parts::All).is_empty();
+        if let Some(disk) = disk.filter(|_| self.is_lost && has_parts && asked.is_none()) {
+            return Err(Error::ChoiceDamaged(disk.root().into()));
+        }
         let chosen = asked.unwrap_or(&self.parts);
         let mut numbers = release.numbers(chosen);
-        let loses_all = numbers.is_empty() && !release.numbers(&Parts::All).is_empty();
+        let loses_all = numbers.is_empty() && has_parts;
         let missing = || chosen.names().iter().filter(|name| release.number(name).is_none());
         if let Some(name) = missing().find(|name| loses_all || !self.parts.names().contains(name)) {
             let (version, parts) = (release.whole().version.clone(), release.whole().parts.clone());
@@ -71,7 +83,8 @@ impl Choice {
 
     pub(super) fn has_parts_to_come(&self, held: &Held) -> bool {
         let noted = self.releases.get(&held.version.release);
-        noted.is_some_and(|it| it.wanted.iter().any(|path| held.build.find(path).is_none()))
+        self.is_lost
+            || noted.is_some_and(|it| it.wanted.iter().any(|path| held.build.find(path).is_none()))
     }
 }
 
@@ -79,7 +92,11 @@ impl Job<'_> {
     /// For a release that has been admitted.
     pub(super) fn keep_choice(&self, asked: Option<&Parts>) -> Result<(), Error> {
         let (before, release) = (Choice::read(self.disk)?, self.release);
-        let mut choice = Choice { parts: asked.unwrap_or(&before.parts).clone(), ..before.clone() };
+        let mut choice = Choice {
+            parts: asked.unwrap_or(&before.parts).clone(),
+            is_lost: false,
+            ..before.clone()
+        };
         let (state, whole) = (&self.record.state, release.whole());
         if self.applies && (release.key().is_some() || !whole.parts.is_empty()) {
             choice.releases.retain(|&id, _| is_on_record(state, id));

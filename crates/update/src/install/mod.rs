@@ -38,6 +38,7 @@ mod linked;
 mod litter;
 mod mapping;
 mod migration;
+mod notes;
 mod obstacles;
 mod pace;
 mod packed;

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use patchswarm_runtime::files::FileContext;
 
 use super::Job;
-use super::disk::note_len;
 use super::download::Download;
 use super::found::FoundFile;
 use super::freeing::Readers;
+use super::notes::note_len;
 use super::plan::Plan;
 use super::reading;
 use super::schedule::Schedule;

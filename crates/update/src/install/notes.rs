@@ -1,0 +1,138 @@
+//! The updater's notes: small files in its own folder, each with a hash of its contents.
+
+use std::io::Read;
+use std::path::Path;
+
+use patchswarm_runtime::files::{self, FileContext, Readers};
+use patchswarm_trust::Digest;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::disk::Disk;
+use super::reading::{self, is_present};
+use crate::Error;
+
+/// What reading a note has shown.
+pub(super) enum Note<T> {
+    Present(T),
+    Absent,
+    /// Something is there, but is damaged or cannot be read. It may have said anything, so no default
+    /// may stand in for it.
+    Unknown,
+}
+
+impl Disk {
+    /// Replaces one of the updater's notes. After a power cut it is the old one or the new one, and
+    /// once this returns it is the new one.
+    pub(super) fn keep<T: Serialize>(&self, name: &str, note: &T) -> Result<(), Error> {
+        // In one buffer of the right size, since a large game's record takes tens of megabytes.
+        let mut bytes = vec![0; size_of::<Digest>() + note_len(note) as usize];
+        let ((hash, body), path) = (bytes.split_at_mut(size_of::<Digest>()), self.own(name));
+        postcard::to_slice(note, body).expect("a note is plain data");
+        hash.copy_from_slice(&Digest::of(body).0);
+        let gate = |change, path: &Path| self.allow(change, path);
+        files::replace_synced(&self.place(&path), &bytes, Readers::Anyone, &gate)
+            .to("write", &path)?;
+        self.sync_way_to(path.parent().unwrap_or(self.root()))
+    }
+
+    /// Keeps a note under both names. It writes only where that is missing, damaged or different.
+    pub(super) fn keep_twice<T>(&self, names: [&str; 2], note: &T) -> Result<(), Error>
+    where
+        T: Serialize + DeserializeOwned + PartialEq,
+    {
+        for name in names {
+            match self.recall::<T>(name)? {
+                // Whoever wrote it may have died before it reached the disk.
+                Some(kept) if kept == *note => self.sync(&self.own(name))?,
+                _ => self.keep(name, note)?,
+            }
+        }
+        self.sync_way_to(&self.own(""))
+    }
+
+    pub(super) fn read_note<T: DeserializeOwned>(&self, name: &str) -> Result<Note<T>, Error> {
+        // Asked before and after, since a reader without the lock may see the note come or go.
+        if !is_present(&self.own(name))? {
+            return Ok(Note::Absent);
+        }
+        Ok(match self.recall(name)? {
+            Some(note) => Note::Present(note),
+            None if is_present(&self.own(name))? => Note::Unknown,
+            None => Note::Absent,
+        })
+    }
+
+    /// Reads a note that is [kept twice](Self::keep_twice), and begins with the number of its format.
+    pub(super) fn read_twice<T>(&self, names: [&str; 2], format: u8) -> Result<Note<T>, Error>
+    where
+        T: DeserializeOwned,
+    {
+        let mut found = Note::Absent;
+        for name in names {
+            if self.recall::<u8>(name)?.is_some_and(|found| found != format) {
+                return Err(Error::NewerInstall(self.root().into()));
+            }
+            match self.read_note::<(u8, T)>(name)? {
+                Note::Present((_, note)) => return Ok(Note::Present(note)),
+                Note::Unknown => found = Note::Unknown,
+                Note::Absent => {}
+            }
+        }
+        Ok(found)
+    }
+
+    /// The same, for a caller that cannot go on without knowing. Only an absent note is the default.
+    pub(super) fn recall_either<T>(&self, names: [&str; 2], format: u8) -> Result<T, Error>
+    where
+        T: DeserializeOwned + Default,
+    {
+        match self.read_twice(names, format)? {
+            Note::Present(note) => Ok(note),
+            Note::Absent => Ok(T::default()),
+            Note::Unknown => Err(Error::NoteDamaged(self.own(names[0]))),
+        }
+    }
+
+    /// Deletes a note, for good.
+    pub(super) fn forget(&self, name: &str) -> Result<(), Error> {
+        let path = self.own(name);
+        self.remove(&path)?;
+        self.sync(path.parent().unwrap_or(self.root()))
+    }
+
+    /// For a hint, whose loss costs only time. One that is damaged, or on a bad sector, counts as absent.
+    pub(super) fn recall<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+        match self.recall_vital(name) {
+            Err(Error::NoteUnreadable(_)) => Ok(None),
+            recalled => recalled,
+        }
+    }
+
+    /// For a note without which the game could come to harm. The disk's error may be a passing one.
+    pub(super) fn recall_vital<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+        Ok(self.body_of(name)?.and_then(|body| postcard::from_bytes(&body).ok()))
+    }
+
+    /// What follows a note's hash, if it matches.
+    pub(super) fn body_of(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
+        let bytes = self.bytes_of(name)?;
+        let intact = bytes.split_first_chunk().filter(|(hash, body)| Digest::of(body).0 == **hash);
+        Ok(intact.map(|(_, body)| body.to_vec()))
+    }
+
+    fn bytes_of(&self, note: &str) -> Result<Vec<u8>, Error> {
+        let path = self.own(note);
+        let read = || {
+            let mut bytes = Vec::new();
+            reading::open(&path)?.map(|mut file| file.read_to_end(&mut bytes)).transpose()?;
+            Ok(bytes)
+        };
+        reading::unless_damaged(read).to("read", &path)?.ok_or(Error::NoteUnreadable(path))
+    }
+}
+
+pub(super) fn note_len(note: &impl Serialize) -> u64 {
+    postcard::serialize_with_flavor(note, postcard::ser_flavors::Size::default()).unwrap_or(0)
+        as u64
+}
