@@ -36,6 +36,7 @@ pub(crate) struct Wishes {
     /// How much of the deadline the owner needs for itself, after the download.
     pub(crate) afterwards: Afterwards,
     pub(crate) unconfirmed: bool,
+    pub(crate) leave: bool,
     pub(crate) stop: bool,
     pub(crate) discard: bool,
 }
@@ -59,6 +60,7 @@ impl Controls {
             goal: (goal, Instant::now()),
             afterwards: Afterwards::default(),
             unconfirmed: false,
+            leave: false,
             stop: false,
             discard: false,
         };
@@ -151,7 +153,13 @@ impl Controls {
         self.2.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    /// Ends the peer. A later start resumes the download.
+    /// Ends the peer as soon as no polluter would go free for it. It trades no more blocks, and stays
+    /// for up to two key intervals while it has a block to judge or evidence to hand in.
+    pub fn leave(&self) {
+        self.0.send_modify(|wishes| wishes.leave = true);
+    }
+
+    /// Ends the peer at once. A later start resumes the download.
     pub fn stop(&self) {
         self.0.send_modify(|wishes| wishes.stop = true);
     }
@@ -201,6 +209,7 @@ impl Controls {
             ours.afterwards.time = ours.afterwards.time.max(theirs.afterwards.time);
             ours.afterwards.bytes = ours.afterwards.bytes.max(theirs.afterwards.bytes);
             ours.unconfirmed |= theirs.unconfirmed;
+            ours.leave |= theirs.leave;
             !theirs.stop && std::mem::replace(theirs, ours) != ours
         });
     }

@@ -45,7 +45,7 @@ pub(crate) async fn run(
     // Hashing asks this before each generation, which is also how we learn how far it has come.
     let stopped = move || {
         own_hashed.fetch_add(1, Ordering::Relaxed);
-        own_controls.is_stopped()
+        own_controls.is_stopped() || own_controls.wishes().leave
     };
     let opened = tokio::select! {
         opened = tokio::task::spawn_blocking(move || open(&own_options, watcher, &stopped, &asking)) => opened,

@@ -119,10 +119,10 @@ impl Swarm {
         self.heard.key.lock().unwrap_or_else(PoisonError::into_inner).take()
     }
 
-    /// Stops the peer, and says why if it had failed.
+    /// Ends the peer, and says why if it had failed. Only the user's stop cuts short its stay as a witness.
     pub(crate) fn finish(&mut self) -> Result<(), Error> {
         let Some(Running { controls, thread, .. }) = self.running.take() else { return Ok(()) };
-        controls.stop();
+        controls.leave();
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         Ok(())
     }
@@ -150,7 +150,7 @@ impl Supply for Swarm {
         if let Some(held_max) = download.held_max {
             selected = selected.holding_at_most(held_max);
         }
-        // We stop it ourselves, since lingering counts from the commit and not from the download.
+        // We end it ourselves, since lingering counts from the commit and not from the download.
         let linger = if self.lingers || self.awaits_key { Duration::MAX } else { Duration::ZERO };
         let asker = Asker::default();
         asker.keep_the_peer(!self.is_ready);

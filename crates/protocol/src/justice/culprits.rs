@@ -27,6 +27,8 @@ pub enum Memo {
     Reprieved(PeerId),
     /// A page of short ids, which is verified again too.
     ShortPage(ShortPage),
+    /// Its proof was synced, which voids the earlier memos about this peer.
+    Proven(PeerId),
 }
 
 /// What the logs on a disk list.
@@ -50,6 +52,8 @@ pub(crate) struct Culprits {
     /// Of those that are listed and not proven: when each that has called is let in, and who is.
     lapses_at: BTreeMap<PeerId, Time>,
     reprieved: BTreeSet<PeerId>,
+    /// Those about whom a memo stands, which would let them in early if their proofs were lost.
+    noted: BTreeSet<PeerId>,
     /// Of all that is listed, and of the unlisted. It does not depend on what came first.
     tally: Tally,
     surplus: Surplus,
@@ -58,7 +62,8 @@ pub(crate) struct Culprits {
 impl Culprits {
     /// The driver has verified the proofs in the `settings` again, and we the logs that name `listed`.
     pub(crate) fn restore(cx: &mut Context, settings: &Settings, listed: &Listed) -> Self {
-        let (unlisted, count, lost, lapses_at, reprieved, tally, surplus) = Default::default();
+        let (unlisted, count, lost, lapses_at, reprieved, noted, tally, surplus) =
+            Default::default();
         let mut culprits = Self {
             proven: PeerSet::new(&cx.register),
             listed: PeerSet::new(&cx.register),
@@ -68,6 +73,7 @@ impl Culprits {
             lost,
             lapses_at,
             reprieved,
+            noted,
             tally,
             surplus,
         };
@@ -82,21 +88,41 @@ impl Culprits {
                 false => culprits.surplus.keep(cx, culprit),
             }
         }
-        for memo in &settings.memos {
-            match *memo {
-                Memo::Contact(peer, wall_ms) if culprits.is_suspended(&peer) => {
-                    let passed = Duration::from_millis(cx.wall_ms.saturating_sub(wall_ms));
-                    let left = cx.interval.mul_f64(LAPSE_INTERVALS).saturating_sub(passed);
-                    culprits.lapses_at.entry(peer).or_insert(cx.now + left);
-                }
-                Memo::Reprieved(peer) if culprits.is_suspended(&peer) => {
-                    culprits.lapses_at.remove(&peer);
-                    culprits.reprieved.insert(peer);
-                }
-                _ => {}
-            }
+        settings.memos.iter().for_each(|memo| culprits.replay(cx, memo));
+        for peer in Vec::from_iter(culprits.noted.iter().copied()) {
+            culprits.proof_synced(cx, peer);
         }
         culprits
+    }
+
+    fn replay(&mut self, cx: &Context, memo: &Memo) {
+        if let Memo::Contact(peer, _) | Memo::Reprieved(peer) = *memo {
+            self.noted.insert(peer);
+        }
+        match *memo {
+            Memo::Contact(peer, wall_ms) if self.is_suspended(&peer) => {
+                let passed = Duration::from_millis(cx.wall_ms.saturating_sub(wall_ms));
+                let left = cx.interval.mul_f64(LAPSE_INTERVALS).saturating_sub(passed);
+                self.lapses_at.entry(peer).or_insert(cx.now + left);
+            }
+            Memo::Reprieved(peer) if self.is_suspended(&peer) => {
+                self.lapses_at.remove(&peer);
+                self.reprieved.insert(peer);
+            }
+            Memo::Proven(peer) => {
+                self.lapses_at.remove(&peer);
+                self.reprieved.remove(&peer);
+                self.noted.remove(&peer);
+            }
+            _ => {}
+        }
+    }
+
+    /// The wait for this proof is over, so a later loss of it begins a new one.
+    pub(crate) fn proof_synced(&mut self, cx: &mut Context, peer: PeerId) {
+        if self.is_proven(&peer) && self.noted.remove(&peer) {
+            cx.outputs.push_back(Output::Remember(Memo::Proven(peer)));
+        }
     }
 
     pub(crate) fn is_proven(&self, peer: &PeerId) -> bool {
@@ -274,6 +300,7 @@ impl Culprits {
         let is_first = self.is_suspended(&peer) && !self.lapses_at.contains_key(&peer);
         if is_first {
             self.recognise(cx, vec![peer]);
+            self.noted.insert(peer);
             self.lapses_at.insert(peer, cx.now + cx.interval.mul_f64(LAPSE_INTERVALS));
             cx.outputs.push_back(Output::Remember(Memo::Contact(peer, cx.wall_ms)));
         }

@@ -84,7 +84,7 @@ impl Logs {
             match memo {
                 Memo::Log(part) => _ = logs.add(cx, part),
                 Memo::ShortPage(page) => _ = logs.add_short(cx, page),
-                Memo::Contact(..) | Memo::Reprieved(_) => {}
+                Memo::Contact(..) | Memo::Reprieved(_) | Memo::Proven(_) => {}
             }
         }
         let keys = logs.pages.parts().flat_map(|page| page.culprits).collect();

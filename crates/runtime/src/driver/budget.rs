@@ -1,8 +1,6 @@
 //! Holds a peer to its budget for uploads, over all its runs for one patch, and holds its mirrors
 //! to playing mode.
 
-use std::time::Duration;
-
 use patchswarm_protocol::Input;
 
 use super::Driver;
@@ -17,7 +15,7 @@ pub(super) struct Budget {
     /// In earlier runs.
     sent_before: u64,
     limit: Option<u64>,
-    is_spent: bool,
+    pub(super) is_spent: bool,
     /// The fastest that the download has been, in bits a second.
     pub(super) best_rate: u64,
 }
@@ -25,12 +23,6 @@ pub(super) struct Budget {
 impl Budget {
     pub(super) fn new(sent_before: u64) -> Self {
         Self { sent_before, limit: None, is_spent: false, best_rate: 0 }
-    }
-
-    /// How long a player stays once it has saved. A spent budget ends its serving, but it may still be
-    /// the only one with evidence against a polluter.
-    pub(super) fn stay(&self, linger: Duration, as_witness: Duration) -> Duration {
-        if self.is_spent { as_witness } else { linger.saturating_add(as_witness) }
     }
 }
 
@@ -42,13 +34,14 @@ impl Driver {
 
     /// Tells the machine what the owner's wishes and the budget allow.
     pub(super) fn allow(&mut self) -> Input {
-        let Wishes { paused, uploading, manners, .. } = *self.wishes.borrow();
+        let Wishes { paused, leave, uploading, manners, .. } = *self.wishes.borrow();
+        let trades = !paused && !leave;
         self.budget.limit = manners.upload_budget;
         let (sent_bytes, is_spent) = (self.sent_in_all(), self.has_reached_budget());
         if !std::mem::replace(&mut self.budget.is_spent, is_spent) && is_spent {
             self.news.push(Report::BudgetSpent { sent_bytes });
         }
-        Input::Allow { download: !paused, upload: uploading && !paused && !is_spent }
+        Input::Allow { download: trades, upload: uploading && trades && !is_spent }
     }
 
     /// To be called at every turn, so that only blocks that are being mixed can go beyond it.
@@ -72,19 +65,5 @@ impl Driver {
 
     fn has_reached_budget(&self) -> bool {
         self.budget.limit.is_some_and(|limit| self.sent_in_all() >= limit)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_spent_budget_ends_the_linger_but_not_the_stay_as_a_witness() {
-        let [linger, as_witness] = [60, 10].map(Duration::from_secs);
-        let spent = Budget { is_spent: true, ..Budget::new(0) };
-        assert_eq!(Budget::new(0).stay(linger, as_witness), linger + as_witness);
-        assert_eq!(spent.stay(linger, as_witness), as_witness);
-        assert_eq!(spent.stay(linger, Duration::ZERO), Duration::ZERO);
     }
 }

@@ -12,6 +12,7 @@ mod farewell;
 mod frames;
 mod keeper;
 mod kept_statements;
+mod leaving;
 mod links;
 mod memos;
 mod mirrors;
@@ -48,6 +49,7 @@ use budget::Budget;
 pub use caller::{ask_without_a_peer, exchange_statements};
 pub use farewell::report_failure;
 use keeper::Keeper;
+use leaving::Leaving;
 use links::Links;
 use mirrors::Mirrors;
 use saving::{Finished, Saving};
@@ -101,6 +103,7 @@ pub(crate) struct Driver {
     finished: Option<Finished>,
     /// When the output was saved.
     saved_at: Option<Time>,
+    leaving: Leaving,
     /// Origins turn us away at every dial, but the user is told once.
     turned_away: bool,
     /// Those convicted in this run whom the user has not been told of yet.
@@ -163,6 +166,7 @@ impl Driver {
             next_tick: at.now.monotonic + TICK,
             finished: None,
             saved_at: None,
+            leaving: Leaving::default(),
             turned_away: false,
             untold: BTreeSet::new(),
             inputs: [
@@ -384,15 +388,11 @@ impl Driver {
         }
     }
 
-    fn linger(&self) -> Duration {
-        match self.asker.keeps_the_peer() {
-            true => Duration::MAX,
-            false => self.budget.stay(self.linger, self.machine.node().stay_as_witness()),
-        }
-    }
-
-    fn lingered(&self) -> Option<Duration> {
-        self.saved_at.map(|saved_at| self.at.now.monotonic - saved_at)
+    /// How much longer a player that has saved serves others. A spent budget ends that.
+    fn linger_left(&self) -> Option<Duration> {
+        let saved_at = self.saved_at.filter(|_| !self.asker.keeps_the_peer())?;
+        let linger = if self.budget.is_spent { Duration::ZERO } else { self.linger };
+        Some(linger.saturating_sub(self.at.now.monotonic - saved_at))
     }
 }
 
@@ -414,12 +414,14 @@ impl Turns for Driver {
         }
         self.flush().await?;
 
-        let (stop, lingered) = (self.wishes.borrow().stop, self.lingered());
-        let stay = lingered.map(|so_far| self.linger().saturating_sub(so_far));
+        let Wishes { stop, leave, .. } = *self.wishes.borrow();
+        let linger = if leave { Some(Duration::ZERO) } else { self.linger_left() };
+        let as_witness = || self.machine.node().stay_as_witness();
+        let stay = linger.map(|linger| self.leaving.stay(now, linger, as_witness));
         let (has_ended, stay) = match self.stage {
             Stage::Running | Stage::Asked(_) => (stop || stay == Some(Duration::ZERO), stay),
             Stage::Withdrawing => (false, None),
-            Stage::Withdrawn => (stop, None),
+            Stage::Withdrawn => (stop || leave, None),
             Stage::Leaving => (true, None),
         };
         let deadline = self.machine.wake_at().min(self.next_tick);

@@ -65,7 +65,8 @@ impl<T: Serialize + DeserializeOwned> Journal<T> {
             file = files::open_own(&path).to("open", &path)?;
         }
         let len = sound.len() as u64;
-        if file.metadata().to("read", &path)?.len() > len {
+        // Zeros are spare room, which a full disk would not give back.
+        if is_read && bytes[sound.len()..].iter().any(|&byte| byte != 0) {
             file.set_len(len).to("write", &path)?;
         }
         let file = Arc::new(Mutex::new(Tail { file, len, synced_len: len, spare: 0 }));

@@ -11,6 +11,7 @@ mod moving;
 mod noting;
 mod ownership;
 mod resume;
+mod room;
 mod statements;
 
 use std::convert::Infallible;
@@ -55,7 +56,9 @@ pub fn peer_key(state: &Path) -> Result<PeerId, Error> {
 pub fn settle_identity(state: Place) -> Result<PeerId, Error> {
     let (_lock, state) = lock(state)?;
     home::settle(&state)?;
-    Ok(identity::read_or_make(&state)?.id())
+    let identity = identity::read_or_make(&state)?;
+    room::reserve(&state);
+    Ok(identity.id())
 }
 
 /// The identity in a state folder, if it has one that can be read. It writes nothing.
@@ -156,10 +159,12 @@ impl State {
 
     /// The origins' logs of culprits, and what has come of each suspension.
     pub(crate) fn memos(&self) -> Result<(Journal<Memo>, Vec<Memo>), Error> {
-        /// The short ids of a whole launch's 12,500 culprits.
-        const SPARE_ROOM: u64 = 128 << 10;
-        let name = format!("culprits.{:.16}", self.manifest.id());
-        Journal::open(self.folder.join(name)).inspect(|(it, _)| it.keep_spare_room(SPARE_ROOM))
+        let path = self.folder.join(format!("culprits.{:.16}", self.manifest.id()));
+        room::hand_over(&self.folder, &path);
+        let (journal, memos) = Journal::open(path)?;
+        journal.keep_spare_room(room::SPARE_ROOM);
+        room::reserve(&self.folder);
+        Ok((journal, memos))
     }
 
     pub(crate) fn evidence(&self) -> Result<Evidence, Error> {
