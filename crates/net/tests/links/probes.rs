@@ -72,7 +72,7 @@ async fn udp_is_blamed_neither_for_a_cut_that_has_healed_nor_for_a_busy_origin()
 async fn an_origin_of_another_version_is_known_by_tcp_too() {
     let answer =
         |version| &*format!("Server: patchswarm/{version}\r\n\r\n{}", "ab".repeat(32)).leak();
-    let found = tokio::join!(probe(60_000, 0, answer(3)), probe(60_000, 0, answer(31)));
+    let found = tokio::join!(probe(60_000, 0, answer(4)), probe(60_000, 0, answer(41)));
     assert_eq!(found, (Found::TcpOnly, Found::OtherVersion));
 }
 
