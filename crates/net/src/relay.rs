@@ -8,6 +8,7 @@
 mod client;
 mod knock;
 mod ledger;
+mod rates;
 mod seats;
 mod server;
 mod wire;

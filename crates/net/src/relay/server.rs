@@ -21,11 +21,12 @@ use tokio::{
         tcp::{ReadHalf, WriteHalf},
     },
     task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
     ledger::{Ledger, Queue},
+    rates::{Payer, Rates},
     seats::{Seat, Seats},
     wire::{self, BUSY_HEADER, Challenge, FRAME_MAX, PING, SWITCHING, Wish},
 };
@@ -48,8 +49,6 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const BACKLOG: u32 = 1024;
 /// Room for a full frame, or for a run of acknowledgements.
 const READ_BUFFER: usize = 2048;
-/// A client that has been quiet may send this much of its rate at once.
-const BURST: Duration = Duration::from_millis(100);
 /// What a frame costs besides its bytes: the headers that it leaves with, if it is sent on alone.
 const FRAME_OVERHEAD: usize = 64;
 /// What a ping costs. Each takes a system call to answer, and an honest client sends few.
@@ -68,6 +67,7 @@ pub(crate) struct Server {
     inlet: Inlet,
     seats: Arc<Seats>,
     ledger: Arc<Ledger>,
+    rates: Rates,
     connections: AtomicU64,
     /// By the connection's number.
     tunnels: Mutex<HashMap<u64, Queue>>,
@@ -113,6 +113,7 @@ impl Server {
         listeners: Vec<TcpListener>,
     ) -> Arc<Self> {
         let server = Arc::new(Self {
+            rates: Rates::new(service.client_limit, CLIENTS_MAX),
             service,
             owner,
             inlet,
@@ -255,26 +256,23 @@ impl<'a> Guest<'a> {
     /// Reads no faster than the limit, until the connection fails or its key is no longer allowed.
     async fn read(&self, mut reader: BufReader<ReadHalf<'_>>, seat: &mut Seat) -> Option<()> {
         let Self { server, number, from, key, .. } = *self;
-        let (mut buffer, mut paid_at) = ([0; FRAME_MAX], Instant::now());
+        let (mut buffer, payer) = ([0; FRAME_MAX], key.map_or(Payer::Tunnel(number), Payer::Key));
         loop {
             let frame = wire::read_frame(&mut reader, &mut buffer).await?;
-            key.is_none_or(|key| (server.service.allow)(key)).then_some(())?;
             self.has_spoken.store(true, Relaxed);
             seat.prove();
-            let (len, now) = (frame.len(), Instant::now());
+            let len = frame.len();
+            let cost = if len == 0 { PING_COST } else { len + FRAME_OVERHEAD };
+            server.rates.pay(payer, cost).await;
+            key.is_none_or(|key| (server.service.allow)(key)).then_some(())?;
             match &key {
                 _ if len == 0 => _ = self.queue.push(PING.to_vec()),
                 None => server.inlet.take(&Path::Visitor { number, from }, frame, len),
                 Some(key) => {
                     let (to, datagram) = frame.split_first_chunk()?;
+                    server.rates.pay(Payer::Address(subscriber(from)), cost).await;
                     server.forward((key, from), *to, datagram);
                 }
-            }
-            let cost = if len == 0 { PING_COST } else { len + FRAME_OVERHEAD };
-            let seconds = cost as f64 * 8.0 / server.service.client_limit.max(1) as f64;
-            paid_at = paid_at.max(now) + Duration::from_secs_f64(seconds);
-            if paid_at > now + BURST {
-                sleep_until(paid_at - BURST).await;
             }
         }
     }
