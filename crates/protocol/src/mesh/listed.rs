@@ -4,6 +4,8 @@
 //! it calls the seeders at which its ticket ranks best, and they introduce it to other players.
 //! Seeders call each other in a tree, of which only the top calls the origins.
 
+mod sweep;
+
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
@@ -42,6 +44,8 @@ pub(super) struct Listed {
     pace: Allowance,
     /// Each seeder that we have called, and its region.
     called: BTreeMap<PeerId, (usize, History)>,
+    /// How many steps we have taken through the whole list.
+    swept: usize,
     /// Where a listed seeder has seen us, and the seeders of our region that this address picks.
     address: Option<IpAddr>,
     of_address: Vec<ListedSeeder>,
@@ -168,9 +172,12 @@ impl Mesh {
             return;
         }
         self.choose_region(cx);
-        while let Some((region, seeder)) = self.next_listed(cx, needs, &expelled)
-            && self.listed.pace.take(cx.now, DIALS, period(cx))
+        while self.listed.pace.has(cx.now, DIALS, period(cx))
+            && let Some((region, seeder)) = self
+                .next_listed(cx, needs, &expelled)
+                .or_else(|| self.next_of_sweep(cx, needs, &expelled))
         {
+            self.listed.pace.take(cx.now, DIALS, period(cx));
             self.dialler.call(cx, seeder.key, Address::from(seeder.address), Want::Seeder);
             let (_, history) =
                 self.listed.called.entry(seeder.key).or_insert((region, History::default()));
@@ -219,6 +226,16 @@ impl Mesh {
         self.links_to(&seeder.key).next().is_some()
     }
 
+    fn is_due(&self, cx: &Context, needs: Needs, seeder: &ListedSeeder) -> bool {
+        let history = self.listed.history(seeder);
+        let is_urgent = history.outcome == Outcome::Full
+            && self.dialler.full_seeders.is_pressing(needs.shortage);
+        let urgency = if is_urgent { Urgency::Urgent } else { Urgency::Calm };
+        history.due_at(cx, urgency, 1) <= cx.now
+            && !self.is_linked_to(seeder)
+            && !cx.conduct.is_banned(cx.now, &seeder.key)
+    }
+
     /// The seeder to call now, with its region.
     fn next_listed(
         &self,
@@ -227,16 +244,7 @@ impl Mesh {
         expelled: impl Fn(&PeerId) -> bool,
     ) -> Option<(usize, ListedSeeder)> {
         let Self { listed, dialler, .. } = self;
-        let is_pressing = dialler.full_seeders.is_pressing(needs.shortage);
-        let is_due = |seeder: &&ListedSeeder| {
-            let history = listed.history(seeder);
-            let is_urgent = is_pressing && history.outcome == Outcome::Full;
-            let urgency = if is_urgent { Urgency::Urgent } else { Urgency::Calm };
-            history.due_at(cx, urgency, 1) <= cx.now
-                && !self.is_linked_to(seeder)
-                && !expelled(&seeder.key)
-                && !cx.conduct.is_banned(cx.now, &seeder.key)
-        };
+        let is_due = |it: &&ListedSeeder| self.is_due(cx, needs, it) && !expelled(&it.key);
         let is_called = |seeder: &&ListedSeeder| dialler.is_hopeful(cx, &seeder.key);
 
         let at_once = (SEEDERS_WANTED / listed.regions.len().max(1)).max(1);

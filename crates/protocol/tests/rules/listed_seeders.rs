@@ -211,3 +211,17 @@ fn a_ticket_that_has_had_a_quarter_of_the_patch_from_a_seeder_goes_behind_newcom
     let served = seeder.serve(&own, own.len() * 16);
     assert!(served.iter().filter(|&&name| name == own[0]).count() <= 2);
 }
+
+#[test]
+fn with_no_origin_every_player_finds_the_only_seeder_that_is_up() {
+    let launch = launch();
+    for name in 10..14 {
+        let mut rig = player(&launch, name);
+        // The list has 900, and a dozen may be dialled in an interval.
+        let finds_it = (0..150).any(|_| {
+            run(&mut rig, 10, |&it| it == NEXT.start);
+            !seeders(&rig).is_empty()
+        });
+        assert!(finds_it, "player {name}");
+    }
+}
