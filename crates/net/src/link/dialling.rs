@@ -17,7 +17,7 @@ use crate::{
     host::Host,
     linked::{self, Opened},
     nat::{self, Failure},
-    path::{Key, Path},
+    path::{Key, Path, reachable},
 };
 
 /// An unanswered dial gives up its turn once the uplink could have carried this many handshakes.
@@ -156,10 +156,12 @@ impl Dial<'_> {
         }
     }
 
-    /// The address, if this is UDP to a peer that is behind no NAT.
+    /// The address, if this is UDP to where the peer is known, and so where a source has its TCP port.
     fn public(&self, remote: &Path) -> Option<SocketAddr> {
         match *remote {
-            Path::Udp { remote: at, .. } if self.address.home.is_none() => Some(at),
+            Path::Udp { remote: at, .. } if self.address.direct.map(reachable) == Some(at) => {
+                Some(at)
+            }
             _ => None,
         }
     }

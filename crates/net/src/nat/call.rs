@@ -12,10 +12,10 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::{
     Nat,
     budget::Side,
-    introducers::{Introducer, ask},
+    introducers::{Introducer, ask, await_ipv6_proof},
     probing::{Attempt, Heard, repeat},
     reachable,
-    signal::{Cookie, Key, Request, Signal, Token, Way},
+    signal::{Key, Registration, Request, Signal, Way},
     tunnel,
 };
 use crate::{Address, path::Path};
@@ -39,19 +39,26 @@ pub(crate) async fn locate(
     address: Address,
     is_suspect: bool,
 ) -> Option<Path> {
-    if let Some(home) = address.home {
-        return meet(nat, &peer, address, Introducer::of_home(home)).await;
+    let (at, tries_udp) = (address.direct.map(reachable), !nat.falls_back(&peer));
+    let tries_tcp = !tries_udp || is_suspect || nat.doubts_udp_to(at);
+    let race = async || {
+        let path = tunnel::race(nat, peer, at?, tries_udp).await;
+        if path.is_none() {
+            nat.on_tcp_failed(&peer);
+        }
+        path
+    };
+    match (address.home.map(Introducer::of_home), tries_tcp) {
+        (None, false) => at.map(Path::udp),
+        (Some(home), false) => meet(nat, &peer, address, home).await,
+        // A source behind a cloud's address mapping names a home, and yet its TCP port answers.
+        (Some(home), true) if tries_udp => tokio::select! {
+            Some(path) = meet(nat, &peer, address, home) => Some(path),
+            Some(path) = race() => Some(path),
+            else => None,
+        },
+        (_, true) => race().await,
     }
-    let at = reachable(address.direct?);
-    let tries_udp = !nat.falls_back(&peer);
-    if tries_udp && !is_suspect && !nat.doubts_udp_to(Some(at)) {
-        return Some(Path::udp(at));
-    }
-    let path = tunnel::race(nat, peer, at, tries_udp).await;
-    if path.is_none() {
-        nat.on_tcp_failed(&peer);
-    }
-    path
 }
 
 /// Tries each way in turn, from the cheapest.
@@ -62,11 +69,11 @@ async fn meet(nat: &Arc<Nat>, peer: &Key, address: Address, mut home: Introducer
     loop {
         let mut attempt = Attempt::new(nat.clone(), rand::random());
         let (nonce, probe) = (attempt.nonce, Signal::probe(attempt.nonce, peer));
-        let call = |_, _| Request::Call {
+        let call = |ourselves: &Registration| Request::Call {
             nonce,
             caller: nat.transport.id(),
             callee: *peer,
-            reach: nat.introducers.reach(),
+            reach: ourselves.reach,
             least,
             may_scan: Side::Caller.may_scan(nat),
         };
@@ -96,7 +103,7 @@ async fn meet(nat: &Arc<Nat>, peer: &Key, address: Address, mut home: Introducer
 async fn keep_calling(
     nat: &Nat,
     home: Introducer,
-    call: impl Fn(Token, Cookie) -> Request + Copy,
+    call: impl Fn(&Registration) -> Request + Copy,
 ) -> Infallible {
     let (mut news, mut round) = (nat.introducers.news(), 0);
     loop {
@@ -127,6 +134,7 @@ async fn keep_calling(
             let was_asked = is_asked(news.from) || round >= ASK_ALL_AT;
             if news.is_new_cookie && was_asked && !asked_again.contains(&news.from) {
                 asked_again.push(news.from);
+                await_ipv6_proof(nat, news.from).await;
                 ask(nat, news.from, call).await;
             }
         }

@@ -1,6 +1,8 @@
 //! The servers that put our calls through: every origin, listed seeders, the seeders that we are linked
 //! to, and, while no origin answers, a few public players.
 
+mod asking;
+
 use std::{
     mem::discriminant,
     net::{SocketAddr, SocketAddrV4},
@@ -8,26 +10,21 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::{
-    net::lookup_host,
-    sync::{Notify, broadcast},
-};
+use tokio::sync::{Notify, broadcast};
 
+pub(super) use self::asking::{ask, await_ipv6_proof, register};
 use super::{
-    Nat,
     families::Family,
+    ipv6::Ipv6Proof,
     lock,
-    sending::{send, send_call},
-    signal::{Cookie, Nonce, Reach, Request, Signal, Token},
+    signal::{Cookie, Ipv6Claim, Nonce, Reach, Token},
     surroundings,
 };
 use crate::{
     Seeder,
-    path::{Key, Path, RelayAddress},
+    path::{Key, RelayAddress},
 };
 
-/// A name is looked up again after this long, since the studio may move an origin.
-const LOOKUP_LIFE: Duration = Duration::from_secs(5);
 /// A listener that falls further behind than this waits for its own timer instead.
 const NEWS_KEPT: usize = 64;
 /// A player dials four seeders. Any neighbour can say that it is one.
@@ -81,6 +78,7 @@ struct Entry {
     cookie: Cookie,
     /// Where it last saw our datagrams come from.
     seen: Option<SocketAddr>,
+    ipv6: Ipv6Proof,
 }
 
 /// An introducer has answered.
@@ -121,8 +119,20 @@ impl Introducer {
 impl Entry {
     fn new(id: Introducer, name: String, key: Option<Key>) -> Self {
         let (token, cookie) = (rand::random(), Cookie::default());
-        let (address, found, has_answered, family) = Default::default();
-        Self { id, name, key, address, found, has_answered, family, token, cookie, seen: None }
+        let (address, found, has_answered, family, ipv6) = Default::default();
+        Self {
+            id,
+            name,
+            key,
+            address,
+            found,
+            has_answered,
+            family,
+            token,
+            cookie,
+            seen: None,
+            ipv6,
+        }
     }
 
     /// Takes a lookup. A name may have dead addresses, so one that has not answered gives way to the next.
@@ -284,6 +294,18 @@ impl Introducers {
         Reach { mapped: state.forwarded.filter(is_outermost).map(|it| it.port()), ..state.reach }
     }
 
+    /// The same with the IPv6 address that this introducer has seen, if any.
+    pub(super) fn reach_at(&self, id: Introducer) -> Reach {
+        let (reach, mut state) = (self.reach(), lock(&self.state));
+        Reach { ipv6: reach.ipv6.and_then(|_| state.entry(id)?.ipv6.claim()), ..reach }
+    }
+
+    /// Only a home's permits name an IPv6 address.
+    pub(super) fn may_look_by_ipv6(&self, id: Introducer) -> bool {
+        id.as_home().is_some()
+            && lock(&self.state).entry(id).is_some_and(|it| it.ipv6.may_look(Instant::now()))
+    }
+
     pub(super) fn set_forwarded(&self, forwarded: Option<SocketAddrV4>) {
         if std::mem::replace(&mut lock(&self.state).forwarded, forwarded) != forwarded {
             tracing::info!(?forwarded, "the router's port mapping has changed");
@@ -311,8 +333,17 @@ impl Introducers {
         let (is_believed, is_stranger) =
             (from.is_origin() || state.home == Some(from), state.is_stranger(from));
         let entry = state.entry(from)?;
-        let is_new_cookie = std::mem::replace(&mut entry.cookie, cookie) != cookie;
         let asked = entry.address?.0;
+        if let SocketAddr::V6(address) = seen
+            && seen.ip().to_canonical().is_ipv6()
+        {
+            let was_awaited = entry.ipv6.take(Ipv6Claim { address, cookie });
+            if asked.is_ipv4() {
+                let news = News { from, is_new_cookie: false, renew: None, leave: None };
+                return was_awaited.then(|| _ = self.news.send(news));
+            }
+        }
+        let is_new_cookie = std::mem::replace(&mut entry.cookie, cookie) != cookie;
         entry.has_answered = true;
         // If our router has forgotten us, what the others saw may no longer be true.
         if is_believed && entry.seen.is_some_and(|old| old != seen) {
@@ -326,60 +357,6 @@ impl Introducers {
         let renew = renew_s.map(|seconds| Duration::from_secs(seconds.max(1).into()));
         self.news.send(News { from, is_new_cookie, renew, leave: None }).ok().map(drop)
     }
-}
-
-/// Sends the request that is made from our token and the introducer's latest cookie.
-pub(super) async fn ask(
-    nat: &Nat,
-    id: Introducer,
-    request: impl FnOnce(Token, Cookie) -> Request,
-) -> Option<()> {
-    if let Introducer::Listed(number) = id {
-        let mut state = lock(&nat.introducers.state);
-        if state.entry(id).is_none() {
-            state.add_listed(id, nat.config.seeders.find(number)?.1);
-        }
-    }
-    let address = address_of(nat, id).await?;
-    let (token, cookie) = lock(&nat.introducers.state).entry(id).map(|it| (it.token, it.cookie))?;
-    let request = request(token, cookie);
-    let is_call = matches!(request, Request::Call { .. });
-    let (path, signal) = (Path::udp(address), Signal::Request { token, cookie, request });
-    match is_call {
-        true => send_call(nat, &path, &signal).await,
-        false => send(nat, &path, &signal),
-    }
-    Some(())
-}
-
-/// Looks the introducer's name up, unless we have lately done so.
-async fn address_of(nat: &Nat, id: Introducer) -> Option<SocketAddr> {
-    let state = &nat.introducers.state;
-    let (name, known) = lock(state).entry(id).map(|it| (it.name.clone(), it.address))?;
-    if let Some((address, _)) = known.filter(|(_, found_at)| found_at.elapsed() < LOOKUP_LIFE) {
-        return Some(address);
-    }
-    let found: Vec<_> = lookup_host(&name).await.into_iter().flatten().collect();
-    let mut state = lock(state);
-    let entry = state.entry(id).filter(|entry| entry.name == name)?;
-    // Another request may have looked it up meanwhile.
-    if entry.address == known {
-        // An origin asks the others nothing, and may have no way to its own outside address.
-        if known.is_some() && !nat.config.is_origin() {
-            entry.family.review(&found, nat.config.listen, entry.has_answered);
-        }
-        entry.choose(entry.family.choose(found, nat.config.listen));
-    }
-    Some(entry.address?.0)
-}
-
-/// Asks that calls for us be put through.
-pub(super) async fn register(nat: &Nat, id: Introducer, reach: Reach) -> Option<()> {
-    let secret = &nat.transport.secret;
-    ask(nat, id, |token, cookie| {
-        Request::register(secret, token, cookie, reach, id.as_home().is_some())
-    })
-    .await
 }
 
 #[cfg(test)]

@@ -23,7 +23,7 @@ const ANSWER_MAX: Duration = Duration::from_millis(700);
 /// `None` if no leave has come.
 pub(super) async fn get(nat: &Nat, home: u32, permit: &Permit) -> Option<()> {
     let (nonce, address, kind) = (permit.nonce, subscriber(permit.seen.ip()), permit.reach.kind);
-    let request = |keeper| ask(nat, keeper, |_, _| Request::Scan { nonce, address, kind });
+    let request = |keeper| ask(nat, keeper, |_| Request::Scan { nonce, address, kind });
     let (mut news, keepers) = (nat.introducers.news(), keepers(nat, home, address)?);
     let mut repeated = Vec::new();
     for &keeper in &keepers {

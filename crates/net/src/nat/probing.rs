@@ -160,13 +160,13 @@ pub(super) async fn repeat(nat: &Nat, paths: &[Path], probe: &Signal) -> Infalli
     }
 }
 
-/// Only `seen` is the origin's word. The rest is the peer's own, so it may name only another port
-/// there, a private address if it shares our router, and one IPv6 address.
+/// Only `seen` and the IPv6 address are the origin's word. The rest is the peer's own, so it may name
+/// only another port there, and a private address if it shares our router.
 fn known_paths(nat: &Nat, permit: &Permit) -> Vec<Path> {
     let (theirs, ours) = (permit.reach, nat.introducers.reach());
     let local = theirs.local.filter(|local| local.ip().is_private()).map(SocketAddr::V4);
-    let ipv6 =
-        theirs.ipv6.filter(|it| ours.ipv6.is_some() && is_global(it.ip())).map(SocketAddr::V6);
+    let ipv6 = theirs.ipv6.map(|it| it.address);
+    let ipv6 = ipv6.filter(|it| ours.ipv6.is_some() && is_global(it.ip())).map(SocketAddr::V6);
     let mapped = theirs.mapped.map(|port| SocketAddr::new(permit.seen.ip(), port));
     [local, ipv6, mapped, Some(permit.seen)].into_iter().flatten().map(Path::udp).collect()
 }

@@ -15,14 +15,15 @@ mod tests;
 
 use std::{
     collections::HashMap,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, SocketAddr, SocketAddrV6},
     time::{Duration, Instant},
 };
 
 use self::ration::{Cost, Rations};
 use super::{
     signal::{
-        self, Cookie, Key, Kind, Nonce, Permit, Reach, Request, Signal, Signature, Token, Way,
+        Cookie, Ipv6Claim, Key, Kind, Nonce, Permit, Reach, Registration, Request, Signal, Token,
+        Way,
     },
     subscriber,
 };
@@ -60,6 +61,10 @@ pub(super) enum Keeper {
 
 pub(super) struct Rendezvous {
     keeper: Keeper,
+    /// What a [`Registration`] must name us by.
+    name: Option<Key>,
+    /// Where we listen by IPv6.
+    pub(super) ipv6: Option<SocketAddrV6>,
     cookies: Cookies,
     swept_at: Instant,
     entries: HashMap<Key, (Party, Instant)>,
@@ -99,9 +104,11 @@ struct Call {
 type Answer = Option<(Route, Signal)>;
 
 impl Rendezvous {
-    pub(super) fn new(keeper: Keeper, secret: [u8; 32], now: Instant) -> Self {
+    pub(super) fn new(keeper: Keeper, key: Key, secret: [u8; 32], now: Instant) -> Self {
         Self {
             keeper,
+            name: (keeper != Keeper::Origin).then_some(key),
+            ipv6: None,
             cookies: Cookies::new(secret, COOKIE_PERIOD, now),
             swept_at: now,
             entries: HashMap::new(),
@@ -122,22 +129,26 @@ impl Rendezvous {
     ) -> Answer {
         self.sweep(now);
         let fresh = self.cookies.make(route.remote, 0, now);
-        let sighting = |renew_s| {
-            Some((route, Signal::Sighting { token, cookie: fresh, seen: route.remote, renew_s }))
-        };
+        let (seen, ipv6) = (route.remote, self.ipv6.filter(|_| route.remote.is_ipv4()));
+        let sighting =
+            |renew_s| Some((route, Signal::Sighting { token, cookie: fresh, seen, renew_s, ipv6 }));
         if cookie != fresh && !self.cookies.is_ours(cookie, route.remote, 0, now) {
             return sighting(None);
         }
         match request {
             Request::Look => sighting(None),
             Request::Register { key, reach, signature, is_home } => {
+                let signed = Registration { server: self.name, token, cookie, reach, is_home };
+                let is_signed = || signed.is_signed(&key, &signature);
+                let reach = self.proved(reach, now);
                 let party = Party { key, route, token, reach, is_at_home: is_home };
-                let is_in = allow(key) && self.register(now, party, cookie, &signature).is_some();
+                let is_in = allow(key) && self.register(now, party, is_signed).is_some();
                 let renew_s = (self.entries.len() / RENEWALS_PER_S).clamp(RENEW_S.0, RENEW_S.1);
                 sighting(is_in.then_some(renew_s as u8))
             }
             Request::Call { nonce, caller, callee, reach, least, may_scan } => {
                 let callee = self.entries.get(&callee).filter(|_| allow(callee))?.0;
+                let reach = self.proved(reach, now);
                 let caller = Party { key: caller, route, token, reach, is_at_home: false };
                 self.call(now, nonce, [caller, callee], least, may_scan)
             }
@@ -151,13 +162,14 @@ impl Rendezvous {
         }
     }
 
-    fn register(
-        &mut self,
-        now: Instant,
-        party: Party,
-        cookie: Cookie,
-        signature: &Signature,
-    ) -> Option<()> {
+    /// Leaves out an IPv6 address that has not answered us.
+    fn proved(&self, reach: Reach, now: Instant) -> Reach {
+        let has_answered =
+            |it: &Ipv6Claim| self.cookies.is_ours(it.cookie, it.address.into(), 0, now);
+        Reach { ipv6: reach.ipv6.filter(has_answered).map(|it| it.address.into()), ..reach }
+    }
+
+    fn register(&mut self, now: Instant, party: Party, is_signed: impl Fn() -> bool) -> Option<()> {
         // A renewal that changes nothing costs no signature check.
         if let Some((_, renewed_at)) = self.entries.get_mut(&party.key).filter(|it| it.0 == party) {
             *renewed_at = now;
@@ -166,7 +178,7 @@ impl Rendezvous {
         let place = party.subscriber();
         let is_true = (self.entries.contains_key(&party.key) || self.make_room(place))
             && self.rations.take(now, place, Cost::Small)
-            && signal::is_signed(&party.key, (party.token, cookie, party.reach), signature);
+            && is_signed();
         is_true.then(|| {
             if let Some((moved, _)) = self.entries.insert(party.key, (party, now)) {
                 self.entries_at.remove(&moved.subscriber(), 1);

@@ -37,8 +37,14 @@ pub(super) enum Signal {
     /// Peer to origin. It is answered with a [`Signal::Sighting`] unless the cookie is right.
     Request { token: Token, cookie: Cookie, request: Request },
     /// Origin to peer: where its datagrams come from, and, if it is registered, in how many
-    /// seconds it should register again.
-    Sighting { token: Token, cookie: Cookie, seen: SocketAddr, renew_s: Option<u8> },
+    /// seconds it should register again. One by IPv4 also says where the origin listens by IPv6.
+    Sighting {
+        token: Token,
+        cookie: Cookie,
+        seen: SocketAddr,
+        renew_s: Option<u8>,
+        ipv6: Option<SocketAddrV6>,
+    },
     /// Origin to callee, which answers with [`Request::Reply`].
     Offer { token: Token, permit: Permit },
     /// Origin to caller, once the callee has replied. A permit for [`Way::Busy`] is a refusal.
@@ -100,7 +106,28 @@ pub(super) struct Reach {
     pub(super) mapped: Option<u16>,
     /// Its address on its own network, for those behind the same router.
     pub(super) local: Option<SocketAddrV4>,
-    pub(super) ipv6: Option<SocketAddrV6>,
+    pub(super) ipv6: Option<Ipv6Claim>,
+}
+
+/// A peer's IPv6 address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Ipv6Claim {
+    pub(super) address: SocketAddrV6,
+    /// In a request, the one that this origin has sent to that address. Elsewhere, zeros.
+    pub(super) cookie: Cookie,
+}
+
+/// What a peer signs to register.
+#[derive(Clone, Copy, Serialize)]
+pub(super) struct Registration {
+    /// The key of the seeder or player that is asked, or none for an origin. A hostile one could
+    /// otherwise hand out another server's cookie as its own, and show the signature there.
+    pub(super) server: Option<Key>,
+    pub(super) token: Token,
+    /// Ties the signature to the sender's address.
+    pub(super) cookie: Cookie,
+    pub(super) reach: Reach,
+    pub(super) is_home: bool,
 }
 
 /// What lies between a peer and the internet.
@@ -142,38 +169,33 @@ impl Permit {
     }
 }
 
-impl Request {
-    /// The signature covers the cookie, so it is of no use from another address or at another origin.
-    pub(super) fn register(
-        secret: &SigningKey,
-        token: Token,
-        cookie: Cookie,
-        reach: Reach,
-        is_home: bool,
-    ) -> Self {
-        let signature = secret.sign(&registration(token, cookie, reach));
-        Self::Register {
-            key: secret.verifying_key().to_bytes(),
-            reach,
-            signature: [*signature.r_bytes(), *signature.s_bytes()],
-            is_home,
-        }
+impl From<SocketAddrV6> for Ipv6Claim {
+    fn from(address: SocketAddrV6) -> Self {
+        Self { address, cookie: Cookie::default() }
     }
 }
 
-pub(super) fn is_signed(
-    key: &Key,
-    (token, cookie, reach): (Token, Cookie, Reach),
-    signature: &Signature,
-) -> bool {
-    let signature = ed25519_dalek::Signature::from_components(signature[0], signature[1]);
-    VerifyingKey::from_bytes(key)
-        .is_ok_and(|key| key.verify_strict(&registration(token, cookie, reach), &signature).is_ok())
-}
+impl Registration {
+    pub(super) fn sign(&self, secret: &SigningKey) -> Request {
+        let signature = secret.sign(&self.message());
+        Request::Register {
+            key: secret.verifying_key().to_bytes(),
+            reach: self.reach,
+            signature: [*signature.r_bytes(), *signature.s_bytes()],
+            is_home: self.is_home,
+        }
+    }
 
-fn registration(token: Token, cookie: Cookie, reach: Reach) -> Vec<u8> {
-    let label = b"patchswarm registration\0".to_vec();
-    postcard::to_extend(&(token, cookie, reach), label).expect("a vector has room")
+    pub(super) fn is_signed(&self, key: &Key, signature: &Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_components(signature[0], signature[1]);
+        VerifyingKey::from_bytes(key)
+            .is_ok_and(|key| key.verify_strict(&self.message(), &signature).is_ok())
+    }
+
+    fn message(&self) -> Vec<u8> {
+        let label = b"patchswarm registration\0".to_vec();
+        postcard::to_extend(self, label).expect("a vector has room")
+    }
 }
 
 impl Signal {
@@ -207,10 +229,14 @@ mod tests {
 
     #[test]
     fn no_answer_to_a_stranger_is_longer_than_its_question() {
-        let (token, cookie, seen) = ([255; 8], [255; 8], "[2001:db8::1]:65535".parse().unwrap());
+        let (token, cookie, ipv6) = ([255; 8], [255; 8], "[2001:db8::1]:65535".parse().unwrap());
         let look = Signal::Request { token, cookie, request: Request::Look }.encode();
-        let sighting = Signal::Sighting { token, cookie, seen, renew_s: Some(255) };
-        assert!(sighting.encode().len() <= look.len());
+        for (seen, ipv6) in
+            [(SocketAddr::V6(ipv6), None), (([192, 0, 2, 1], 65535).into(), Some(ipv6))]
+        {
+            let sighting = Signal::Sighting { token, cookie, seen, renew_s: Some(255), ipv6 };
+            assert!(sighting.encode().len() <= look.len());
+        }
         assert!(Signal::decode(&look).is_some());
         assert_eq!(Signal::decode(&look[..look.len() - 1]), None);
 

@@ -91,8 +91,8 @@ async fn stay(nat: &Nat, stand_in: Introducer, is_registered: &mut bool) -> Infa
         let only_looks = told.kind == Kind::Public
             || (told.kind == Kind::Symmetric && matches!(stand_in, Introducer::Player(_)));
         match only_looks {
-            true => ask(nat, stand_in, |_, _| Request::Look).await,
-            false => register(nat, stand_in, told).await,
+            true => ask(nat, stand_in, |_| Request::Look).await,
+            false => register(nat, stand_in).await,
         };
         let mut due = Instant::now() + pause;
         pause = RENEWAL.min(pause * 2);

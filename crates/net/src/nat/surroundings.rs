@@ -25,7 +25,12 @@ pub(super) fn reach(
     };
     // A public peer is better known by its IPv4 address, which everybody can call.
     let ipv6 = sockets.get(1).filter(|_| kind != Kind::Public || is_beside);
-    Some(Reach { kind, mapped: None, local, ipv6: ipv6.and_then(|&it| global_ipv6(it)) })
+    Some(Reach {
+        kind,
+        mapped: None,
+        local,
+        ipv6: ipv6.and_then(|&it| global_ipv6(it)).map(Into::into),
+    })
 }
 
 /// Two origins show whether the outside port depends on the destination. With only one we go by
@@ -44,12 +49,12 @@ fn is_own(bound: SocketAddr, seen: SocketAddr) -> bool {
     bound.port() == seen.port() && UdpSocket::bind((seen.ip(), 0)).is_ok()
 }
 
-/// The IPv6 address to bind as well, for a peer that listens on every IPv4 address. A player needs
-/// it if its machine has both, and any peer if an origin's name may lead to IPv6.
+/// The IPv6 address to bind as well, for a peer that listens on every IPv4 address. It needs
+/// that if its machine has both, or if an origin's name may lead to IPv6.
 pub(crate) fn ipv6_beside(config: &Config) -> Option<SocketAddr> {
     let any = SocketAddr::new(Ipv6Addr::UNSPECIFIED.into(), config.listen.port());
     let has_names = config.relays.iter().any(|it| it.parse::<SocketAddrV4>().is_err());
-    let is_wanted = || has_names || (config.serve_relay.is_none() && global_ipv6(any).is_some());
+    let is_wanted = || has_names || global_ipv6(any).is_some();
     (config.listen.ip() == Ipv4Addr::UNSPECIFIED && is_wanted()).then_some(any)
 }
 
@@ -90,7 +95,7 @@ pub(crate) fn default_source(bound: SocketAddr) -> Option<SocketAddr> {
     source_towards(bound, (far_away, 9).into())
 }
 
-fn global_ipv6(bound: SocketAddr) -> Option<SocketAddrV6> {
+pub(super) fn global_ipv6(bound: SocketAddr) -> Option<SocketAddrV6> {
     match default_source(bound)? {
         SocketAddr::V6(source) if is_global(source.ip()) => Some(source),
         _ => None,

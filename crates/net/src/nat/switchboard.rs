@@ -18,9 +18,10 @@ use super::{
     introducers::{Introducer, ask},
     probing::{Attempt, Heard},
     rendezvous::{Keeper, Rendezvous, Route},
-    sending::send_answer,
-    signal::{Nonce, Permit, Request, Signal, Way},
+    sending::{send, send_answer},
+    signal::{Cookie, Nonce, Permit, Request, Signal, Way},
     subscriber,
+    surroundings::{global_ipv6, is_global},
 };
 use crate::{fair::Holdings, path::Path};
 
@@ -31,10 +32,13 @@ const OFFERS_MAX: usize = 64;
 const TAKEN_MAX: (Duration, usize, usize) = (Duration::from_secs(30), 16, 256);
 /// Attempts that we remember having dealt with.
 const SETTLED_MAX: NonZero<usize> = NonZero::new(256).unwrap();
+/// How often a source that is being asked looks up its own IPv6 address.
+const IPV6_CHECK: Duration = Duration::from_secs(4);
 
 struct Switchboard {
     nat: Arc<Nat>,
     rendezvous: Rendezvous,
+    ipv6_checked_at: Option<Instant>,
     offers: VecDeque<AbortOnDropHandle<()>>,
     /// A permit is used once, however often it comes.
     settled: LruCache<Nonce, Settled>,
@@ -57,10 +61,11 @@ pub(super) async fn run(nat: Arc<Nat>, mut signals: mpsc::Receiver<(Path, Signal
         Some(_) => Keeper::Seeder,
         None => Keeper::Player,
     };
-    let rendezvous = Rendezvous::new(keeper, rand::random(), Instant::now());
-    let (offers, taken, taken_from) = Default::default();
+    let rendezvous = Rendezvous::new(keeper, nat.transport.id(), rand::random(), Instant::now());
+    let (offers, taken, taken_from, ipv6_checked_at) = Default::default();
     let settled = LruCache::sparse(SETTLED_MAX);
-    let mut board = Switchboard { nat, rendezvous, offers, settled, taken, taken_from };
+    let mut board =
+        Switchboard { nat, rendezvous, ipv6_checked_at, offers, settled, taken, taken_from };
     while let Some((path, signal)) = signals.recv().await {
         board.handle(path, signal);
     }
@@ -72,14 +77,26 @@ impl Switchboard {
         match signal {
             Signal::Request { token, cookie, request } => {
                 let Path::Udp { remote, local } = path else { return None };
+                self.check_ipv6();
                 let allow = |key| nat.config.serve_relay.as_ref().is_none_or(|it| (it.allow)(key));
                 let (from, request) = (Route { remote, local }, (token, cookie, request));
                 let (to, answer) = self.rendezvous.handle(Instant::now(), from, request, allow)?;
                 let to = Path::Udp { remote: to.remote, local: to.local };
                 send_answer(&nat, &path, &to, &answer);
             }
-            Signal::Sighting { token, cookie, seen, renew_s } => {
+            Signal::Sighting { token, cookie, seen, renew_s, ipv6 } => {
                 let from = nat.introducers.holder_of(token)?;
+                if let Some(there) = ipv6.filter(|it| is_global(it.ip()) && seen.is_ipv4())
+                    && nat.transport.sockets.bound().len() > 1
+                    && nat.introducers.may_look_by_ipv6(from)
+                {
+                    let (cookie, request) = (Cookie::default(), Request::Look);
+                    send(
+                        &nat,
+                        &Path::udp(there.into()),
+                        &Signal::Request { token, cookie, request },
+                    );
+                }
                 nat.introducers.sighted(
                     from,
                     &nat.transport.sockets.bound(),
@@ -112,6 +129,15 @@ impl Switchboard {
         Some(())
     }
 
+    fn check_ipv6(&mut self) {
+        let is_due = self.ipv6_checked_at.is_none_or(|at| at.elapsed() >= IPV6_CHECK);
+        if is_due && self.nat.config.serve_relay.is_some() {
+            self.ipv6_checked_at = Some(Instant::now());
+            let beside = self.nat.transport.sockets.bound().get(1).copied();
+            self.rendezvous.ipv6 = beside.and_then(global_ipv6);
+        }
+    }
+
     fn take_offer(&mut self, from: Introducer, permit: Permit) {
         let (nat, nonce) = (self.nat.clone(), permit.nonce);
         let before = self.settled.peek(&nonce).copied();
@@ -130,7 +156,7 @@ impl Switchboard {
             self.offers.pop_front();
         }
         self.offers.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-            ask(&nat, from, |_, _| Request::Reply { nonce, accepted }).await;
+            ask(&nat, from, |_| Request::Reply { nonce, accepted }).await;
             if let Some(attempt) = attempt {
                 attempt.await;
             }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use patchswarm_net::{Address, Config, Event, Lane};
+use patchswarm_net::{Address, Config, Event, Lane, RelayService};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -264,4 +264,26 @@ async fn a_download_by_tcp_keeps_to_the_limit_on_what_is_sent() {
     transfer(&origin, theirs, &mut player).await;
     let rate = 8.0 * (sent() - before) / start.elapsed().as_secs_f64();
     assert!(rate < LIMIT as f64, "{rate}");
+}
+
+/// Its public address is mapped to a private one, port for port, so it names a home.
+#[tokio::test]
+async fn a_player_without_udp_links_with_a_seeder_in_a_cloud() {
+    let Some(mut internet) = Internet::new() else { return };
+    let (_origin, _power) = origin(&mut internet, 1, true).await;
+    let serve_relay = serving(true).map(|it| RelayService { is_origin: false, ..it });
+    let (mut seeder, _seeder_power) =
+        internet.start(3, Nat::Cone, Config { serve_relay, ..member(3) }).await;
+    let mapping = "type nat hook prerouting priority dstnat; iifname wan dnat to 192.168.3.2;";
+    internet.at_edge(3, &format!("nft 'table ip cloud {{ chain in {{ {mapping} }}; }}'"));
+    let address =
+        Address { direct: public(3).parse().ok(), home: Some(home(&mut seeder).await.server) };
+
+    internet.add(4, Nat::Cone);
+    let no_udp = "type filter hook forward priority 0; meta l4proto udp drop;";
+    internet.at_edge(4, &format!("nft 'table ip office {{ chain forward {{ {no_udp} }}; }}'"));
+    let (mut player, _player_power) = internet.start_beside(4, PORT, member(4)).await;
+    player.network.dial(seeder.network.id(), address);
+    let link = player.linked().await;
+    transfer(&player, link, &mut seeder).await;
 }

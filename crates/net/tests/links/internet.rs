@@ -51,7 +51,7 @@ fn inside<T: Send>(namespace: &str, work: impl FnOnce() -> T + Send) -> T {
     std::thread::scope(|scope| scope.spawn(work).join().unwrap())
 }
 
-fn shell(script: &str) -> bool {
+pub(crate) fn shell(script: &str) -> bool {
     let _child = CHILDREN.read();
     Command::new("sh").args(["-ec", script]).status().is_ok_and(|status| status.success())
 }

@@ -68,7 +68,7 @@ impl Home {
     }
 
     /// Finishes the home, once its router has been given an interface `wan`.
-    pub(super) fn wire(&self, peer: &Peer, buffer_us: u64) -> Result<()> {
+    pub(super) fn wire(&self, peer: &Peer, has_ipv6: bool, buffer_us: u64) -> Result<()> {
         let mut script = "link set lo up\n".to_string()
             + &cable("lan", "eth0", &self.machine)
             + &route("lan", &self.local.to_string())
@@ -101,8 +101,9 @@ impl Home {
                 self.local
             ))?;
         }
-        if peer.ipv6 {
-            ipv6::wire_home(&self.router, &self.machine, self.public, FIREWALL)?;
+        if has_ipv6 {
+            let firewall = if peer.nat == Nat::None { "" } else { FIREWALL };
+            ipv6::wire_home(&self.router, &self.machine, self.public, firewall)?;
         }
         Ok(())
     }

@@ -1,13 +1,23 @@
 //! IPv6 beside IPv4, for the homes that have it. It crosses the same shapers, delay lines and cuts.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::{Ipv4Addr, Ipv6Addr};
 
 use anyhow::{Context, Result};
+use patchswarm_scenario::{PeerIndex, Plan, Role};
 
 use super::namespace::{HARDWARE_ADDRESS, Namespace};
 
 const NEXT_HOP: &str = "fe80::1";
+
+/// Where any home has IPv6, the servers have it too, since a home's address counts only once one has seen it.
+pub(super) fn peers_with_it(plan: &Plan) -> BTreeSet<PeerIndex> {
+    let is_in_use = plan.peers.iter().any(|peer| peer.ipv6);
+    let has_it =
+        |&it: &PeerIndex| plan.peers[it].ipv6 || (is_in_use && plan.peers[it].role != Role::Player);
+    (0..plan.peers.len()).filter(has_it).collect()
+}
 
 /// The IPv6 address of whoever has this public IPv4 address. A site's /16 becomes a /48.
 pub(super) fn address(public: Ipv4Addr) -> Ipv6Addr {

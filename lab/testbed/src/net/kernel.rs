@@ -110,6 +110,8 @@ impl KernelNet {
         let homes = here.map(|peer| Ok((peer, Home::new(plan.peers[peer].nat, addresses[peer])?)));
         let homes: BTreeMap<_, _> = homes.collect::<Result<_>>()?;
 
+        let dual = ipv6::peers_with_it(plan);
+
         // Packets to nowhere, such as a neighbour's private address, vanish without a reply.
         let mut cables = "link set lo up\nroute add blackhole default\n".to_string();
         let (mut shapers, mut routes6) = (String::new(), String::new());
@@ -118,15 +120,16 @@ impl KernelNet {
             cables += &cable(&device, "wan", &home.router);
             cables += &route(&device, &home.public.to_string());
             shapers += &shaper(&device, plan.peers[peer].down_mbit, plan.buffer_us);
-            if plan.peers[peer].ipv6 {
+            if dual.contains(&peer) {
                 routes6 += &ipv6::route(&device, &ipv6::address(home.public).to_string());
             }
         }
         core.ip(&cables)?;
         core.tc(&shapers)?;
-        homes.par_iter().try_for_each(|(&it, home)| home.wire(&plan.peers[it], plan.buffer_us))?;
+        homes.par_iter().try_for_each(|(&it, home)| {
+            home.wire(&plan.peers[it], dual.contains(&it), plan.buffer_us)
+        })?;
 
-        let dual: BTreeSet<_> = (0..addresses.len()).filter(|&it| plan.peers[it].ipv6).collect();
         if !dual.is_empty() {
             ipv6::forward(&core)?;
             core.ip6(&("route add blackhole default\n".to_string() + &routes6))?;

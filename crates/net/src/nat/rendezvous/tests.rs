@@ -3,6 +3,8 @@ use ed25519_dalek::SigningKey;
 use super::*;
 use crate::nat::probing::SCANNED_MAX;
 
+const SERVER: Key = [9; 32];
+
 struct Rig {
     rendezvous: Rendezvous,
     now: Instant,
@@ -35,6 +37,11 @@ impl Player {
         u64::from(self.number).to_le_bytes()
     }
 
+    fn register(&self, server: Option<Key>, cookie: Cookie) -> Request {
+        let (token, reach) = (self.token(), self.reach);
+        Registration { server, token, cookie, reach, is_home: false }.sign(&self.secret())
+    }
+
     fn call(&self, callee: &Self, nonce: Nonce) -> Request {
         let (caller, callee, reach) = (self.key(), callee.key(), self.reach);
         Request::Call { nonce, caller, callee, reach, least: Way::Punch, may_scan: true }
@@ -44,7 +51,7 @@ impl Player {
 impl Rig {
     fn new() -> Self {
         let now = Instant::now();
-        Self { rendezvous: Rendezvous::new(Keeper::Origin, [7; 32], now), now }
+        Self { rendezvous: Rendezvous::new(Keeper::Origin, SERVER, [7; 32], now), now }
     }
 
     fn send(&mut self, from: &Player, cookie: Cookie, request: Request) -> Answer {
@@ -65,9 +72,7 @@ impl Rig {
 
     fn register(&mut self, player: &Player) {
         let cookie = self.cookie(player);
-        let request =
-            Request::register(&player.secret(), player.token(), cookie, player.reach, false);
-        let answer = self.send(player, cookie, request);
+        let answer = self.send(player, cookie, player.register(self.rendezvous.name, cookie));
         assert!(matches!(answer, Some((_, Signal::Sighting { renew_s: Some(_), .. }))));
     }
 
@@ -99,11 +104,50 @@ fn only_a_keys_holder_can_register_it_even_for_one_who_has_overheard_it_do_so() 
     let mut rig = Rig::new();
     let [owner, thief, caller] = [1, 2, 3].map(|number| player(number, number, Kind::Cone));
     rig.register(&owner);
-    let overheard =
-        Request::register(&owner.secret(), owner.token(), rig.cookie(&owner), owner.reach, false);
+    let overheard = owner.register(None, rig.cookie(&owner));
     rig.ask(&Player { route: thief.route, ..owner }, overheard);
     let offer = rig.ask(&caller, caller.call(&owner, [1; 8]));
     assert!(matches!(offer, Some((to, Signal::Offer { .. })) if to == owner.route));
+}
+
+#[test]
+fn a_registration_for_a_seeder_that_hands_out_another_servers_cookie_is_of_no_use_there() {
+    for keeper in [Keeper::Origin, Keeper::Seeder, Keeper::Player] {
+        let mut rig = Rig::new();
+        rig.rendezvous = Rendezvous::new(keeper, SERVER, [7; 32], rig.now);
+        let [owner, thief, caller] = [1, 2, 3].map(|number| player(number, number, Kind::Cone));
+        rig.register(&owner);
+        let for_the_thief = owner.register(Some(thief.key()), rig.cookie(&thief));
+        rig.ask(&Player { route: thief.route, ..owner }, for_the_thief);
+        let offer = rig.ask(&caller, caller.call(&owner, [1; 8]));
+        assert!(matches!(offer, Some((to, Signal::Offer { .. })) if to == owner.route));
+    }
+}
+
+#[test]
+fn a_permit_names_an_ipv6_address_only_if_that_has_answered() {
+    let address = |host| SocketAddrV6::new([0x2001, 0xdb8, host, 0, 0, 0, 0, 1].into(), 53, 0, 0);
+    for is_own in [true, false] {
+        let mut rig = Rig::new();
+        let [caller, callee] = [1, 2].map(|number| {
+            let mut party = player(number, number, Kind::Symmetric);
+            let route = Route { remote: address(number).into(), local: None };
+            let cookie = rig.cookie(&Player { route, ..party });
+            let address = address(if is_own { number } else { 3 });
+            party.reach.ipv6 = Some(Ipv6Claim { address, cookie });
+            party
+        });
+        rig.register(&callee);
+        let offer = rig.ask(&caller, caller.call(&callee, [1; 8]));
+        let permit = rig.ask(&callee, Request::Reply { nonce: [1; 8], accepted: true });
+        let named = [offer, permit].map(|answer| match answer {
+            Some((_, Signal::Offer { permit, .. } | Signal::Permit { permit, .. })) => {
+                permit.reach.ipv6
+            }
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(named, [1, 2].map(|number| is_own.then(|| address(number).into())));
+    }
 }
 
 #[test]
@@ -167,7 +211,7 @@ fn a_peer_that_stops_renewing_is_forgotten() {
 #[test]
 fn a_player_permits_a_punch_and_nothing_else() {
     let mut rig = Rig::new();
-    rig.rendezvous = Rendezvous::new(Keeper::Player, [7; 32], rig.now);
+    rig.rendezvous = Rendezvous::new(Keeper::Player, SERVER, [7; 32], rig.now);
     let callee = player(1, 1, Kind::Cone);
     rig.register(&callee);
     let callers = [player(2, 2, Kind::Cone), player(3, 3, Kind::Symmetric)];
@@ -178,15 +222,13 @@ fn a_player_permits_a_punch_and_nothing_else() {
 #[test]
 fn strangers_who_fill_the_register_displace_only_themselves() {
     let mut rig = Rig::new();
-    rig.rendezvous = Rendezvous::new(Keeper::Seeder, [7; 32], rig.now);
+    rig.rendezvous = Rendezvous::new(Keeper::Seeder, SERVER, [7; 32], rig.now);
     let [early, late, caller] = [1, 2, 3].map(|number| player(number, number, Kind::Cone));
     rig.register(&early);
     for number in 0..2 * ENTRIES_MAX.1 as u16 {
         let stranger = player(1000 + number, 1000 + number % 256, Kind::Cone);
         let cookie = rig.cookie(&stranger);
-        let request =
-            Request::register(&stranger.secret(), stranger.token(), cookie, stranger.reach, false);
-        rig.send(&stranger, cookie, request);
+        rig.send(&stranger, cookie, stranger.register(Some(SERVER), cookie));
         assert!(rig.rendezvous.entries.len() <= ENTRIES_MAX.1);
     }
     rig.register(&late);

@@ -1,0 +1,62 @@
+//! Two homes whose NATs are symmetric, and whose IPv6 is behind a firewall. Host 1 is their origin.
+
+use std::{net::IpAddr, time::Duration};
+
+use patchswarm_net::{Address, Event};
+use tokio::time::sleep;
+
+use crate::{
+    internet::{Internet, Nat, PORT, Power},
+    nat::{member, serving},
+    peer::Peer,
+};
+
+fn at_home(internet: &Internet, number: u8, script: &str) {
+    internet.at_home(number, || assert!(crate::internet::shell(script)));
+}
+
+/// Returns once the origin has seen its IPv6 address.
+async fn dual_home(internet: &mut Internet, number: u8) -> (Peer, Power) {
+    internet.add(number, Nat::Symmetric);
+    let wall = "type filter hook forward priority 0; iifname wan ct state new drop;";
+    internet.at_edge(
+        number,
+        &format!(
+            "sysctl -qw net.ipv6.conf.all.forwarding=1
+             ip addr add 2001:db8::{number}/64 dev wan nodad
+             ip addr add fe80::{number}/64 dev wan nodad
+             ip addr add 2001:db8:{number}::1/64 dev lan nodad
+             ip addr add fe80::1/64 dev lan nodad
+             ip route add 2001:db8:{other}::/64 via 2001:db8::{other}
+             nft 'table ip6 wall {{ chain forward {{ {wall} }}; }}'",
+            other = 7 - number
+        ),
+    );
+    at_home(internet, number, &format!("ip addr add 2001:db8:{number}::2/64 dev eth0 nodad"));
+    at_home(internet, number, &format!("ip route add default via 2001:db8:{number}::1"));
+    internet.at_edge(1, &format!("ip route add 2001:db8:{number}::/64 via 2001:db8::{number}"));
+    let (mut peer, power) = internet.start_beside(number, PORT, member(number)).await;
+    peer.wait(|it| matches!(it, Event::HomeChanged(Some(home)) if home.ipv6).then_some(())).await;
+    (peer, power)
+}
+
+#[tokio::test]
+async fn a_home_is_called_at_the_ipv6_address_that_it_has_now() {
+    let Some(mut internet) = Internet::new() else { return };
+    internet.add(1, Nat::None);
+    internet
+        .at_edge(1, "ip addr add 2001:db8::1/64 dev wan nodad; ip -6 route add default dev wan");
+    let config = patchswarm_net::Config { serve_relay: serving(true), ..member(1) };
+    let _origin = internet.start_beside(1, PORT, config).await;
+    let (callee, _power) = dual_home(&mut internet, 3).await;
+    at_home(&internet, 3, "ip addr add 2001:db8:3::77/64 dev eth0 nodad");
+    at_home(&internet, 3, "ip addr change 2001:db8:3::2/64 dev eth0 nodad preferred_lft 0");
+    // A small swarm renews every 2 s, and no event tells of that.
+    sleep(Duration::from_secs(8)).await;
+
+    let (mut caller, _caller_power) = dual_home(&mut internet, 4).await;
+    caller.network.dial(callee.network.id(), Address { direct: None, home: Some(0) });
+    let link = caller.linked().await;
+    let reached = caller.network.connection(link).unwrap().udp_address.map(|it| it.ip());
+    assert_eq!(reached, "2001:db8:3::77".parse::<IpAddr>().ok());
+}
