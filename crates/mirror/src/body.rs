@@ -8,8 +8,8 @@ use async_compression::tokio::bufread::{BrotliDecoder, GzipDecoder, ZlibDecoder,
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use reqwest::header::{
-    AGE, CACHE_CONTROL, CONNECTION, CONTENT_ENCODING, CONTENT_RANGE, DATE, ETAG, HeaderMap,
-    HeaderName, HeaderValue, LAST_MODIFIED, TRANSFER_ENCODING,
+    CONNECTION, CONTENT_ENCODING, CONTENT_RANGE, ETAG, HeaderMap, HeaderName, HeaderValue,
+    LAST_MODIFIED, TRANSFER_ENCODING,
 };
 use reqwest::{Response, StatusCode, Url, Version};
 use tokio::time::{Instant, timeout};
@@ -23,12 +23,6 @@ pub(crate) const TRICKLE_BYTES: usize = 16 << 10;
 
 /// About what a server sends to open a connection with TLS, most of it certificates.
 const TLS_HANDSHAKE: usize = 4_500;
-
-/// An answer that has just passed through several caches may have an `Age` of this much.
-const AGE_MAX: Duration = Duration::from_secs(5);
-
-/// The headers in which caches tell of a hit: that of RFC 9211, and the usual ones.
-const CACHE_STATUSES: [&str; 4] = ["cache-status", "x-cache", "x-cache-status", "cf-cache-status"];
 
 type Chunks = BoxStream<'static, io::Result<Bytes>>;
 
@@ -115,19 +109,6 @@ impl Body {
         self.encoding.is_some()
     }
 
-    /// Whether a cache may have kept it. One that does must add a date.
-    pub(crate) fn may_be_cached(&self) -> bool {
-        let said = self.headers.get_all(CACHE_CONTROL).iter().filter_map(|it| it.to_str().ok());
-        let mut orders = said.flat_map(|it| it.split(',')).map(|it| it.trim().to_ascii_lowercase());
-        let is_forbidden = orders.any(|it| ["no-cache", "no-store", "private"].contains(&&*it));
-        let is_aged = self.header(AGE).is_some_and(|age| age != "0");
-        is_aged || self.is_old() || (self.headers.contains_key(DATE) && !is_forbidden)
-    }
-
-    pub(crate) fn is_old(&self) -> bool {
-        is_old(&self.headers)
-    }
-
     pub(crate) fn tag(&self) -> Option<HeaderValue> {
         self.headers.get(ETAG).cloned()
     }
@@ -182,19 +163,6 @@ impl Body {
     fn header(&self, name: HeaderName) -> Option<&str> {
         self.headers.get(name)?.to_str().ok()
     }
-}
-
-/// Whether a cache says that it has not asked the server lately (RFC 9111, section 5.1). Each cache on
-/// the way may add an `Age`. One that cannot be read counts as old, and so does a hit that has none.
-pub(crate) fn is_old(headers: &HeaderMap) -> bool {
-    if !headers.contains_key(AGE) {
-        let said = CACHE_STATUSES.iter().flat_map(|name| headers.get_all(*name));
-        let mut words = said.flat_map(|it| it.as_bytes().split(|it| b" ,;_".contains(it)));
-        return words.any(|word| word.eq_ignore_ascii_case(b"hit"));
-    }
-    let is_young =
-        |age: &str| age.trim().parse().is_ok_and(|age| Duration::from_secs(age) <= AGE_MAX);
-    !headers.get_all(AGE).iter().all(|it| it.to_str().is_ok_and(|it| it.split(',').all(is_young)))
 }
 
 /// Amazon S3 may leave `aws-chunked` on a file, which says only how it was uploaded.

@@ -12,6 +12,7 @@
 //! | [`Uplink`] | does the same for requests and acknowledgements | the clock |
 
 mod body;
+mod caches;
 mod certificates;
 mod client;
 mod error;

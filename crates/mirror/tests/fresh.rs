@@ -129,14 +129,13 @@ async fn a_cache_that_ignores_our_wish_is_gone_past_unless_the_server_will_not_h
 }
 
 #[tokio::test]
-async fn a_copy_that_is_current_is_not_sent_twice_and_one_that_nobody_keeps_is_asked_for_once() {
+async fn a_copy_that_is_current_is_not_sent_twice_and_one_that_passed_no_cache_is_asked_for_once() {
     let server = stale_cache(|asked| match asked.lines.contains(&"if-none-match: \"0\"".into()) {
         true => answer("304 ", b""),
         false => answer("500 ", b""),
     });
     assert!(fetch(&server, &THRICE).await.unwrap() == file(0) && server.requests().len() == 2);
-    let head = "200 \r\nDate: Sun, 06 Nov 1994 08:49:00 GMT\r\nCache-Control: public, No-Cache";
-    let server = Server::start(|_| answer(head, &file(0)));
+    let server = Server::start(|_| answer("200 ", &file(0)));
     assert!(fetch(&server, &THRICE).await.unwrap() == file(0) && server.requests().len() == 1);
 }
 

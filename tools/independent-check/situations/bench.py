@@ -175,7 +175,7 @@ class Files(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def do_GET(self):
-        path, wanted = Path(re.sub("^(http://[^/]*)?/", "", self.path)), re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers.get("Range", ""))
+        path, wanted = Path(re.sub("^(http://[^/]*)?/", "", self.path.partition("?")[0])), re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers.get("Range", ""))
         is_moved, data = self.path.startswith("/moved/"), b""
         self.send_response(302 if is_moved else 404 if not path.is_file() else 206 if wanted else 200)
         if is_moved:

@@ -3,15 +3,14 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use reqwest::header::{
-    ACCEPT_ENCODING, CACHE_CONTROL, HeaderValue, IF_NONE_MATCH, LOCATION, PRAGMA, RANGE,
-};
+use reqwest::header::{ACCEPT_ENCODING, CACHE_CONTROL, IF_NONE_MATCH, LOCATION, PRAGMA, RANGE};
 use reqwest::{RequestBuilder, Response, StatusCode, Url};
 use tokio::time::timeout;
 
 use super::Client;
-use crate::FetchError;
-use crate::body::{Body, STALL, is_old};
+use crate::body::{Body, STALL};
+use crate::caches::{Caches, Doubts, Novelty};
+use crate::{FetchError, Miss};
 
 /// More are taken for a loop.
 const REDIRECTS_MAX: usize = 10;
@@ -25,24 +24,15 @@ pub(super) struct Request {
     pub(super) url: Url,
     pub(super) range: Option<Range<u64>>,
     pub(super) caches: Caches,
+    /// What the answers to it, and to its clones, have shown of caches.
+    pub(super) doubts: Doubts,
     /// How long the answer may take to begin.
     pub(super) wait: Duration,
 }
 
-/// What caches on the way may do.
-#[derive(Clone)]
-pub(super) enum Caches {
-    MayAnswer,
-    /// They are told to ask the server.
-    MustAsk,
-    /// They have never seen the URL, since this random number is added to its query. With the tag of
-    /// the copy that we hold, the answer is 304 if that is current.
-    Bypassed(u64, Option<HeaderValue>),
-}
-
 impl Request {
     pub(super) fn new(url: Url, wait: Duration) -> Self {
-        Self { url, range: None, caches: Caches::MayAnswer, wait }
+        Self { url, range: None, caches: Caches::MayAnswer, doubts: Doubts::default(), wait }
     }
 }
 
@@ -56,11 +46,6 @@ impl Client {
                 StatusCode::OK
                 | StatusCode::NON_AUTHORITATIVE_INFORMATION
                 | StatusCode::PARTIAL_CONTENT => Body::begin(response, url).await,
-                status @ (StatusCode::NOT_FOUND | StatusCode::GONE)
-                    if is_old(response.headers()) =>
-                {
-                    Err(FetchError::CachedAbsence(status))
-                }
                 status => Err(self.busy.note(&url, status, response.headers())),
             }
         };
@@ -69,34 +54,62 @@ impl Client {
 
     /// The library would follow redirects too, but would log in to a proxy only for the first request.
     async fn follow(&self, request: &Request) -> Result<(Response, Url), FetchError> {
-        let mut url = request.url.clone();
+        let (mut url, mut may_be_signed) = (request.url.clone(), false);
         for _ in 0..=REDIRECTS_MAX {
-            self.proxies.choose(&url)?;
-            self.busy.check(&url)?;
-            let get = self.prepare(url.clone(), request);
-            let response = get.send().await.map_err(|error| self.certificates.explain(&error))?;
+            let response = self.hop(&url, request, may_be_signed).await?;
             if !matches!(response.status().as_u16(), 301..=303 | 307 | 308) {
                 return Ok((response, url));
             }
             let location = response.headers().get(LOCATION).map(|it| it.as_bytes());
-            url = redirected(&url, location.and_then(|it| str::from_utf8(it).ok()))?;
+            let mut next = redirected(&url, location.and_then(|it| str::from_utf8(it).ok()))?;
             if let Caches::Bypassed(number, _) = request.caches {
-                remove_from_query(&mut url, &format!("{BYPASS}={number:x}"));
+                remove_from_query(&mut next, &format!("{BYPASS}={number:x}"));
             }
+            may_be_signed = next.query().is_some() && next.query() != request.url.query();
+            url = next;
         }
         Err(FetchError::Redirect("too many times"))
     }
 
-    fn prepare(&self, mut url: Url, request: &Request) -> RequestBuilder {
-        if let Caches::Bypassed(number, _) = request.caches {
-            url.query_pairs_mut().append_pair(BYPASS, &format!("{number:x}"));
+    /// One request. If a signed link refuses our addition to its query, it is asked without that.
+    async fn hop(
+        &self,
+        url: &Url,
+        request: &Request,
+        may_be_signed: bool,
+    ) -> Result<Response, FetchError> {
+        self.proxies.choose(url)?;
+        self.busy.check(url)?;
+        let get = async |novelty| {
+            let sent = self.prepare(url, request, novelty).send().await;
+            sent.map_err(|error| self.certificates.explain(&error))
+        };
+        let is_bypass = matches!(request.caches, Caches::Bypassed(..));
+        let mut novelty = if is_bypass { Novelty::Unique } else { Novelty::Common };
+        let mut response = get(novelty).await?;
+        let is_refused = FetchError::Status(response.status()).miss() == Miss::Refused;
+        if is_bypass && may_be_signed && is_refused {
+            novelty = Novelty::JustSigned;
+            response = get(novelty).await?;
+        }
+        request.doubts.note(response.headers(), novelty);
+        Ok(response)
+    }
+
+    fn prepare(&self, url: &Url, request: &Request, novelty: Novelty) -> RequestBuilder {
+        let mut sent = url.clone();
+        if let (Caches::Bypassed(number, _), Novelty::Unique) = (&request.caches, novelty) {
+            sent.query_pairs_mut().append_pair(BYPASS, &format!("{number:x}"));
         }
         // A range of a compressed copy would be of no use.
-        let mut get = self.http.get(url).header(ACCEPT_ENCODING, "identity");
+        let mut get = self.http.get(sent).header(ACCEPT_ENCODING, "identity");
         if let Some(range) = &request.range {
             get = get.header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
         }
-        if let Caches::Bypassed(_, Some(tag)) = &request.caches {
+        // Two files may have one tag.
+        if let Caches::Bypassed(_, Some((tagged, tag))) = &request.caches
+            && (tagged.origin(), tagged.path()) == (url.origin(), url.path())
+        {
             get = get.header(IF_NONE_MATCH, tag);
         }
         match request.caches {

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use reqwest::Url;
 use reqwest::header::HeaderValue;
+use reqwest::{StatusCode, Url};
 use tokio::time::{Instant, sleep};
 
 use super::Client;
-use super::request::{Caches, Request};
+use super::request::Request;
 use crate::body::{Body, STALL, TRICKLE_BYTES};
+use crate::caches::{Caches, Doubt};
 use crate::retry::Backoff;
 use crate::throttle::Prepaid;
 use crate::{FetchError, Miss, Throttle};
@@ -21,8 +22,8 @@ const START_LEN: usize = 64;
 /// Any version of one of our files begins with the same so many bytes, and no site's own page does.
 const LABEL_LEN: usize = 4;
 
-/// An old copy of up to so many bytes is fetched again whole. A 304 would save little, and a cache may
-/// send that itself and leave out its age.
+/// A copy of up to so many bytes is fetched again whole. A 304 would save little, a cache may send that
+/// itself and leave out its age, and two versions from one second may have one tag.
 const REFETCHED_LEN_MAX: usize = 32 << 10;
 
 /// How to know a file, and how long to try for it.
@@ -53,7 +54,7 @@ pub struct SmallFile {
     pub bytes: Vec<u8>,
     /// Where it lies, if the server redirected us.
     pub moved_to: Option<String>,
-    /// A cache that we could not get past says that this is an old copy.
+    /// It may be the copy of a cache that we could not get past.
     pub is_old: bool,
 }
 
@@ -66,16 +67,15 @@ struct Download<'a> {
     bytes: Vec<u8>,
     /// That of the file from which those came.
     version: Option<(u64, [Option<HeaderValue>; 2])>,
-    /// If a cache may have kept it, how to ask past that.
-    doubt: Option<Caches>,
-    is_old: bool,
+    tag: Option<HeaderValue>,
 }
 
 impl Client {
     /// Fetches a file as its server has it now. [`FetchError::miss`] says what a failure shows.
     ///
-    /// nginx and most CDNs ignore a request's `no-cache`. So a file that a cache may have kept is asked
-    /// for again, by a URL that no cache has seen. If the server will not have that, the first answer stands.
+    /// nginx and most CDNs ignore a request's `no-cache`. So whatever a cache may have kept, be it the
+    /// file, a redirect or a refusal, is asked for again by a URL that no cache has seen. If that does
+    /// not bring the file, the first copy is returned as [old](SmallFile::is_old).
     pub async fn get_fresh(
         &self,
         url: &str,
@@ -83,51 +83,52 @@ impl Client {
         throttle: &Throttle,
     ) -> Result<SmallFile, FetchError> {
         let url = Url::from(patchswarm_trust::WebUrl::parse(url)?);
-        let mut file = match self.download(&url, Caches::MustAsk, wanted, throttle).await {
-            Err(cached @ FetchError::CachedAbsence(_)) => {
-                let bypass = Caches::Bypassed(rand::random(), None);
-                match self.download(&url, bypass, wanted, throttle).await {
-                    Ok(file) => Download { doubt: None, ..file },
-                    Err(error) if error.miss() == Miss::Absent => return Err(error),
-                    Err(_) => return Err(cached),
-                }
-            }
-            first => first?,
+        let ask = async |caches| {
+            let request = Request { caches, ..Request::new(url.clone(), STALL) };
+            (self.download(request.clone(), wanted, throttle).await, request.doubts.gravest())
         };
-        if let Some(mut bypass) = file.doubt.take().filter(|_| !(wanted.is_last)(&file.bytes)) {
-            if file.is_old && file.bytes.len() <= REFETCHED_LEN_MAX {
-                bypass = Caches::Bypassed(rand::random(), None);
-            }
-            let is_alike = |it: &Download| it.bytes.get(..LABEL_LEN) == file.bytes.get(..LABEL_LEN);
-            match self.download(&url, bypass, wanted, throttle).await {
-                Ok(second) if is_alike(&second) => file = second,
-                Err(error) if error.miss() == Miss::NoAnswer => return Err(error),
-                Err(error @ FetchError::Truncated) => return Err(error),
-                _ => {}
-            }
+        let (first, doubt) = ask(Caches::MustAsk).await;
+        let is_final = match &first {
+            Ok(file) => (wanted.is_last)(&file.bytes),
+            Err(error) => !matches!(error.miss(), Miss::Absent | Miss::Refused),
+        };
+        if is_final || doubt == Doubt::None {
+            return first.map(|file| file.into_file(&url, Doubt::None));
         }
-        let answered = file.request.url;
-        let moved_to = (answered != url).then(|| answered.into());
-        Ok(SmallFile { bytes: file.bytes, moved_to, is_old: file.is_old })
+        let validator = first.as_ref().ok().and_then(Download::validator);
+        let (second, second_doubt) = ask(Caches::Bypassed(rand::random(), validator)).await;
+        let follows = |later: &[u8], copy: &[u8]| {
+            later.get(..LABEL_LEN) == copy.get(..LABEL_LEN) || (wanted.is_last)(later)
+        };
+        match (first, second) {
+            (Ok(copy), Ok(page)) if !follows(&page.bytes, &copy.bytes) => {
+                Ok(copy.into_file(&url, doubt))
+            }
+            (_, Ok(file)) => Ok(file.into_file(&url, second_doubt)),
+            (Ok(copy), Err(FetchError::Status(StatusCode::NOT_MODIFIED)))
+                if doubt != Doubt::Admitted =>
+            {
+                Ok(copy.into_file(&url, second_doubt))
+            }
+            (_, Err(error @ FetchError::Truncated)) => Err(error),
+            (_, Err(error)) if error.miss() == Miss::NoAnswer => Err(error),
+            (Ok(copy), Err(_)) => Ok(copy.into_file(&url, doubt)),
+            (Err(_), Err(error)) if error.miss() == Miss::Absent => {
+                Err(with_age(error, second_doubt))
+            }
+            (Err(error), Err(_)) => Err(with_age(error, doubt)),
+        }
     }
 
     async fn download<'a>(
         &self,
-        url: &Url,
-        caches: Caches,
+        request: Request,
         wanted: &'a Wanted,
         throttle: &'a Throttle,
     ) -> Result<Download<'a>, FetchError> {
-        let request = Request { caches, ..Request::new(url.clone(), STALL) };
-        let mut file = Download {
-            wanted,
-            throttle,
-            request,
-            bytes: Vec::new(),
-            version: None,
-            doubt: None,
-            is_old: false,
-        };
+        let url = &request.url.clone();
+        let mut file =
+            Download { wanted, throttle, request, bytes: Vec::new(), version: None, tag: None };
         let (mut began, mut backoff) = (Instant::now(), Backoff(FIRST_PAUSE));
         let (mut tries, mut had) = (1, 0);
         while let Err(error) = file.complete(self, url).await {
@@ -156,6 +157,17 @@ impl Client {
 }
 
 impl Download<'_> {
+    fn into_file(self, asked_at: &Url, doubt: Doubt) -> SmallFile {
+        let moved_to = (self.request.url != *asked_at).then(|| self.request.url.into());
+        SmallFile { bytes: self.bytes, moved_to, is_old: doubt != Doubt::None }
+    }
+
+    /// By what to ask whether it is still current, if that is worth it.
+    fn validator(&self) -> Option<(Url, HeaderValue)> {
+        let tag = self.tag.clone().filter(|_| self.bytes.len() > REFETCHED_LEN_MAX)?;
+        Some((self.request.url.clone(), tag))
+    }
+
     async fn complete(&mut self, client: &Client, url: &Url) -> Result<(), FetchError> {
         let is_sliced = self.throttle.has_limit() || !self.bytes.is_empty();
         if !(is_sliced && self.complete_by_ranges(client).await?) {
@@ -231,8 +243,7 @@ impl Download<'_> {
     }
 
     async fn append(&mut self, body: &mut Body, mut prepaid: Prepaid) -> Result<(), FetchError> {
-        self.doubt = body.may_be_cached().then(|| Caches::Bypassed(rand::random(), body.tag()));
-        self.is_old = body.is_old();
+        self.tag = body.tag();
         while let Some(chunk) = body.read(usize::MAX).await? {
             self.bytes.extend_from_slice(&chunk);
             if self.bytes.get(..START_LEN).is_some_and(|start| !(self.wanted.begins_right)(start)) {
@@ -253,5 +264,14 @@ impl Download<'_> {
     /// Only if the server marks the file's version can a later range be known to be of the same file.
     fn can_go_on(&self) -> bool {
         self.version.as_ref().is_some_and(|(_, marks)| marks.iter().any(Option::is_some))
+    }
+}
+
+fn with_age(error: FetchError, doubt: Doubt) -> FetchError {
+    match (&error, error.miss(), doubt) {
+        (&FetchError::Status(status), Miss::Absent, Doubt::Admitted) => {
+            FetchError::CachedAbsence(status)
+        }
+        _ => error,
     }
 }
