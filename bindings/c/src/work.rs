@@ -37,11 +37,14 @@ pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
 }
 
 pub(crate) fn update(request: Request, owner: &Owner) -> Result<(), Failure> {
-    run_updater(update_options(request, owner)?, owner)
+    run_updater(update_options(request, false, owner)?, owner)
 }
 
 pub(crate) fn fetch(request: Request, owner: &Owner) -> Result<(), Failure> {
-    run_updater(update::Options { fetch_only: true, ..update_options(request, owner)? }, owner)
+    run_updater(
+        update::Options { fetch_only: true, ..update_options(request, true, owner)? },
+        owner,
+    )
 }
 
 pub(crate) fn status(request: Request, owner: &Owner) -> Result<(), Failure> {
@@ -55,12 +58,19 @@ pub(crate) fn status(request: Request, owner: &Owner) -> Result<(), Failure> {
     Ok(())
 }
 
-fn update_options(mut request: Request, owner: &Owner) -> Result<update::Options, Failure> {
+fn update_options(
+    mut request: Request,
+    fetch_only: bool,
+    owner: &Owner,
+) -> Result<update::Options, Failure> {
     let Request { manifest, publisher, path, .. } = &request;
     let (early, tell) = (owner.controls(), |report| owner.tell_if_room(Told::of_peer(&report)));
     let loaded =
         match update::load_manifest_unless_stopped(manifest, *publisher, path, &early, &tell) {
             Err(update::Error::Stopped) => return Err(stopped(&early)),
+            Err(error) if !fetch_only => {
+                return Err(update::finish_after(error, path, &early).into());
+            }
             loaded => loaded?,
         };
     let name = Release::patch_name(&loaded.manifest);

@@ -10,7 +10,7 @@ use patchswarm_runtime::{self as runtime, Part};
 use patchswarm_trust::PeerId;
 use patchswarm_update::{
     Condition, Error, Named, Options, Parts, Phase, Problem, Release, Report, Updater,
-    load_manifest_for_status, load_manifest_to_verify, load_manifest_unless_stopped,
+    finish_after, load_manifest_for_status, load_manifest_to_verify, load_manifest_unless_stopped,
 };
 use serde_json::json;
 
@@ -138,7 +138,9 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     };
     let (controls, tell) = (steering.controls(), |report| args.peer.show_early(&report));
     let loaded = load_manifest_unless_stopped(manifest, *publisher, install, &controls, &tell)
-        .map_err(told)?;
+        .map_err(|it| {
+            told(if args.fetch_only { it } else { finish_after(it, install, &controls) })
+        })?;
     let part = Part::Player { output: install.clone(), linger, repair: true };
     let peer = args.peer.options_for(manifest, loaded, part, Options::default_state(install))?;
     let (monitor, patch) = (Monitor::new(peer.part.role()), peer.manifest.id());

@@ -164,6 +164,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether a web server was not reached, or could not answer, so that nothing is known of the file.
+    pub fn is_an_outage(&self) -> bool {
+        matches!(self, Self::Fetch { reason, .. } if reason.miss() == patchswarm_mirror::Miss::NoAnswer)
+    }
+
     /// Its kind, for a program to act on.
     pub fn code(&self) -> Code {
         match self {

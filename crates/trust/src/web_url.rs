@@ -113,6 +113,14 @@ impl WebUrl {
         self.with_path(&format!("{name}{suffix}"))
     }
 
+    /// Without its login and its query.
+    pub fn bare(&self) -> Self {
+        let mut url = self.0.clone();
+        url.set_username("").and(url.set_password(None)).expect("it has a host");
+        url.set_query(None);
+        Self(url)
+    }
+
     fn folder(&self) -> &str {
         self.0.path().trim_end_matches('/')
     }

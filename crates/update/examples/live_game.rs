@@ -8,7 +8,9 @@ use std::error::Error;
 use std::{env, io};
 
 use patchswarm_runtime::{Controls, Ticket, peer_key};
-use patchswarm_update::{Options, Parts, Report, Updater, load_manifest, status};
+use patchswarm_update::{
+    Condition, Options, Parts, Report, Updater, installed, load_manifest, status,
+};
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args: Vec<String> = env::args().skip(1).collect();
@@ -23,6 +25,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     options.fetch_only = verb == "fetch";
     options.parts = env::var("LAUNCHER_PARTS").ok().as_deref().map(Parts::from);
 
+    // A half updated game is finished whatever the channel says, and with no ticket.
+    let is_half_updated =
+        installed(game.as_ref())?.is_some_and(|it| it.condition == Condition::HalfUpdated);
+    if verb == "update" && is_half_updated && run(options.clone()).is_ok() {
+        return Ok(());
+    }
+
     let status = status(&options, &Controls::default())?;
     println!("version {} needs {} more bytes", status.latest.version, status.download_bytes);
     if verb == "status" || status.up_to_date {
@@ -36,6 +45,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         );
         options.peer.ticket = Some(read_ticket()?);
     }
+    run(options)
+}
+
+fn run(options: Options) -> Result<(), Box<dyn Error>> {
     let mut updater = Updater::start(options)?;
     while let Some(report) = updater.next_report() {
         match report {

@@ -244,6 +244,11 @@ impl Error {
         }
     }
 
+    /// Whether this machine or its user has cut the work short. Any other error refuses what was asked for.
+    pub(crate) fn is_interruption(&self) -> bool {
+        matches!(self.code(), Code::System | Code::InUse | Code::NoSpace | Code::Stopped)
+    }
+
     pub(crate) fn is_disk_full(&self) -> bool {
         matches!(self, Self::Runtime(patchswarm_runtime::Error::DiskFull { .. }))
     }

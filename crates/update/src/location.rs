@@ -68,6 +68,7 @@ fn load(
     // A captive portal answers with a web page.
     if let Err(
         error @ (Failed::Fetch { .. }
+        | Failed::File { .. }
         | Failed::Manifest { .. }
         | Failed::Channel { .. }
         | Failed::Statement { .. }),

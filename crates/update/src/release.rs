@@ -82,6 +82,11 @@ impl Release {
         &self.whole
     }
 
+    /// Whether its index leaves out some of the parts.
+    pub(crate) fn lacks_parts(&self) -> bool {
+        !Arc::ptr_eq(&self.index, &self.whole)
+    }
+
     /// The numbers of those of the chosen parts that it has, counted from 1.
     pub(crate) fn numbers(&self, chosen: &Parts) -> BTreeSet<u8> {
         let count = self.outline().map_or(self.whole.parts.len(), |it| it.parts.len());

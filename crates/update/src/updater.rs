@@ -14,11 +14,11 @@ use crate::format::OWN_FOLDER;
 use crate::heartbeat::Heartbeat;
 use crate::install::{
     Choice, Disk, Download, Job, POLL, Pace, Seen, Supply, WebPlace, Wishes, ensure_unexpired,
-    kept_manifest,
+    finish_mixed, kept_manifest,
 };
 use crate::preload::preload;
 use crate::swarm::Swarm;
-use crate::{Error, Parts, Release, Report, switching};
+use crate::{Condition, Error, Installed, Parts, Release, Report, installed, switching};
 
 /// An update never waits for its owner, so beyond this many reports are lost. Progress is left out
 /// much sooner. The save is always told, and so is each file that is set aside: there are only so many.
@@ -218,13 +218,17 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
 /// How the serving has ended that follows an update's success.
 type Served = Result<(), Error>;
 
+/// Whatever becomes of the release that is offered, a game that was a mix of two versions ends whole.
+///
 /// A URL may give what is refused, such as an older release, while the game is half updated to the one
-/// that it gave before. That one must then be finished, as if the URL gave nothing.
+/// that it gave before. The update then goes on with that one, as if the URL gave nothing.
 fn update_or_finish(options: &Options, pace: &Pace) -> Result<Served, Error> {
-    let updated = remember_pin(&options.install, options.peer.publisher)
+    // Read first, since the record drops it once the game is whole.
+    let kept = options.peer.location.as_ref().map(|it| kept_manifest(&options.install, it));
+    let mut updated = remember_pin(&options.install, options.peer.publisher)
         .and_then(|()| ensure_unexpired(&options.peer.manifest))
         .and_then(|()| update(options, pace));
-    if let (Err(error), Some(location)) = (&updated, &options.peer.location)
+    if let Err(error) = &updated
         && matches!(
             error,
             Error::Older { .. }
@@ -234,23 +238,44 @@ fn update_or_finish(options: &Options, pace: &Pace) -> Result<Served, Error> {
                 | Error::RetiredKey { .. }
                 | Error::SealedMidway { .. }
         )
-        && let Some(runtime::Loaded { manifest, found_at }) =
-            kept_manifest(&options.install, location)?
+        && let Some(Ok(Some(runtime::Loaded { manifest, found_at }))) = kept
     {
         tracing::warn!(%error, "the game is half updated, so the same release is used again");
         let peer = runtime::Options { manifest, found_at, ..options.peer.clone() };
         let kept = Options { peer, ..options.clone() };
-        return match error {
+        updated = match error {
             Error::SealedMidway { .. } => {
                 finish_first(kept, pace).and_then(|()| update(options, pace))
             }
             _ => update(&kept, pace),
         };
     }
-    updated
+    match updated {
+        Err(error) if !options.fetch_only && !error.is_interruption() => {
+            Err(finish_despite(error, &options.install, pace))
+        }
+        updated => updated,
+    }
 }
 
-/// Makes a half updated game playable, since the wait for a key may take days.
+/// For an update whose manifest could not be loaded. If the game is a mix of two versions, this finishes it
+/// from what is on the disk. It returns the same `error`, or else why the game could not be finished.
+pub fn finish_after(error: Error, install: &Path, controls: &Controls) -> Error {
+    match controls.is_stopped() {
+        true => error,
+        false => finish_despite(error, install, &Pace::new(controls.clone(), Arc::new(drop))),
+    }
+}
+
+fn finish_despite(error: Error, install: &Path, pace: &Pace) -> Error {
+    let is_half_updated = |it: Installed| it.condition == Condition::HalfUpdated;
+    if !installed(install).ok().flatten().is_some_and(is_half_updated) {
+        return error;
+    }
+    lock(install).and_then(|(_lock, disk)| finish_mixed(&disk, pace, None)).err().unwrap_or(error)
+}
+
+/// Ends a begun update that needs the network, since the wait for a key may take days.
 fn finish_first(kept: Options, pace: &Pace) -> Result<(), Error> {
     let tell = pace.tell.clone();
     let all_but_the_save = move |report| match report {
@@ -348,6 +373,9 @@ fn work(
     pace: &Pace,
 ) -> Result<(), Error> {
     if release.is_sealed() {
+        if !options.fetch_only {
+            finish_mixed(disk, pace, None)?;
+        }
         let patience = (!options.fetch_only).then_some(options.wait_for_key);
         preload(disk, release, (wishes, patience), swarm, pace)?;
     }

@@ -143,6 +143,10 @@ fn an_older_channel_is_refused_whichever_of_the_installs_notes_are_lost() {
     }
     launch.write("game/.patchswarm/channels.copy", "rot");
     launch.write(LIVE, first);
+    update(&launch, LIVE, "--allow-older").expect_failure(5, "are damaged");
+    for note in ["channels", "channels.copy"] {
+        fs::remove_file(launch.path("game/.patchswarm").join(note)).unwrap();
+    }
     (0..2).for_each(|_| update(&launch, LIVE, "").expect_failure(3, "older than the installed"));
     launch.write(LIVE, rollback);
     assert_gives(&launch, LIVE, "v2");

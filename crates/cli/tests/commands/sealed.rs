@@ -233,7 +233,7 @@ fn a_half_updated_game_is_made_playable_before_the_wait_for_a_key() {
     let first = launch.command(&format!("{line} --max-disk 5MiB --listen 127.0.0.1:0"));
     assert_eq!(under(&Vec::from_iter(fault.split(' ')), &first).end().0, Some(1));
     launch
-        .start("update pub3/public/release.manifest --install game")
+        .start("update pub3/public/release.manifest --install game --fetch-only")
         .expect_failure(5, "half updated");
 
     promote("pub3");

@@ -34,8 +34,19 @@ fn a_rewrite_ends_though_its_manifests_url_has_gone_back_to_an_older_release() {
     assert_a_rewrite_ends_despite(200, older, (3, "older"));
 }
 
-/// Any other update fails with this code and advice.
+/// Any other update fails with this code and advice, but leaves a whole game too.
 fn assert_a_rewrite_ends_despite(
+    status: u16,
+    body: impl Fn(&Launch) -> Vec<u8>,
+    failure: (i32, &str),
+) {
+    for is_same_url in [true, false] {
+        assert_a_rewrite_ends(is_same_url, status, &body, failure);
+    }
+}
+
+fn assert_a_rewrite_ends(
+    is_same_url: bool,
     status: u16,
     body: impl Fn(&Launch) -> Vec<u8>,
     (code, advice): (i32, &str),
@@ -64,8 +75,10 @@ fn assert_a_rewrite_ends_despite(
 
     drop(origin);
     is_up.store(false, Ordering::SeqCst);
-    launch.start(&line("another")).expect_failure(code, advice);
-    launch.start(&line("release")).expect_success();
+    match is_same_url {
+        true => launch.start(&line("release")).expect_success(),
+        false => launch.start(&line("another")).expect_failure(code, advice),
+    }
     assert_holds(&launch, "game", "v2");
     launch.start(&line("release")).expect_failure(code, advice);
 }

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
+use patchswarm_runtime::files::FileContext;
 use patchswarm_trust::folded;
 
 use super::Job;
@@ -17,7 +18,7 @@ use super::pace::Report;
 use super::reading::{children, is_folder, is_present};
 use crate::Error;
 use crate::format::Entry;
-use crate::platform::Users;
+use crate::platform::{self, Users};
 
 /// A scanner that has opened a file on seeing it move is given this long to let go.
 const WAITS: [Duration; 3] =
@@ -79,7 +80,9 @@ impl Job<'_> {
         let versions = self.versions_at(files.iter().map(|(path, _)| path));
         let mut kept = Vec::new();
         for (path, file) in files {
-            if users.contains_key(&file) || !found::holds_any(&file, &versions[&folded(&path)])? {
+            let may_be_open =
+                users.contains_key(&file) || platform::hides_its_users(&file).to("read", &file)?;
+            if may_be_open || !found::holds_any(&file, &versions[&folded(&path)])? {
                 kept.push((path, file));
                 continue;
             }

@@ -36,8 +36,10 @@ pub(super) struct Changes<'a> {
     pub(super) left: Vec<&'a str>,
     /// The placed files that the player had made executable, and that stay so.
     pub(super) runnable: BTreeSet<&'a str>,
-    /// The placed folders that earlier builds spelled otherwise, with those spellings.
+    /// The placed folders and kept files that earlier builds spelled otherwise, with those spellings.
     pub(super) respelled: BTreeMap<&'a str, BTreeSet<String>>,
+    /// The dropped folders that are there under the new build's spelling too, with that spelling.
+    pub(super) merged: BTreeMap<&'a str, &'a str>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -91,6 +93,7 @@ impl<'a> Job<'a> {
             }
         }
         self.add_dropped(&mut changes, &earlier, survey)?;
+        self.add_merged(&mut changes, survey);
         self.add_litter(&mut changes, survey)?;
         Ok(changes)
     }
@@ -104,11 +107,20 @@ impl<'a> Job<'a> {
     ) -> Result<(), Error> {
         let (build, leftovers) = (&self.release.index().build, &self.record.leftovers);
         let linked: Vec<_> = earlier.iter().copied().chain(leftovers).collect();
-        let (mut trust, mut is_unknown) = (None, None);
+        let mut trust = None;
+        // A game that is like no version which the release describes may be an older one, whose dropped files have
+        // forms that nobody remembers. Beside any other, only the nearest version's paths are the game's.
+        let is_unknown_version =
+            earlier.is_empty() && build.entries().iter().any(|it| survey.file(&it.path).is_some());
+        let following = changes.respelled.iter().filter(|(path, _)| survey.kept.contains(**path));
+        let following = BTreeSet::from_iter(following.flat_map(|(_, old)| old.clone()));
         let kept =
             LazyCell::new(|| HashSet::<_>::from_iter(build.entries().iter().map(|it| it.hashes())));
         for (path, found) in survey.installed.iter().filter(|(path, _)| build.find(path).is_none())
         {
+            if !matches!(found, Found::Folder) && following.contains(path) {
+                continue;
+            }
             let mut versions = earlier.iter().filter_map(|build| survey.entry_at(path, build));
             let was_installed = versions.any(|entry| {
                 matches!(
@@ -122,9 +134,14 @@ impl<'a> Job<'a> {
             let mut way = path.match_indices('/').map(|(at, _)| &path[..at]);
             let is_in_the_way = way.any(|folder| changes.vacated.contains(folder));
             let is_exact = fate == Fate::Delete && !is_folder;
+            // The game may well make an empty file itself.
+            let is_copied_back =
+                || found.as_file().is_some_and(|it| it.len > 0) && self.was_released(path, survey);
             if is_exact && !linked.iter().any(|build| survey.entry_at(path, build).is_some()) {
                 match *trust.insert(trust.map_or_else(|| self.trust(survey), Ok)?) {
-                    Trust::Full if !is_in_the_way && !was_installed => continue,
+                    Trust::Full if !is_in_the_way && !was_installed && !is_copied_back() => {
+                        continue;
+                    }
                     Trust::Full | Trust::Doubted => fate = Fate::SetAside,
                     Trust::NoRecord => {}
                 }
@@ -141,13 +158,8 @@ impl<'a> Job<'a> {
             if !goes && !is_folder && self.was_a_leaf(path, survey) {
                 match *trust.insert(trust.map_or_else(|| self.trust(survey), Ok)?) {
                     Trust::Full => {}
-                    Trust::NoRecord
-                        if self.was_released(path, survey)
-                            && *is_unknown.insert(
-                                is_unknown.map_or_else(|| self.is_unknown_version(survey), Ok)?,
-                            ) =>
-                    {
-                        goes = true;
+                    Trust::NoRecord if is_unknown_version && self.was_released(path, survey) => {
+                        goes = true
                     }
                     Trust::NoRecord | Trust::Doubted => changes.left.push(path),
                 }
@@ -164,14 +176,7 @@ impl<'a> Job<'a> {
                 }
             }
         }
-        // A dropped folder that no record lists goes with the files that were in it.
-        let left = changes
-            .cleared
-            .keys()
-            .flat_map(|path| path.match_indices('/').map(|(at, _)| &path[..at]));
-        for folder in left.filter(|it| build.find(it).is_none()).collect::<BTreeSet<_>>() {
-            changes.cleared.entry(folder).or_insert(Fate::Delete);
-        }
+        changes.add_emptied_folders(build);
         Ok(())
     }
 
@@ -191,19 +196,11 @@ impl<'a> Job<'a> {
         };
         let recorded = state.builds().into_iter().skip(guesses).chain(&self.record.leftovers);
         let entry = |build| survey.entry_at(path, build);
-        recorded.filter_map(entry).any(|it| it.kind != Kind::Folder)
+        recorded
+            .chain([&self.release.whole().build])
+            .filter_map(entry)
+            .any(|it| it.kind != Kind::Folder)
             || index.dropped.iter().filter_map(entry).any(|it| index.once_had(&it.path))
-    }
-
-    /// Whether a game is here that is no version which the release describes. It may then be an older
-    /// one, whose dropped files have forms that nobody remembers.
-    fn is_unknown_version(&self, survey: &Survey) -> Result<bool, Error> {
-        for build in self.versions().into_iter().filter(|build| build.size() > 0) {
-            if survey.has_all(build, self.disk, self.pace)? {
-                return Ok(false);
-            }
-        }
-        Ok(self.release.index().build.entries().iter().any(|it| survey.file(&it.path).is_some()))
     }
 
     fn trust(&self, survey: &Survey) -> Result<Trust, Error> {
@@ -320,6 +317,15 @@ impl<'a> Job<'a> {
 }
 
 impl Changes<'_> {
+    /// A dropped folder that no record lists goes with the files that were in it.
+    fn add_emptied_folders(&mut self, build: &Build) {
+        let left =
+            self.cleared.keys().flat_map(|path| path.match_indices('/').map(|(at, _)| &path[..at]));
+        for folder in left.filter(|it| build.find(it).is_none()).collect::<BTreeSet<_>>() {
+            self.cleared.entry(folder).or_insert(Fate::Delete);
+        }
+    }
+
     /// Those that are made, replaced or removed.
     pub(super) fn paths(&self) -> impl Iterator<Item = &str> {
         self.cleared.keys().copied().chain(self.placed.iter().map(|entry| &*entry.path))

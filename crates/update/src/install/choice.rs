@@ -51,7 +51,8 @@ impl Choice {
     }
 
     /// The parts that are `asked` for, or else the remembered ones. A remembered name may be missing, as
-    /// after a rollback. But if all are, the game would lose every part that it has.
+    /// after a rollback. But if all are, only a step back may take every part from the game,
+    /// since refusing that would leave a bad release installed.
     pub(crate) fn parts(
         &self,
         disk: Option<&Disk>,
@@ -64,7 +65,7 @@ impl Choice {
         }
         let chosen = asked.unwrap_or(&self.parts);
         let mut numbers = release.numbers(chosen);
-        let loses_all = numbers.is_empty() && has_parts;
+        let loses_all = numbers.is_empty() && has_parts && !is_a_step_back(disk, release)?;
         let missing = || chosen.names().iter().filter(|name| release.number(name).is_none());
         if let Some(name) = missing().find(|name| loses_all || !self.parts.names().contains(name)) {
             let (version, parts) = (release.whole().version.clone(), release.whole().parts.clone());
@@ -111,6 +112,14 @@ impl Job<'_> {
             false => self.disk.keep_twice(COPIES, &(FORMAT, choice)),
         }
     }
+}
+
+/// Or the release to which such a step has led.
+fn is_a_step_back(disk: Option<&Disk>, release: &Release) -> Result<bool, Error> {
+    let record = disk.map(Record::read).transpose()?.flatten();
+    Ok(record.as_ref().and_then(|it| it.state.version()).is_some_and(|installed| {
+        installed.number > release.index().number || installed.release == release.manifest().id()
+    }))
 }
 
 fn is_on_record(state: &State, id: PatchId) -> bool {

@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::choice::Choice;
 use super::disk::Disk;
+use super::faults;
 use super::found::{self, Found};
 use super::obstacles::recall_modes;
 use super::record::Record;
@@ -63,7 +64,12 @@ pub(crate) fn recorded(install: &Path) -> Result<Option<(Installed, Build)>, Err
     let Some(Record { state, leftovers }) = Record::read(&disk)? else { return Ok(None) };
     let (version, build, condition) = match state {
         State::Unrecorded(_) => return Ok(None),
-        State::Committing(commit) => (commit.to.version, commit.to.build, Condition::HalfUpdated),
+        State::Committing(commit) => match commit.extended() {
+            Some(held) if is_as_verified(&disk, held, &leftovers)? => {
+                (held.version.clone(), held.build.clone(), Condition::Playable)
+            }
+            _ => (commit.to.version, commit.to.build, Condition::HalfUpdated),
+        },
         State::Holds(held) if is_as_verified(&disk, &held, &leftovers)? => {
             let is_partial = Choice::read(&disk)?.has_parts_to_come(&held);
             (
@@ -111,7 +117,7 @@ fn is_as_verified(disk: &Disk, held: &Held, leftovers: &[Build]) -> Result<bool,
             return Ok(false);
         }
     }
-    Ok(true)
+    Ok(!faults::still_stand(disk)?)
 }
 
 /// A change of mode leaves the time alone.

@@ -43,6 +43,10 @@ pub(crate) struct Download {
 
 /// Where the generations come from: the swarm, or in tests a local file.
 pub(crate) trait Supply {
+    fn can_fetch(&self) -> bool {
+        true
+    }
+
     /// Starts fetching to `output`, or resumes. Any earlier fetch has been ended.
     fn start(&mut self, download: &Download, output: &Path) -> Result<(), Error>;
 
@@ -282,7 +286,23 @@ impl Download {
         Ok(())
     }
 
-    /// The same, from the saved objects. If one has gone, the step fails its hash.
+    /// Reads within an object that [has come](Self::generations_held), under either of its names.
+    pub(super) fn read_held(
+        disk: &Disk,
+        manifest: &Manifest,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> io::Result<()> {
+        let layout = manifest.layout();
+        let object =
+            manifest.object(layout.generation_at(offset)).ok_or(io::ErrorKind::NotFound)?;
+        let path = Self::path_of(disk, object);
+        let partial = Some(with_suffix(&path, PARTIAL)).filter(|it| it.exists());
+        reading::read_from(&disk.place(&partial.unwrap_or(path)), offset % layout.stride(), buffer)
+            .map(drop)
+    }
+
+    /// Like [`read`](Self::read), from the saved objects. If one has gone, the step fails its hash.
     pub(super) fn read_saved(
         &self,
         disk: &Disk,

@@ -6,7 +6,7 @@ use crate::format::Build;
 pub(super) enum Finding {
     Untouched,
     /// The disk cannot tell, as when a file cannot be read, or files were added to a folder that has no
-    /// record. All stays as it is, for a later run to judge.
+    /// record, or the player has deleted the game. All stays as it is, for a later run to judge.
     InDoubt,
     /// It has begun, but the player has put this version back, or files were only added to it.
     Whole(Build),

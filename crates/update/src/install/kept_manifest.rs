@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use patchswarm_runtime::{Loaded, file_name_of};
-use patchswarm_trust::{Digest, Manifest, Via};
+use patchswarm_trust::Via;
 
 use super::channels::Seen;
 use super::disk::Disk;
@@ -14,14 +14,12 @@ use crate::Error;
 /// What came from `location`, if the game is half updated to that release.
 pub(crate) fn kept_manifest(install: &Path, location: &Path) -> Result<Option<Loaded>, Error> {
     let Some(disk) = Disk::existing(install)? else { return Ok(None) };
-    let (record, given) =
-        (Record::read(&disk)?, Digest::of(location.as_os_str().as_encoded_bytes()));
+    let record = Record::read(&disk)?;
     let channel = Seen::read(&disk)?.named(&file_name_of(location));
     Ok(record.as_ref().and_then(|record| {
         let target = &record.state.commit()?.to;
-        let (place, bytes) = target.manifest.as_ref().filter(|(place, _)| place.given == given)?;
-        let manifest = Manifest::from_bytes(bytes).ok();
-        let manifest = manifest.filter(|it| it.id() == target.version.release)?;
+        let (place, _) = target.manifest.as_ref().filter(|(place, _)| place.is_at(location))?;
+        let manifest = target.manifest()?;
         let found_at = place.found_at(location);
         Some(match channel {
             Some(channel) => {

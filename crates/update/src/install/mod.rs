@@ -23,9 +23,12 @@ mod choice;
 mod commit;
 mod condition;
 mod deadline;
+mod deleted;
 mod disk;
 mod download;
+mod faults;
 mod finding;
+mod finishing;
 mod flushes;
 mod found;
 mod freeing;
@@ -34,6 +37,7 @@ mod in_place;
 mod kept_manifest;
 mod known;
 mod last_look;
+mod later_releases;
 mod linked;
 mod litter;
 mod mapping;
@@ -80,6 +84,7 @@ pub use condition::{Condition, Installed, installed};
 pub(crate) use disk::Disk;
 pub(crate) use download::{Cleared, Download, News, Supply};
 use finding::Finding;
+pub(crate) use finishing::finish_mixed;
 pub(crate) use kept_manifest::kept_manifest;
 use known::{Known, Presume};
 pub(crate) use pace::{POLL, Pace};
@@ -115,6 +120,8 @@ pub(crate) struct Job<'a> {
     disk_max: u64,
     /// Whether the download is applied as it comes, and not only kept for later.
     applies: bool,
+    /// Whether this run has called the game playable, and now adds a later part.
+    is_played: bool,
     /// What gave the manifest.
     fetched_from: Option<WebPlace>,
     /// Where the segments start that have not made what they should.
@@ -123,7 +130,7 @@ pub(crate) struct Job<'a> {
     guess: Option<Download>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Wishes {
     /// The caller has checked the release's publisher against a key of its own.
     pub(crate) is_pinned: bool,
@@ -164,6 +171,7 @@ impl<'a> Job<'a> {
             pin: None,
             disk_max: u64::MAX,
             applies: true,
+            is_played: false,
             fetched_from: None,
             failed: BTreeSet::new(),
             guess: None,
@@ -178,6 +186,7 @@ impl<'a> Job<'a> {
         self.disk.check_own_folders()?;
         self.disk.sync_aside()?;
         self.admit(wishes)?;
+        self.learn_of_later_releases()?;
         let result = self.recover(supply).and_then(|()| self.converge(wishes, supply));
         if result.as_ref().is_err_and(|it| matches!(it.code(), Code::Withdrawn | Code::Unconfirmed))
             && self.is_committing()
@@ -194,7 +203,12 @@ impl<'a> Job<'a> {
         }
         Download::drop_unfinished(self.disk, self.release.manifest(), self.pace)?;
         self.fetch_ahead(supply)?;
-        let mut presume = if wishes.quick { Presume::All } else { Presume::AllForAPlan };
+        let has_faults = faults::are_noted(self.disk)?;
+        let mut presume = match wishes.quick {
+            _ if has_faults => Presume::Nothing,
+            true => Presume::All,
+            false => Presume::AllForAPlan,
+        };
         let (mut plans, mut is_first_plan, mut last) = (0, true, None);
         loop {
             found::settle_staged(self.disk)?;
@@ -216,6 +230,8 @@ impl<'a> Job<'a> {
                 if let Some(behind_links) = self.commit(verified, (&finding, presume), supply)? {
                     // Not left for after the lingering. If it fails, `clear_away` tries again.
                     self.disk.remove_own(&self.disk.stage()).ok();
+                    self.disk.remove(&self.disk.own(deleted::NOTE)).ok();
+                    has_faults.then(|| faults::forget(self.disk)).transpose()?;
                     return behind_links.refuse_any(self.disk);
                 }
                 if survey.is_stale(self.pace) {
@@ -230,6 +246,13 @@ impl<'a> Job<'a> {
             presume = if is_first_plan { presume.for_a_commit() } else { Presume::Nothing };
             let outcome = match is_complete {
                 true => Outcome::Setback,
+                // Making room would delete what another release has fetched or staged.
+                false
+                    if !supply.can_fetch()
+                        && self.fit_if_possible(&survey)?.plan.download_bytes > 0 =>
+                {
+                    return Err(Error::HalfUpdated(self.disk.root().into()));
+                }
                 false => {
                     let fitted = self.make_room(&mut survey)?;
                     self.carry_out(fitted, (survey, &finding, presume), supply)?
@@ -290,7 +313,7 @@ impl<'a> Job<'a> {
             .controls
             .leave_time_after_download(deadline::time_after_download(&plan, &survey, disk));
         self.trim_staged(&plan, &survey)?;
-        if !self.stage(&plan, &download, supply)? {
+        if !self.stage(&plan, (&download, presume), supply)? {
             return Ok(Outcome::Setback);
         }
         self.mark_staged(&plan)?;
@@ -339,7 +362,10 @@ impl<'a> Job<'a> {
             self.disk,
             builds,
             &self.release.index().kept,
-            |it| known.fill_in(it, builds.0),
+            |it| {
+                record.filter(|_| self.is_played).inspect(|held| it.leave_to_the_game(&held.kept));
+                known.fill_in(it, builds.0);
+            },
             self.pace,
         )
     }
@@ -351,10 +377,11 @@ impl<'a> Job<'a> {
         self.record.state.builds().into_iter().chain(older).chain([&index.build]).collect()
     }
 
-    /// Those, and the parts of others that may have left files here.
+    /// Those, this release with the parts that are not chosen, and what is known of others that may have left files here.
     fn known_builds(&self) -> Vec<&Build> {
         let parts = self.record.leftovers.iter().chain(self.release.index().history());
-        self.versions().into_iter().chain(parts).collect()
+        let whole = Some(&self.release.whole().build).filter(|_| self.release.lacks_parts());
+        self.versions().into_iter().chain(whole).chain(parts).collect()
     }
 }
 

@@ -113,6 +113,16 @@ impl Pace {
         Self { tell: Arc::new(drop), ..self.clone() }
     }
 
+    pub(super) fn telling_only(&self, is_told: fn(&Report) -> bool) -> Self {
+        let tell = self.tell.clone();
+        let tell = move |report| {
+            if is_told(&report) {
+                tell(report);
+            }
+        };
+        Self { tell: Arc::new(tell), ..self.clone() }
+    }
+
     /// For work that is told, and after which the game can be played again.
     pub(super) fn unstoppable(&self) -> Self {
         Self::new(Controls::default(), self.tell.clone())

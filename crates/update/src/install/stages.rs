@@ -11,7 +11,7 @@ use super::download::{Download, Supply};
 use super::pace::{Pace, Report};
 use super::reading::is_present;
 use super::state::State;
-use super::{Job, Wishes};
+use super::{Job, Wishes, finish_mixed};
 use crate::format::Kind;
 use crate::{Error, Release};
 
@@ -23,6 +23,10 @@ pub(crate) fn run(
     wishes: &Wishes,
     supply: &mut dyn Supply,
 ) -> Result<(), Error> {
+    // Finishing must not close the way back to the release that the mix has started from.
+    let replace = wishes.replace || Job::new(disk, release, pace)?.is_where_the_mix_began();
+    let wishes = &Wishes { replace, ..wishes.clone() };
+    finish_mixed(disk, pace, Some(release.manifest().id()))?;
     let (whole, mut job) = (release.whole(), Job::new(disk, release, pace)?);
     let chosen = Choice::read(disk)?.parts(Some(disk), release, wishes.parts.as_ref())?;
     if whole.parts.is_empty() {
@@ -30,13 +34,15 @@ pub(crate) fn run(
     }
     let (begun, limit) = (job.begun_parts(), wishes.disk_max.saturating_add(job.bytes_taken()?));
     let chosen_bytes = release.with_parts(&chosen).index().build.size();
-    let mut stage = |parts: &BTreeSet<u8>, quick| {
+    let mut stage = |parts: &BTreeSet<u8>, is_played: bool| {
         let some = release.with_parts(parts);
         // Their download is smaller, so a pace errs on the early side.
         let later_bytes = chosen_bytes.saturating_sub(some.index().build.size());
         pace.controls.expect_bytes_after_download(later_bytes);
         let run = |supply: &mut dyn Supply| {
-            let mut job = Job::new(disk, &some, pace)?;
+            let mut job = Job { is_played, ..Job::new(disk, &some, pace)? };
+            // Only the last stage reads the earlier parts again.
+            let quick = wishes.quick || (is_played && *parts != chosen);
             let disk_max = limit.saturating_sub(job.bytes_taken()?);
             job.run(&Wishes { quick, disk_max, ..wishes.clone() }, supply)
         };
@@ -51,19 +57,18 @@ pub(crate) fn run(
     };
     // The record lists the paths of the commit that was cut short, whatever is chosen now.
     if let Some(begun) = &begun {
-        stage(begun, wishes.quick)?;
+        stage(begun, false)?;
         job = Job::new(disk, release, pace)?;
     }
     let mut parts = job.first_parts(&chosen)?;
     drop(job);
     if begun.as_ref() != Some(&parts) {
-        stage(&parts, wishes.quick)?;
+        stage(&parts, false)?;
     }
     (pace.tell)(Report::Playable { version: whole.version.clone(), parts: whole.names_of(&parts) });
     for next in &chosen - &parts {
         parts.insert(next);
-        // Only the last stage reads the earlier parts again.
-        stage(&parts, wishes.quick || parts != chosen)?;
+        stage(&parts, true)?;
     }
     Ok(())
 }

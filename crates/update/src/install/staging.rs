@@ -8,6 +8,7 @@ use super::Job;
 use super::appliers::Appliers;
 use super::download::{Download, Supply};
 use super::freeing::Readers;
+use super::known::Presume;
 use super::pace::{POLL, Phase};
 use super::plan::Plan;
 use super::queue::Queue;
@@ -51,18 +52,22 @@ impl Job<'_> {
         Ok(())
     }
 
-    /// Says whether every step came out right. A segment for a file that is rewritten in place is
-    /// tried too, and thrown away, so that a faulty one is found while the old file is still whole.
+    /// Says whether every step came out right. A step for a file that is rewritten in place is tried too,
+    /// and thrown away, so that a faulty segment or a rotten source is found while the old file is still whole.
+    /// Only copies between such files are left out, if they [will be hashed](super::taking) in full.
     pub(super) fn stage(
         &mut self,
         plan: &Plan,
-        download: &Download,
+        (download, presume): (&Download, Presume),
         supply: &mut dyn Supply,
     ) -> Result<bool, Error> {
         let (disk, layout) = (self.disk, self.release.manifest().layout());
         let is_staged = |file: u32| !plan.in_place.contains(&file);
         let has_work = |step: &&Step| {
-            step.body.is_some() || step.writes.iter().any(|write| is_staged(write.to.file))
+            step.body.is_some()
+                || presume == Presume::All
+                || step.reads.iter().any(|span| is_staged(span.file))
+                || step.writes.iter().any(|write| is_staged(write.to.file))
         };
         let steps: Vec<&Step> = plan.steps.iter().filter(has_work).collect();
         let mut queue = Queue::new(&steps, layout);

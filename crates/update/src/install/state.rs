@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use patchswarm_trust::{PatchId, PeerId};
+use patchswarm_trust::{Manifest, PatchId, PeerId};
 use serde::{Deserialize, Serialize};
 
 use super::web_place::WebPlace;
@@ -77,7 +77,7 @@ pub(super) enum Start {
 pub(super) struct Target {
     pub(super) version: Version,
     pub(super) build: Build,
-    /// Its manifest, if that came from the web. The server may have gone by the next run.
+    /// Its manifest, which may be out of reach by the next run. Earlier programs kept only one from the web.
     pub(super) manifest: Option<(WebPlace, Vec<u8>)>,
 }
 
@@ -171,12 +171,20 @@ impl State {
     }
 }
 
+impl Target {
+    pub(super) fn manifest(&self) -> Option<Manifest> {
+        let manifest = Manifest::from_bytes(&self.manifest.as_ref()?.1).ok();
+        manifest.filter(|it| it.id() == self.version.release)
+    }
+}
+
 impl Held {
-    /// The file at `path`, and the time with which it was found right.
+    /// The file at `path`, and the time with which it had that entry's hashes. A kept file is right with any.
     pub(super) fn verified(&self, path: &str) -> Option<(&Entry, Duration)> {
         let entries = self.build.entries();
         let place = entries.binary_search_by(|entry| entry.path.as_str().cmp(path)).ok()?;
-        Some((&entries[place], (*self.times.get(place)?)?))
+        let time = self.times.get(place)?.filter(|_| !self.kept.contains(path))?;
+        Some((&entries[place], time))
     }
 }
 
@@ -195,6 +203,13 @@ impl Commit {
     pub(super) fn only_adds(&self) -> bool {
         let Progress::Announced(intent) = &self.progress else { return false };
         self.unfinished.is_empty() && intent.paths.iter().all(|it| it.was == Was::Nothing)
+    }
+
+    /// The same release with fewer parts, if this only adds to that. Those can be played meanwhile.
+    pub(super) fn extended(&self) -> Option<&Held> {
+        let Start::Held(held) = &self.from else { return None };
+        let is_same = held.version.release == self.to.version.release;
+        (is_same && held.build != self.to.build && self.only_adds()).then_some(held)
     }
 
     /// The state before it was announced.

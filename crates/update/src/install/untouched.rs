@@ -23,6 +23,7 @@ use super::reading::{is_folder, is_present};
 use super::room::agreeing;
 use super::state::{Commit, Intent, Planned, Progress, Start, State, Target, Was};
 use super::survey::Survey;
+use super::web_place::WebPlace;
 use crate::Error;
 use crate::format::{Build, Entry, is_listable};
 
@@ -53,9 +54,10 @@ impl Job<'_> {
             let planned = paths.iter_mut().filter(|planned| paks.contains(&*planned.path));
             planned.for_each(|planned| planned.was = Was::Pak);
         }
-        if let Some(place) = self.fetched_from.clone() {
-            commit.to.manifest = Some((place, self.release.manifest().to_bytes()));
-        }
+        let place = self.fetched_from.clone().or(commit.to.manifest.take().map(|(it, _)| it));
+        commit.to.manifest =
+            Some((place.unwrap_or(WebPlace::NOWHERE), self.release.manifest().to_bytes()));
+        self.note_if_emptying(changes, paks, survey)?;
         commit.runnable.extend(changes.runnable.iter().map(|path| folded(path)));
         self.set_state(State::Committing(Box::new(commit)))
     }
@@ -146,6 +148,9 @@ impl Job<'_> {
                 return Ok(before.cloned().map_or(Finding::InDoubt, Finding::Whole));
             }
             self.note_change_at(&path)?;
+        }
+        if self.is_deleted(survey)? {
+            return Ok(Finding::InDoubt);
         }
         Ok(self.whole_build(survey)?.cloned().map_or(Finding::Mixed, Finding::Whole))
     }

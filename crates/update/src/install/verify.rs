@@ -1,4 +1,4 @@
-//! Looking at an install without changing it.
+//! Looking at a game without changing it.
 
 use std::path::Path;
 
@@ -6,7 +6,9 @@ use serde::Serialize;
 
 use super::found::Found;
 use super::obstacles::recall_modes;
-use super::{Choice, Disk, Job, Pace};
+use super::state::State;
+use super::survey::Survey;
+use super::{Choice, Disk, Job, Pace, faults};
 use crate::{Error, Release};
 
 /// A path that an update would change.
@@ -32,13 +34,15 @@ pub enum Problem {
 
 /// Hashes the install, and returns every difference from the release, in the order of their paths.
 /// Files that no version lists are no concern of it, and nor are parts that the install has not chosen.
+/// Damage that lengths and times do not show is noted for [`installed`](crate::installed).
 pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
     let (disk, pace) = (Disk::new(install)?, Pace::unwatched());
     let choice = Choice::read(&disk)?;
     let release = if release.is_sealed() { &choice.open(release.manifest())? } else { release };
     release.ensure_open()?;
     let release = &release.with_parts(&choice.parts(Some(&disk), release, None)?);
-    let job = Job::new(&disk, release, &pace)?;
+    let mut job = Job::new(&disk, release, &pace)?;
+    job.learn_of_later_releases()?;
     let survey = job.survey().map_err(Error::told_as_in_use)?;
     let (mut changes, has_modes) = (job.changes(&survey)?, recall_modes(&disk)?);
     changes.marked.retain(|_| has_modes);
@@ -57,5 +61,31 @@ pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
         .collect();
     faults.sort_by(|a, b| a.path.cmp(&b.path));
     faults.dedup();
+    if let Err(error) = job.note_hidden(&faults, &survey) {
+        tracing::warn!(%error, "`installed` will not know of this damage");
+    }
     Ok(faults)
+}
+
+impl Job<'_> {
+    /// So that a launcher is no longer told to start the game. A path that only differs from another
+    /// release than the installed one is no damage.
+    fn note_hidden(&self, faults: &[Fault], survey: &Survey) -> Result<(), Error> {
+        let State::Holds(held) = &self.record.state else { return Ok(()) };
+        let (is_installed, mut hidden) =
+            (held.version.release == self.release.manifest().id(), Vec::new());
+        for Fault { path, problem } in faults.iter().filter(|it| !held.kept.contains(&it.path)) {
+            let Some(file) = survey.file(path) else { continue };
+            let is_hidden = match held.verified(path) {
+                Some((entry, time)) => {
+                    file.time() == Some(time)
+                        && file.len == entry.size()
+                        && !survey.holds(entry, &held.build, self.disk, self.pace)?
+                }
+                None => is_installed && *problem == Problem::Dropped,
+            };
+            hidden.extend(is_hidden.then(|| (path.clone(), file.time())));
+        }
+        if hidden.is_empty() { Ok(()) } else { faults::keep(self.disk, &hidden) }
+    }
 }

@@ -80,6 +80,16 @@ pub(crate) fn find_users(paths: &BTreeSet<PathBuf>) -> Result<Users, Error> {
     Ok(users)
 }
 
+/// Whether a program of another account could have this file open, unseen by [`find_users`].
+pub(crate) fn hides_its_users(path: &Path) -> io::Result<bool> {
+    let found = if_present(path.symlink_metadata())?;
+    let is_anothers =
+        |it: fs::Metadata| it.is_file() && it.uid() != rustix::process::geteuid().as_raw();
+    Ok(found.is_some_and(is_anothers)
+        && try_lease(&files::open_plain(path, File::options().read(true))?)
+            .is_err_and(|error| error.kind() == ErrorKind::PermissionDenied))
+}
+
 /// What cannot be read is left out, as when the process has just ended.
 fn used_by<'a>(process: &Path, sought: &Sought<'a>) -> BTreeSet<&'a PathBuf> {
     let descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();

@@ -39,6 +39,13 @@ pub(crate) fn can_change(_: &std::path::Path) -> std::io::Result<bool> {
     Ok(true)
 }
 
+/// Whether a program of another account could have this file open, unseen by `find_users`.
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn hides_its_users(path: &std::path::Path) -> std::io::Result<bool> {
+    let found = patchswarm_runtime::files::if_present(path.symlink_metadata())?;
+    Ok(found.is_some_and(|it| it.is_file() && !has_owners_rights(&it)))
+}
+
 /// What a new file, folder or link takes besides its contents.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Grain {

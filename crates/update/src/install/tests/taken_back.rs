@@ -71,8 +71,9 @@ fn but_it_is_once_the_newer_one_has_changed_the_game() {
     player.update(&numbered(9, &build(1))).unwrap();
     player.kill_at("unjudged/b");
     player.update(&numbered(10, &build(2))).unwrap_err();
-    assert!(matches!(player.refusal(&numbered(9, &build(1))), Error::Older { .. }));
-    assert_eq!(player.condition(), Some(Condition::HalfUpdated));
+    assert!(matches!(player.update(&numbered(9, &build(1))), Err(Error::Older { .. })));
+    player.assert_holds(&[&build(2)]);
+    assert_eq!(player.condition(), Some(Condition::Ready));
 }
 
 #[test]

@@ -1,0 +1,92 @@
+//! `update` after a lost record, a change of address in mid-rewrite, or beside another account's program.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::process::Command;
+
+use crate::channels::{LIVE, pin, promote};
+use crate::harness::Launch;
+use crate::update_faults::{can_run, under, update};
+use crate::updates::{self, MANIFEST, assert_holds, released};
+use crate::web::{reply, scripted};
+
+#[test]
+fn a_half_updated_game_is_finished_under_a_new_token_and_at_an_address_that_gives_nothing() {
+    if !can_run("strace true") {
+        return;
+    }
+    for (first, next, code) in [
+        ("SITE/live.channel?token=1", "SITE/live.channel?token=2", 0),
+        ("SITE/live.channel", "SITE/token-2/live.channel", 7),
+        (LIVE, LIVE, 0),
+    ] {
+        let launch = released("--open");
+        launch.succeed(&format!(
+            "promote {MANIFEST} --channel {LIVE} --publisher-key pub2/publisher.key"
+        ));
+        let key = patchswarm_runtime::files::read_key(&launch.path("pub2/publisher.key")).unwrap();
+        let (origin, root) = (updates::origin(&launch, ""), launch.path(""));
+        let site = scripted(move |path, caller| {
+            match fs::read(root.join(path[1..].split('?').next().unwrap())) {
+                Ok(bytes) => reply(caller, 200, &bytes),
+                Err(_) => reply(caller, 404, b""),
+            }
+        });
+        let line = |place: &str| {
+            format!(
+                "update {} --install game --publisher {}",
+                place.replace("SITE", &site),
+                key.id()
+            )
+        };
+        let fault = "strace -f -o trace -P position.new -e openat -e inject=openat:error=EIO";
+        let first = line(first) + " --max-disk 5MiB --listen 127.0.0.1:0";
+        assert_eq!(
+            under(&Vec::from_iter(fault.split(' ')), &launch.command(&first)).end().0,
+            Some(1)
+        );
+        drop(origin);
+        fs::remove_file(launch.path(LIVE)).unwrap();
+        assert_eq!(launch.start(&line(next)).end().0, Some(code));
+        assert_holds(&launch, "game", "v2");
+    }
+}
+
+#[test]
+fn what_another_account_writes_to_its_open_file_is_kept() {
+    let as_nobody = "setpriv --reuid 65534 --regid 65534 --clear-groups";
+    let launch = released("--open");
+    let program = update(&launch, "").get_program().display().to_string();
+    if !can_run(&format!("{as_nobody} {program} --version")) {
+        return;
+    }
+    let _origin = updates::origin(&launch, "");
+    let script = "chmod a+rx . pub2 && chown -hR 65534 game && chown 0 game/data/pak";
+    let given = Command::new("sh").args(["-c", script]).current_dir(launch.path("")).status();
+    assert!(given.unwrap().success());
+    let mut open = File::options().write(true).open(launch.path("game/data/pak")).unwrap();
+    under(&Vec::from_iter(as_nobody.split(' ')), &update(&launch, "")).expect_success();
+    open.write_all(b"an edit").unwrap();
+    let aside = fs::read_dir(launch.path("game/.patchswarm/set-aside")).unwrap().flatten();
+    let mut paks = aside.flat_map(|it| fs::read(it.path().join("data/pak")));
+    assert!(paks.any(|it| it.starts_with(b"an edit")));
+}
+
+#[test]
+fn a_rollback_with_no_record_removes_what_the_later_release_added() {
+    let launch = Launch::new(300_000, "");
+    for (number, keys) in [(1, ""), (2, "--keys r1")] {
+        fs::create_dir(launch.path(&format!("v{number}"))).unwrap();
+        (1..=number).for_each(|it| launch.write(&format!("v{number}/{it}.pak"), [it; 9]));
+        launch.write(&format!("v{number}/data"), &launch.bytes);
+        updates::release(&launch, &format!("v{number}"), &format!("--out r{number} --open {keys}"));
+        promote(&launch, number, "");
+    }
+    promote(&launch, 1, "");
+    fs::rename(launch.path("v2"), launch.path("game")).unwrap();
+    let _origin = crate::channels::origin(&launch, "r1/public", "");
+    let verified = launch.command(&format!("verify {LIVE} --install game")).output().unwrap();
+    assert_eq!(verified.stdout, b"dropped  2.pak\n");
+    launch.start(&format!("update {LIVE} --install game {}", pin(&launch))).expect_success();
+    assert_holds(&launch, "game", "v1");
+}

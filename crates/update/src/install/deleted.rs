@@ -1,0 +1,61 @@
+//! Tells a half updated game that the player has deleted from one that the update itself has emptied.
+//!
+//! Only a mix is finished without a yes, and a deleted game is none. But a rewrite takes its paks out of the
+//! folder, and a small game may have nothing else.
+
+use std::collections::BTreeSet;
+
+use patchswarm_trust::PatchId;
+
+use super::Job;
+use super::changes::Changes;
+use super::found::Found;
+use super::notes::Note;
+use super::survey::Survey;
+use crate::Error;
+use crate::format::Kind;
+
+/// Names the last release whose commit could leave the folder with no file of the game.
+pub(super) const NOTE: &str = "emptying";
+
+impl Job<'_> {
+    /// Before the first change. `paks` are rewritten in place.
+    pub(super) fn note_if_emptying(
+        &self,
+        changes: &Changes,
+        paks: &BTreeSet<&str>,
+        survey: &Survey,
+    ) -> Result<(), Error> {
+        let entries = self.release.index().build.entries().iter();
+        let mut leaves =
+            entries.filter(|it| it.kind != Kind::Folder && !survey.kept.contains(&it.path));
+        let is_swapped = |path: &str| {
+            survey.file(path).is_some()
+                && !paks.contains(path)
+                && !changes.cleared.contains_key(path)
+        };
+        // Those are away one at a time.
+        let swapped = changes.placed.iter().filter(|it| is_swapped(&it.path)).count();
+        match swapped > 1 || leaves.any(|it| survey.has(it)) || is_bare(survey) {
+            true => Ok(()),
+            false => self.disk.keep(NOTE, &self.release.manifest().id()),
+        }
+    }
+
+    /// For a game that is on record as committing.
+    pub(super) fn is_deleted(&self, survey: &Survey) -> Result<bool, Error> {
+        let begun = self.record.state.version().map(|it| it.release);
+        Ok(is_bare(survey)
+            && match self.disk.read_note::<PatchId>(NOTE)? {
+                Note::Present(release) => Some(release) != begun,
+                Note::Absent => true,
+                Note::Unknown => false,
+            })
+    }
+}
+
+/// Whether only folders and the player's own files were found.
+fn is_bare(survey: &Survey) -> bool {
+    let mut found = survey.installed.iter();
+    found.all(|(path, it)| matches!(it, Found::Folder) || survey.kept.contains(path))
+}

@@ -1,0 +1,91 @@
+//! A game that is a mix of two versions is finished from the disk, whatever comes next.
+
+use super::bases::on;
+use super::outcomes::flip;
+use super::parts::{game, in_parts};
+use super::*;
+
+fn version(number: u64) -> Tree {
+    tree([("a", file(number, PIECE)), ("b", file(10 + number, PIECE)), ("c", file(20 + number, 9))])
+}
+
+/// Half way from version 1 to 2, whose release is returned.
+fn mixed() -> (Player, Made) {
+    let (first, mut player) = (release(&version(1), &[]), Player::with(&Tree::new()));
+    let second = on(&first, &version(2));
+    player.update(&first).unwrap();
+    player.kill_at("b");
+    player.update(&second).unwrap_err();
+    assert_eq!(player.condition(), Some(Condition::HalfUpdated));
+    (player, second)
+}
+
+#[test]
+fn a_hotfix_that_is_withdrawn_or_out_of_reach_leaves_a_whole_game() {
+    for is_withdrawn in [true, false] {
+        let (mut player, second) = mixed();
+        player.is_offline = true;
+        player.update(&Made { is_withdrawn, ..on(&second, &version(3)) }).unwrap_err();
+        player.assert_holds(&[&version(2)]);
+        assert_eq!(player.condition(), Some(Condition::Ready));
+    }
+}
+
+#[test]
+fn a_mix_that_has_lost_its_download_is_mended_by_a_hotfix_which_is_fetched_once() {
+    let (mut player, second) = mixed();
+    for folder in ["stage", "download"] {
+        fs::remove_dir_all(player.path(".patchswarm").join(folder)).unwrap();
+    }
+    let third = on(&second, &version(3));
+    player.while_asking = Some(Box::new(Controls::stop));
+    assert!(matches!(player.update(&third), Err(Error::Stopped)));
+    assert_eq!(player.update(&third).unwrap().bytes, 0);
+    player.assert_holds(&[&version(3)]);
+}
+
+#[test]
+fn a_mix_that_the_player_has_deleted_does_not_become_a_withdrawn_release() {
+    let (mut player, second) = mixed();
+    player.kill_at("b");
+    player.update(&second).unwrap_err();
+    read_tree(player.root()).keys().for_each(|it| fs::remove_file(player.path(it)).unwrap());
+    let error = player.refusal(&Made { is_withdrawn: true, ..second });
+    assert!(error.to_string().contains("withdrawn"), "{error}");
+}
+
+#[test]
+fn rot_in_what_a_rewrite_copies_is_found_before_it_begins() {
+    let (main, patch) = (noise(1, 200 * PIECE), noise(2, 40 * PIECE));
+    let old = tree([("main", Node::File(main.clone())), ("patch", Node::File(patch.clone()))]);
+    for (source, bytes, quick) in
+        [("patch", &patch[..], false), ("main", &main[..40 * PIECE], true)]
+    {
+        let folded = [&main[..100 * PIECE], bytes, &main[140 * PIECE..]].concat();
+        let (first, new) = (release(&old, &[]), tree([("main", Node::File(folded))]));
+        let (second, mut player) = (on(&first, &new), Player::with(&Tree::new()));
+        player.update(&first).unwrap();
+        flip(&player.path(source), 20 * PIECE);
+        (player.wishes.disk_max, player.wishes.quick) = (100 * PIECE as u64, quick);
+        player.kill_at("position");
+        player.update(&second).unwrap_err();
+        if player.condition() == Some(Condition::HalfUpdated) {
+            player.is_offline = true;
+            player.update(&second).unwrap();
+            player.assert_holds(&[&new]);
+        }
+        assert!(player.path("main").exists());
+    }
+}
+
+#[test]
+fn a_game_stays_playable_while_a_later_part_is_moved_in() {
+    let (made, mut player) =
+        (release_as(&game(0, 1), &[], 1, in_parts), Player::with(&Tree::new()));
+    player.kill_at("linux/game");
+    player.update(&made).unwrap_err();
+    assert!(player.path("linux/engine").exists());
+    assert_eq!(player.condition(), Some(Condition::Playable));
+    fs::remove_file(player.path("data")).unwrap();
+    assert_eq!(player.condition(), Some(Condition::HalfUpdated));
+}
