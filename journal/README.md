@@ -145,6 +145,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Attacking channels, hotfixes and the install pipeline](attacking-a-live-game.md)
 - [Checking every promise](checking-every-promise.md)
 - [Checking the yes on real processes](checking-the-yes.md)
+- [Who says yes](who-says-yes.md)
 - [Checking objects, tripwires and channels on real processes](checking-objects-and-tripwires.md)
 - [Checking pre-loads, lists of seeders and deadlines on real processes](checking-pre-loads-and-lists.md)
 - [Checking paced scans and graded shares on real processes](checking-scans-and-shares.md)

@@ -123,11 +123,11 @@ tests guard the eleven rules?](the-eleven-rules.md), [An independent check](an-i
 ## 14. Only a yes changes a game
 
 A withdrawal had to reach the player, and whatever lost it on the way let the release in. Each fix closed one more way. Now silence
-is no answer: an update needs an origin's stamp for a fresh nonce, or the publisher's "current" statement from the web. The rules
-are one state machine in `protocol`, so the simulator judges them. The price is that no game is updated while every origin and
-mirror is out of reach.
+is no answer: an update needs an origin's stamp for a fresh nonce. The web says yes only if the studio has chosen that. The rules
+are one state machine in `protocol`, so the simulator judges them. The price is that no game is updated while every origin
+is out of reach.
 
-[Only a yes changes a game](only-a-yes.md), [Attacking the yes](attacking-the-yes.md), [Simulating
+[Who says yes](who-says-yes.md), [Only a yes changes a game](only-a-yes.md), [Attacking the yes](attacking-the-yes.md), [Simulating
 withdrawals](simulating-withdrawals.md)
 
 ## 15. A repair writes only what matches its hash

@@ -1,5 +1,7 @@
 # Only a yes changes a game
 
+[Who says yes](who-says-yes.md) has replaced the rules by which a file or a 404 says yes.
+
 This replaces how [statements](statements.md) were asked for. What they say, and how they are signed, is as it was.
 
 ## The problem

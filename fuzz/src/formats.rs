@@ -104,7 +104,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     ];
     let (origins, mirrors) = (vec!["a:1".into(); 3], vec!["https://cdn/patch".into()]);
     let withdrawal = Change::Withdrawal { reason: "it crashes".into() };
-    let home = Change::home(LAUNCH.manifest.id(), "/public".as_ref());
+    let home = patchswarm_trust::Digest([0; 32]);
     let current = Change::Current { serial: 1, expires_ms: Some(2), home };
     let other = Change::Other { kind: 1, body: vec![0; 32] };
     for change in [Change::Servers { serial: 1, origins, mirrors }, withdrawal, current, other] {

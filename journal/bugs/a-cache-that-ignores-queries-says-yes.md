@@ -1,6 +1,6 @@
 # A cache that ignores both `no-cache` and queries says yes to a withdrawn release
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** [An independent attack](../attacking-the-yes.md) on real processes.
 
@@ -8,8 +8,8 @@ Found as new. Severity S1. Partly mended.
 
 **Cause.** The statement has no expiry, so an old copy reads like a new one.
 
-**Fix.** An answer with an `Age` of over 5 s is no yes, and the player is told that a cache is the cause. That holds for a 404 too, where a 404 would be a yes. A withdrawal from such a cache still counts.
-The tests are `a_cache_that_ignores_queries_says_no_yes` and `a_404_that_a_cache_has_kept_is_no_yes_unless_its_server_says_so_too`.
+**Fix.** An answer with an `Age` of over 5 s is no yes, and the player is told that a cache is the cause. A withdrawal from such a cache still counts.
+The test is `a_cache_that_ignores_queries_says_no_yes`.
 So is a hit that a cache reports with no `Age`: `a_cache_that_keeps_404s_too_says_no_yes_if_it_tells_of_a_hit`.
 
 nginx tells nothing, and sends a `Date` of its own. So a withdrawal also lies under a name that no file has had before, and a current statement counts only once that name has been asked for:
@@ -20,8 +20,4 @@ nginx tells nothing, and sends a `Date` of its own. So a withdrawal also lies un
 
 Each yes from the web takes one more request, and the studio uploads one more file after `withdraw`.
 
-**Why the rest cannot be mended.** A cache that keeps every answer, and tells nothing, sends after a withdrawal the very bytes that the server sent before it. A player that refused them would have refused then too,
-unless it went by the time. That is an expiry, which somebody must renew, and a channel is just that. A current statement that expired by default would strand the players of every finished game that is left on a mirror.
-
-**Still open.** A cache that keeps both statements and 404s, leaves queries out of its key, and tells of neither its age nor a hit, says yes to players who reach no origin. For a player that came by a channel, that ends when the channel expires. Serve statements with `no-cache`, or purge them after `withdraw`.
-The expected failure is `a_cache_that_also_hides_its_age_says_no_yes`.
+**The rest.** A cache that keeps every answer and tells nothing cannot be told from its server. So [the web says no yes by default](a-silent-cache-says-yes.md), and these rules are for releases that were made with `--web-confirms`.

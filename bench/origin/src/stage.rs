@@ -45,6 +45,7 @@ impl Stage {
             key_interval: INTERVAL,
             max_skew: Duration::from_millis(500),
             deadline: None,
+            web_confirms: false,
         };
         let mut file = File::create(folder.join("patch.bin"))?;
         let (Patch::Zeros(len) | Patch::Random(len)) = patch;

@@ -279,6 +279,7 @@ impl PeerArgs {
             root: None,
             listen: self.listen,
             host: None,
+            is_replaced: false,
             ticket: self.ticket.as_deref().map(files::read_ticket).transpose()?,
             limits: self.limits(),
             map_port: self.map_port,

@@ -152,7 +152,7 @@ fn as_written(options: &Options) -> Vec<PathBuf> {
 fn refuse_damaged(path: PathBuf, options: &Options) -> Result<(), Error> {
     let bytes = files::read_small(&path).unwrap_or_default();
     let is_anothers = Statement::from_file(&bytes).is_err() && path.with_extension("").exists();
-    let answer = Answer::File { bytes, servers: Vec::new(), path: None };
+    let answer = Answer::File { bytes, servers: Vec::new() };
     let meaning = answer.read(&options.manifest, &Place::File(path.with_extension("")), 0).meaning;
     if meaning == Meaning::DamagedWithdrawal && !is_anothers {
         Err(Error::Statement { path, reason: StatementError::Malformed })

@@ -143,7 +143,16 @@ impl Launch {
             args.origins.iter().enumerate().map(origin).collect::<Result<_, Failure>>()?;
         let LaunchArgs { open, key_interval, max_skew, deadline, .. } = *args;
         let mirrors = args.mirrors.clone();
-        let terms = Terms { origins, mirrors, admission, open, key_interval, max_skew, deadline };
+        let terms = Terms {
+            origins,
+            mirrors,
+            admission,
+            open,
+            key_interval,
+            max_skew,
+            deadline,
+            web_confirms: false,
+        };
 
         let out = std::path::absolute(&args.out).to("find", &args.out)?;
         let out =

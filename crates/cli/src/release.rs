@@ -57,6 +57,11 @@ pub(crate) struct ReleaseArgs {
     /// Let players fetch the release, but see none of its files until `unlock`; writes unlock.key
     #[arg(long)]
     sealed: bool,
+    // Gains updates while no origin is in reach. Off because a cache or an old upload can then let a
+    // withdrawn release in. Turn it on if an outage is the worse risk. See journal/who-says-yes.md.
+    /// Let a mirror or a channel on the web confirm the release to players who reach no origin; a stale copy there can then outlast a withdrawal
+    #[arg(long)]
+    web_confirms: bool,
     // `Recipe::force` says why this is off.
     /// Release even what looks like a mistake, such as an empty build or another game
     #[arg(long)]
@@ -87,6 +92,7 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
         .mirrors
         .iter_mut()
         .for_each(|url| *url = Release::patch_url(Release::OBJECTS, url));
+    launch.terms.web_confirms = args.web_confirms;
     let defaults = Recipe::new(args.build.clone());
     let recipe = Recipe {
         from: args.from.clone(),

@@ -99,7 +99,7 @@ pub use state::{
     share_identity,
 };
 pub use statements::{
-    Asker, read_statements, read_with_servers, servers_location, statement_location,
+    Asker, read_place, read_statements, read_with_servers, servers_location, statement_location,
     withdrawal_location,
 };
 pub use totals::Totals;

@@ -10,7 +10,7 @@ use patchswarm_trust::{Channel, ChannelError, Listed, Manifest, PeerId, Via, Web
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
 use crate::paths::{as_url, is_url};
 use crate::seeder_list::with_list;
-use crate::statements::{FIRST_TRIES, damage_at, fetch, place_of, read_beside};
+use crate::statements::read_place_telling;
 use crate::web::{failure_at, on_the_web};
 use crate::{Controls, Error, Tell};
 
@@ -88,17 +88,9 @@ fn amended(
     let given = manifest.via().map_or_else(|| vec![location.into()], |via| via.manifest_at.clone());
     // A name such as `latest.manifest` often leads to the release's own folder.
     for beside in given.iter().chain(&found_at) {
-        let answer = match as_url(beside) {
-            None => read_beside(beside)?,
-            Some(url) => on_the_web(url, controls, tell, async |client, throttle| {
-                fetch(url, manifest.id(), client, throttle, FIRST_TRIES).await
-            })?,
-        };
-        let place = place_of(beside);
-        let Reading { statements, meaning } = answer.read(&manifest, &place, 0);
-        if meaning.stops_a_start() {
-            return Err(damage_at(&place));
-        } else if meaning == Meaning::Foreign {
+        let Reading { statements, meaning } =
+            read_place_telling(beside, &manifest, controls, tell)?;
+        if meaning == Meaning::Foreign {
             tracing::warn!(
                 "ignoring a statement beside the manifest: it is damaged, or another patch's"
             );

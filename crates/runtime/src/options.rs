@@ -41,6 +41,8 @@ pub struct Options {
     pub listen: Option<SocketAddr>,
     /// A port to share with the peers of other patches.
     pub host: Option<Host>,
+    /// For an origin: its server has been given a later release of the same game too. Players are told so.
+    pub is_replaced: bool,
     /// Needed by all but origins, unless the patch is open.
     pub ticket: Option<Ticket>,
     /// The rates to start with.
@@ -157,6 +159,7 @@ impl Options {
             root: None,
             listen: None,
             host: None,
+            is_replaced: false,
             ticket: None,
             limits: Limits::default(),
             map_port: false,

@@ -213,8 +213,7 @@ impl Manifest {
         self.0.id
     }
 
-    /// Whether its publisher signs that it is current. Formats 1 to 3 have no such statement, so
-    /// only for them does a missing file of statements mean that there is no withdrawal.
+    /// Whether its publisher signs that it is current. Formats 1 to 3 have no such statement.
     pub fn has_current_statement(&self) -> bool {
         self.0.body.version == VERSION
     }

@@ -57,6 +57,10 @@ pub struct Terms {
     /// Paces the studio's servers. A manifest has it among its [additions](crate::Additions).
     #[serde(skip)]
     pub deadline: Option<Deadline>,
+    /// Whether a current statement or a channel on the web confirms the release to a player that reaches
+    /// no origin. A stale copy can then let it in after its withdrawal. It is an addition too.
+    #[serde(skip)]
+    pub web_confirms: bool,
 }
 
 /// Why terms cannot be published or accepted.
@@ -107,6 +111,7 @@ impl Terms {
             key_interval,
             max_skew,
             deadline: None,
+            web_confirms: false,
         }
     }
 

@@ -35,6 +35,7 @@ fn manifest() -> Manifest {
         key_interval: Duration::from_secs(5),
         max_skew: Duration::from_millis(500),
         deadline: None,
+        web_confirms: false,
     };
     Manifest::publish(&patch()[..], Layout::new(4096, 64).unwrap(), terms, &identity()).unwrap()
 }

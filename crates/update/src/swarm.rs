@@ -11,12 +11,12 @@ use std::time::{Duration, Instant};
 use patchswarm_runtime::{
     self as runtime, Act, Asker, Controls, Ending, Part, Peer, Selected, UnconfirmedReason,
 };
-use patchswarm_trust::{Channel, UnlockKey};
+use patchswarm_trust::{Channel, UnlockKey, Via};
 
 use crate::install::{Cleared, Download, News, POLL, Pace, Supply};
 use crate::{Error, Report};
 
-pub(crate) struct Swarm {
+pub(crate) struct Swarm<'a> {
     options: runtime::Options,
     /// Whether the peer stays once the game is ready.
     lingers: bool,
@@ -32,6 +32,10 @@ pub(crate) struct Swarm {
     /// Each is told once, whichever peer gives it.
     mirror_reasons: Arc<Mutex<Vec<runtime::MirrorReason>>>,
     heard: Heard,
+    /// Is given each later state of the channel, before anything is done by it. It may have a handover.
+    pub(crate) keep_channel: &'a dyn Fn(&Channel) -> Result<(), Error>,
+    /// Whether any question of this update has been answered.
+    has_asked: bool,
 }
 
 /// What the update's peers and its own questions have reported.
@@ -75,7 +79,7 @@ struct Running {
     thread: JoinHandle<Result<Ending, runtime::Error>>,
 }
 
-impl Swarm {
+impl Swarm<'_> {
     pub(crate) fn new(options: runtime::Options, lingers: bool, pace: Pace) -> Self {
         let (is_ready, received, mirror_reasons, heard) = Default::default();
         let ask_for = Duration::MAX;
@@ -90,6 +94,8 @@ impl Swarm {
             received,
             mirror_reasons,
             heard,
+            keep_channel: &|_| Ok(()),
+            has_asked: false,
         }
     }
 
@@ -110,8 +116,24 @@ impl Swarm {
     }
 
     /// Fails once the channel is known to name another release.
-    pub(crate) fn ensure_live(&self) -> Result<(), Error> {
-        self.heard.superseded.get().map_or(Ok(()), |it| Err(Error::Superseded(it.clone())))
+    pub(crate) fn ensure_live(&mut self) -> Result<(), Error> {
+        // In this order, since the peer offers a channel before it reports it.
+        let superseded = self.heard.superseded.get().cloned();
+        self.follow(self.running.as_ref().and_then(|it| it.asker.take_channel()))?;
+        superseded.map_or(Ok(()), |it| Err(Error::Superseded(it)))
+    }
+
+    /// The next peer and the next question begin from this state of the channel.
+    fn follow(&mut self, channel: Option<Channel>) -> Result<(), Error> {
+        let manifest = &mut self.options.manifest;
+        match channel.zip(manifest.via().cloned()) {
+            Some((channel, via)) if channel.outranks(&via.channel) => {
+                (self.keep_channel)(&channel)?;
+                *manifest = manifest.found_via(Via { channel, ..via });
+                Ok(())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// One that the publisher has signed, if it has come since the last call.
@@ -119,12 +141,54 @@ impl Swarm {
         self.heard.key.lock().unwrap_or_else(PoisonError::into_inner).take()
     }
 
+    /// The peer asks if it is running, so that there is one socket, and neighbours carry the answer.
+    fn ask(&mut self, act: Act, patience: Duration) -> Result<Cleared, Error> {
+        let (since, controls) = (Instant::now(), &self.pace.controls);
+        let (heard, id) = (self.heard.clone(), self.options.manifest.id());
+        *heard.unconfirmed() = None;
+        // A half updated game's kept manifest may be behind the channel from the start.
+        if let Some(later) = self.options.manifest.channel().filter(|it| it.live().patch != id) {
+            heard.superseded.get_or_init(|| later.clone());
+        }
+        let give_up = || {
+            let is_late = heard.unconfirmed().is_some() && since.elapsed() >= patience;
+            is_late || controls.is_stopped() || heard.superseded.get().is_some()
+        };
+        let peer = self.running.as_ref().map(|it| &it.asker);
+        let mut cleared = peer.and_then(|it| it.ask(act, &|| give_up() || !self.is_running()));
+        if cleared.is_none() && !give_up() && self.withdrawal()?.is_none() {
+            let tell = &self.pace.tell;
+            let tell = |report| {
+                heard.note(&report);
+                tell(Report::Peer(Box::new(report)));
+            };
+            let manifest;
+            (manifest, cleared) =
+                runtime::ask_without_a_peer(&self.options, act, (controls, &tell, &give_up))?;
+            runtime::remember_withdrawal(self.options.place(&self.options.state), &manifest);
+            self.follow(manifest.channel().cloned())?;
+            self.options.manifest = manifest;
+        }
+        self.has_asked |= cleared.is_some();
+        self.ensure_live()?;
+        let has_expired = *heard.unconfirmed() == Some(UnconfirmedReason::Expired);
+        match (self.withdrawal()?, cleared) {
+            (Some(reason), _) => Err(runtime::Error::Withdrawn(reason).into()),
+            (None, Some(cleared)) => Ok(cleared),
+            (None, None) if self.pace.controls.is_stopped() => Err(Error::Stopped),
+            (None, None) if has_expired => Err(Error::ChannelExpired),
+            (None, None) => Err(runtime::Error::Unconfirmed.into()),
+        }
+    }
+
     /// Ends the peer, and says why if it had failed. Only the user's stop cuts short its stay as a witness.
     pub(crate) fn finish(&mut self) -> Result<(), Error> {
-        let Some(Running { controls, thread, .. }) = self.running.take() else { return Ok(()) };
+        let Some(Running { controls, thread, asker, .. }) = self.running.take() else {
+            return Ok(());
+        };
         controls.leave();
-        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-        Ok(())
+        let ended = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        ended.map_err(Error::from).and(self.follow(asker.take_channel()))
     }
 }
 
@@ -143,7 +207,7 @@ fn bytes_in(report: &runtime::Report) -> Option<(u64, u64)> {
     }
 }
 
-impl Supply for Swarm {
+impl Supply for Swarm<'_> {
     fn start(&mut self, download: &Download, output: &Path) -> Result<(), Error> {
         let payload = NonZero::<u8>::MIN.saturating_add(download.payload as u8);
         let mut selected = Selected::new(payload, download.generations.clone());
@@ -258,46 +322,12 @@ impl Supply for Swarm {
         Ok(manifest.withdrawal().map(String::from).or_else(|| self.pace.withdrawn.get().cloned()))
     }
 
-    /// The peer asks if it is running, so that there is one socket, and neighbours carry the answer.
     fn clearance(&mut self) -> Result<Cleared, Error> {
-        let (since, controls) = (Instant::now(), &self.pace.controls);
-        let (heard, id) = (&self.heard, self.options.manifest.id());
-        *heard.unconfirmed() = None;
-        // A half updated game's kept manifest may be behind the channel from the start.
-        if let Some(later) = self.options.manifest.channel().filter(|it| it.live().patch != id) {
-            heard.superseded.get_or_init(|| later.clone());
-        }
-        let give_up = || {
-            let is_late = heard.unconfirmed().is_some() && since.elapsed() >= self.ask_for;
-            is_late || controls.is_stopped() || heard.superseded.get().is_some()
-        };
-        let peer = self.running.as_ref().map(|it| &it.asker);
-        let mut cleared =
-            peer.and_then(|it| it.ask(Act::Commit, &|| give_up() || !self.is_running()));
-        if cleared.is_none() && !give_up() && self.withdrawal()?.is_none() {
-            let tell = &self.pace.tell;
-            let tell = |report| {
-                heard.note(&report);
-                tell(Report::Peer(Box::new(report)));
-            };
-            let manifest;
-            (manifest, cleared) = runtime::ask_without_a_peer(
-                &self.options,
-                Act::Commit,
-                (controls, &tell, &give_up),
-            )?;
-            runtime::remember_withdrawal(self.options.place(&self.options.state), &manifest);
-            self.options.manifest = manifest;
-        }
-        self.ensure_live()?;
-        let has_expired = *heard.unconfirmed() == Some(UnconfirmedReason::Expired);
-        match (self.withdrawal()?, cleared) {
-            (Some(reason), _) => Err(runtime::Error::Withdrawn(reason).into()),
-            (None, Some(cleared)) => Ok(cleared),
-            (None, None) if self.pace.controls.is_stopped() => Err(Error::Stopped),
-            (None, None) if has_expired => Err(Error::ChannelExpired),
-            (None, None) => Err(runtime::Error::Unconfirmed.into()),
-        }
+        self.ask(Act::Commit, self.ask_for)
+    }
+
+    fn ensure_current(&mut self) -> Result<(), Error> {
+        if self.has_asked { Ok(()) } else { self.ask(Act::Keep, Duration::ZERO).map(drop) }
     }
 
     /// Whatever ended this peer will end the next too, if it matters.

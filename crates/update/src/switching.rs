@@ -83,16 +83,17 @@ pub(crate) fn options_for(
     Ok(runtime::Options { manifest, ticket: None, ..peer.clone() })
 }
 
+/// What has been `seen` may have come from an origin, while the channel's own place is behind or down.
 fn load(via: &Via, seen: &Channel, pace: &Pace) -> Result<Manifest, Error> {
-    let loaded = runtime::load_channel(&via.location, Some(seen.publisher()), &pace.controls)?;
-    let offered = &loaded.channel;
-    if !offered.follows(seen) {
-        return Err(Error::OlderChannel {
-            seen: seen.grant().serial,
-            offered: offered.grant().serial,
-        });
-    }
-    Ok(loaded.load(offered.live(), &pace.controls)?)
+    let found =
+        runtime::load_channel(&via.location, Some(via.channel.publisher()), &pace.controls).ok();
+    let (channel, found_at) = found.map(|it| (it.channel, it.found_at)).unzip();
+    let loaded = runtime::LoadedChannel {
+        channel: channel.filter(|it| it.outranks(seen)).unwrap_or_else(|| seen.clone()),
+        location: via.location.clone(),
+        found_at: found_at.flatten(),
+    };
+    Ok(loaded.load(loaded.channel.live(), &pace.controls)?)
 }
 
 fn wait_for<T>(

@@ -318,13 +318,18 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
         release = Choice::read(&disk)?.open(&manifest)?;
     }
     let (_heartbeat, pace) = &Heartbeat::start(pace)?;
+    let keep_channel = |channel: &_| Seen::note(&disk, channel);
     let mut swarm = Swarm::new(peer, !linger.is_zero(), pace.clone());
-    swarm.ask_for = options.ask_for;
+    (swarm.ask_for, swarm.keep_channel) = (options.ask_for, &keep_channel);
 
     let updated = work(&disk, &mut release, (options, &wishes), &mut swarm, pace);
     let updated = updated.map_err(Error::told_as_in_use);
-    // A game that was half updated has been finished without a question.
-    let updated = updated.and_then(|()| swarm.ensure_live());
+    // A game that was half updated has been finished without a question, and a withdrawal may come
+    // with the channel that names its successor.
+    let updated = match updated {
+        Err(error) if error.code() != runtime::Code::Withdrawn => Err(error),
+        _ => swarm.ensure_live().and(updated),
+    };
     let mut served = Ok(());
     if updated.is_ok() {
         let (version, (swarm_bytes, mirror_bytes)) =
@@ -349,9 +354,6 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
         && matches!(updated, Err(Error::Stopped))
     {
         return Err(Error::CancelledMidway);
-    }
-    if let Err(Error::Superseded(later)) = &updated {
-        Seen::note(&disk, later)?;
     }
     updated?;
     Ok(match served.and(ended) {

@@ -53,6 +53,7 @@ impl Launch {
             key_interval: Duration::from_secs(1),
             max_skew: Duration::from_millis(500),
             deadline: None,
+            web_confirms: false,
         };
         let (patch, layout) = (Patch::new(1, size), Layout::new(size, block_len).unwrap());
         let manifest = Manifest::publish(patch.reader(), layout, terms, &publisher).unwrap();

@@ -96,6 +96,8 @@ impl Launch {
                 set_ms: RELEASE_MS as u64,
                 due_ms: RELEASE_MS as u64 + us / 1000,
             }),
+            // The choice that lets more say yes, wherever it makes a difference.
+            web_confirms: !plan.mirrors.is_empty() && plan.peers.iter().any(|peer| peer.commits),
         };
         let listed = |host: PeerIndex| ListedSeeder {
             key: identities[host].id(),

@@ -75,7 +75,7 @@ fn a_download_is_fetched_and_shared_while_the_game_runs_and_installed_later_with
     assert_eq!(status(&launch, MANIFEST, "game")["download_bytes"], 0);
 
     drop(playing);
-    let mut update = launch.start(&format!("update {MANIFEST} --install game"));
+    let mut update = launch.start(&format!("update {MANIFEST} --install game --unconfirmed"));
     assert_eq!(update.expect("saved")["swarm_bytes"], 0);
     update.expect_success();
     assert_holds(&launch, "game", "v2");

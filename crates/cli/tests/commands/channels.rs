@@ -39,7 +39,11 @@ pub(crate) fn mirrored_studio() -> (Launch, String) {
     let site = site(&launch);
     for number in 1..=3 {
         let keys = if number > 1 { "--keys r1" } else { "" };
-        add_release(&launch, number, &format!("{keys} --open --mirror {site}/rNUMBER/public"));
+        add_release(
+            &launch,
+            number,
+            &format!("{keys} --open --web-confirms --mirror {site}/rNUMBER/public"),
+        );
     }
     (launch, site)
 }
@@ -212,7 +216,7 @@ fn a_launcher_that_pins_the_first_key_follows_a_handover_and_then_refuses_that_k
     let (launch, site) = mirrored_studio();
     let before = promote(&launch, 1, "");
     assert_gives(&launch, LIVE, "v1");
-    add_release(&launch, 4, &format!("--open --mirror {site}/r4/public"));
+    add_release(&launch, 4, &format!("--open --web-confirms --mirror {site}/r4/public"));
     let by = |number, key: &str| {
         promotion(number, LIVE).replace("r1/publisher", &format!("{key}/publisher"))
     };

@@ -89,9 +89,9 @@ impl Drill {
 
 #[test]
 fn nobody_installs_the_withdrawn_release_and_everybody_finishes_the_other() {
-    let launch = released("--open");
+    let launch = released("--open --web-confirms");
     let Some(web) = Nginx::start(&launch) else { return };
-    release(&launch, "v1", "--out pub1 --open --keys pub2");
+    release(&launch, "v1", "--out pub1 --open --web-confirms --keys pub2");
     let [first, moved, added, moved_again] = [launch.port, free_port(), free_port(), free_port()];
     let mut drill =
         Drill { servers: Vec::new(), has_added_origin: false, is_withdrawn: false, launch };

@@ -1,4 +1,5 @@
 //! Silence is not taken for "not withdrawn". Players here have a copy of the manifest, as real ones do.
+//! Each release lets the web confirm it, since that is where a wrong yes could come from.
 
 use std::fs;
 use std::io::Write;
@@ -9,12 +10,16 @@ use rustix::process::Signal;
 
 use crate::harness::{Launch, MIB, PATIENCE, Process, free_port};
 use crate::statements::{NOT_ALL_TOLD, announce};
-use crate::updates::{self, MANIFEST, assert_holds, released};
+use crate::updates::{self, MANIFEST, assert_holds};
 use crate::uploads::site;
 use crate::web::{Nginx, reply, scripted};
 
 const AS_PUBLISHER: &str = "pub2/public/release.manifest --publisher-key pub2/publisher.key";
 const CURRENT: &str = "pub2/public/release.manifest.statement";
+
+fn released(options: &str) -> Launch {
+    updates::released(&format!("{options} --web-confirms"))
+}
 
 /// It has the manifest and the payloads in a folder of its own, and no statement.
 pub(crate) fn origin_apart(launch: &Launch, index: u8, port: u16) -> Process {
@@ -216,37 +221,15 @@ fn a_cache_that_keeps_404s_too_says_no_yes_if_it_tells_of_a_hit() {
     assert_eq!(waits(player), "cached");
 }
 
-/// See journal/bugs/a-cache-that-ignores-queries-says-yes.md.
+/// This holds for a release that was made with the default options.
 #[test]
-#[should_panic(expected = "known issue: a cache that hides its age says yes")]
 fn a_cache_that_also_hides_its_age_says_no_yes() {
-    let launch = released("--open");
+    let launch = updates::released("--open");
     let [before, _] = withdrawn_with_no_origin(&launch);
     let cache = scripted(move |_, caller| reply(caller, 200, &before));
     let (code, _) =
         launch.start(&format!("update copy --install v2 --mirror {cache} --ask-for 1s")).end();
-    assert_ne!(code, Some(0), "known issue: a cache that hides its age says yes");
-}
-
-#[test]
-fn a_404_that_a_cache_has_kept_is_no_yes_unless_its_server_says_so_too() {
-    let launch = Launch::new(1, "--open");
-    launch.write("old", include_bytes!("format-3/release.manifest"));
-    let update = |age_with_a_query: &'static str| {
-        let url = scripted(move |path, caller| match path {
-            "/release.payloads" => reply(caller, 200, include_bytes!("format-3/release.payloads")),
-            _ => {
-                let age = if path.contains('?') { age_with_a_query } else { "900" };
-                let rest = "Content-Length: 0\r\nConnection: close";
-                write!(caller, "HTTP/1.1 404 \r\nAge: {age}\r\n{rest}\r\n\r\n").ok();
-            }
-        });
-        launch
-            .start(&format!("update old --install {age_with_a_query} --mirror {url} --ask-for 1s"))
-    };
-    let [mut just_fetched, old, behind_another] = ["1", "900", "0,900"].map(update);
-    just_fetched.expect_success();
-    assert_eq!([waits(old), waits(behind_another)], ["cached"; 2]);
+    assert_eq!(code, Some(13));
 }
 
 #[test]
@@ -270,7 +253,7 @@ fn a_404_a_403_and_a_portal_are_no_yes() {
 
 /// `format-3` is the public folder of a release that an earlier program made.
 #[test]
-fn a_404_is_a_yes_for_a_release_that_has_no_current_statement_and_a_403_is_not() {
+fn nor_are_they_for_a_release_that_has_no_current_statement() {
     let launch = Launch::new(1, "--open");
     launch.write("old", include_bytes!("format-3/release.manifest"));
     let update = |status| {
@@ -280,10 +263,9 @@ fn a_404_is_a_yes_for_a_release_that_has_no_current_statement_and_a_403_is_not()
         });
         launch.start(&format!("update old --install {status} --mirror {url} --ask-for 1s"))
     };
-    let (mut absent, refused) = (update(404), update(403));
-    absent.expect_success();
+    assert_eq!([update(404), update(403)].map(waits), ["no_answer"; 2]);
+    launch.start("update old --install 404 --unconfirmed").expect_success();
     assert_eq!(launch.read("404/game"), b"an earlier release\n");
-    assert_eq!(waits(refused), "not_current");
 }
 
 #[test]

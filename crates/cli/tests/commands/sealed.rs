@@ -26,7 +26,7 @@ fn studio() -> Launch {
     }
     launch.write("v2/dragon", &launch.bytes[MIB..][..100_000]);
     release(&launch, "v1", "--open --out r1");
-    release(&launch, "v2", "--open --out r2 --keys r1 --base r1/public --sealed");
+    release(&launch, "v2", "--open --out r2 --keys r1 --base r1/public --sealed --web-confirms");
     install(&launch, "r1", "game");
     launch
 }

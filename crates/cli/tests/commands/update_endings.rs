@@ -103,7 +103,9 @@ fn a_withdrawal_ends_a_paused_update() {
 fn updated_by_hand() -> Launch {
     let launch = released("--open");
     updates::release(&launch, "v1", "--out pub1 --open --number 1");
-    launch.start("update pub1/public/release.manifest --install game").expect_success();
+    launch
+        .start("update pub1/public/release.manifest --install game --unconfirmed")
+        .expect_success();
     copy(&launch, "v2/data", "game/data");
     copy(&launch, "v2/added", "game/added");
     launch
@@ -112,6 +114,7 @@ fn updated_by_hand() -> Launch {
 #[test]
 fn a_ready_game_is_a_success_though_a_peer_that_was_not_needed_has_failed() {
     let (launch, taken) = (updated_by_hand(), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let _origin = updates::origin(&launch, "");
     let listen = taken.local_addr().unwrap();
     launch.succeed(&format!("update {MANIFEST} --install game --listen {listen}"));
     assert_holds(&launch, "game", "v2");

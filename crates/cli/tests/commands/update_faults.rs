@@ -75,9 +75,10 @@ pub(crate) fn copy(launch: &Launch, from: &str, to: &str) {
     assert!(copied.unwrap().success());
 }
 
-/// Stops an update at its first rename into the game, so that the next needs no network.
-fn stage_everything(launch: &Launch) {
+/// Stops an update at its first rename into the game, so that the next needs only a yes. Returns an origin.
+fn stage_everything(launch: &Launch) -> Process {
     fetch_everything(launch, "");
+    updates::origin(launch, "")
 }
 
 pub(crate) fn fetch_everything(launch: &Launch, options: &str) {
@@ -94,11 +95,9 @@ fn no_failed_look_at_a_folder_loses_a_mod_or_one_that_was_set_aside_earlier() {
     let launch = released("--open");
     fs::create_dir_all(launch.path("game/.patchswarm/set-aside/1/data")).unwrap();
     launch.write("game/.patchswarm/set-aside/1/data/pak", "an earlier mod");
-    stage_everything(&launch);
+    let _origin = stage_everything(&launch);
     launch.write("game/data/pak", "a mod");
     copy(&launch, "game", "modded");
-    // Or each run would wait for word of a withdrawal.
-    let _origin = updates::origin(&launch, "");
     for path in ["data", ".patchswarm/set-aside/1"] {
         for nth in 1.. {
             copy(&launch, "modded", "game");
@@ -141,7 +140,7 @@ fn a_download_that_cannot_be_deleted_does_not_fail_a_saved_update() {
         return;
     }
     let launch = released("--open");
-    stage_everything(&launch);
+    let _origin = stage_everything(&launch);
     assert_eq!(failing(&launch, ("unlinkat", ".patchswarm/download", "error=EIO"), ""), Some(0));
     assert_holds(&launch, "game", "v2");
 }
@@ -214,7 +213,7 @@ fn what_an_earlier_run_staged_is_dropped_from_the_cache_before_it_is_hashed() {
         return;
     }
     let launch = released("--open");
-    stage_everything(&launch);
+    let _origin = stage_everything(&launch);
     let strace = ["strace", "-f", "-y", "-o", "trace", "-e", "fadvise64,read"];
     under(&strace, &update(&launch, "")).expect_success();
     let trace = String::from_utf8_lossy(&launch.read("trace")).into_owned();
@@ -267,7 +266,7 @@ fn a_cancel_of_a_half_updated_game_says_that_the_download_is_kept() {
         return;
     }
     let launch = released("--open");
-    stage_everything(&launch);
+    let _origin = stage_everything(&launch);
     assert_eq!(failing(&launch, ("renameat2", "data", "error=EIO"), ""), Some(1));
     let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("https://{}/release.manifest", mute.local_addr().unwrap());

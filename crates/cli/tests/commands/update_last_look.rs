@@ -47,7 +47,8 @@ fn assert_a_pause_ends_with<T>(code: i32, meanwhile: impl Fn(&Launch) -> T) {
             std::thread::sleep(Duration::from_secs(3));
             reply(caller, 404, b"");
         });
-        let mut command = update(&launch, &format!("{options} --mirror {url} --json --commands"));
+        let mut command =
+            update(&launch, &format!("{options} --mirror {url} --json --commands --unconfirmed"));
         command.stdin(input);
         let mut player = Process::spawn(command);
         player.expect("accepted");
@@ -158,21 +159,18 @@ fn a_mirror_that_fails_at_first_to_tell_an_update_is_asked_again() {
     launch.start(&line).expect_failure(11, "withdrawn");
 }
 
-/// With an origin that never answers. Had the stop waited for it, the mirror would be asked next.
+/// With an origin that never answers. Had the stop waited for it, the player would be told so.
 #[test]
 fn the_asking_comes_from_the_address_given_and_ends_at_a_stop() {
     let launch = released("--open");
     let origin = UdpSocket::bind(("127.0.0.1", launch.port)).unwrap();
     origin.set_read_timeout(Some(PATIENCE)).unwrap();
-    let mirror = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("http://{}", mirror.local_addr().unwrap());
-    let line = format!("update {MANIFEST} --install v2 --listen 127.0.0.2:0 --mirror {url}");
+    let line = format!("update {MANIFEST} --install v2 --listen 127.0.0.2:0 --json");
     let mut player = Process::spawn(launch.command(&line));
     let (_, caller) = origin.recv_from(&mut [0; 2048]).unwrap();
     player.terminate().expect_failure(9, "resume");
     assert_eq!(caller.ip().to_string(), "127.0.0.2");
-    mirror.set_nonblocking(true).unwrap();
-    assert!(mirror.accept().is_err());
+    assert_eq!(player.count("unconfirmed"), 0);
 }
 
 /// The file is not signed, so any mirror could make it up.
@@ -315,6 +313,7 @@ fn an_update_reports_progress_while_it_has_no_peer() {
     assert!(can_run("strace true"), "known issue: no progress while an update has no peer");
     let launch = released("--open");
     fetch_everything(&launch, "");
+    let _origin = updates::origin(&launch, "");
     let slow = ("openat", &[".patchswarm/installed.new"][..], "delay_enter=4000000");
     let mut player = meddled(&launch, slow, "--json");
     let told = player.wait_until(|it| it["event"] == "progress");

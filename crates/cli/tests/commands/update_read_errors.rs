@@ -25,7 +25,7 @@ fn killed_and_then_unreadable(at: &str) -> (Launch, String) {
     launch.write("v2/third", "only in v2");
     updates::release(&launch, "v1", "--out pub1 --open");
     updates::release(&launch, "v2", "--out pub2 --open --keys pub1");
-    let _origin = updates::origin(&launch, "--no-http");
+    let _origin = updates::origin(&launch, "--no-http --also pub1/public");
     launch.start("update pub1/public/release.manifest --install game").expect_success();
 
     let (manifest, is_up) = (launch.read(MANIFEST), Arc::new(AtomicBool::new(true)));

@@ -121,7 +121,7 @@ fn a_player_serves_its_delta_while_the_game_is_in_use_and_no_origin_runs() {
     first.expect("saved");
     drop(origin);
     launch.write("game/data/pak", "the game may do as it likes with its files");
-    received(update(&launch, "v1", &format!("{} {}", admit("v1"), first.contact())));
+    received(update(&launch, "v1", &format!("{} {} --unconfirmed", admit("v1"), first.contact())));
     assert_holds(&launch, "v1", "v2");
     first.terminate().expect_success();
 }
@@ -160,6 +160,7 @@ fn a_pinned_install_refuses_an_older_or_resigned_release() {
     let key =
         publisher(&release(&launch, "v1", "--out pub1 --open --keys pub2 --number 1 --force"));
     release(&launch, "v1", "--out forged --open --number 3");
+    let _origin = origin(&launch, "");
     received(update(&launch, "v2", &format!("--publisher {key}")));
     launch.fail("update pub1/public/release.manifest --install v2", 3, "--allow-older");
     launch.fail("update forged/public/release.manifest --install v2", 3, "pinned to the publisher");
@@ -171,6 +172,7 @@ fn a_first_pin_is_remembered_though_its_run_gets_no_manifest_or_refuses_it() {
     let launch = released("--open");
     let key = publisher(&release(&launch, "v1", "--out pub1 --open --keys pub2"));
     let other = publisher(&release(&launch, "v2", "--out forged --open"));
+    let _origin = origin(&launch, "--also pub1/public");
     let (honest, forged) = ("pub1/public/release.manifest", "forged/public/release.manifest");
     for (install, first) in [("v2", "missing.manifest"), ("v1", forged)] {
         let line = format!("update {first} --install {install} --publisher {key}");
@@ -235,6 +237,9 @@ pub(crate) fn withdraw_elsewhere(launch: &Launch, options: &str) {
     launch.write("publishers", launch.read(MANIFEST));
     launch.write("publishers.key", launch.read("pub2/publisher.key"));
     launch.succeed(&format!("withdraw publishers --publisher-key publishers.key {options}"));
+    // It would lie beside the players' copies of the manifest too.
+    let id = patchswarm_runtime::files::read_manifest(&launch.path(MANIFEST)).unwrap().id();
+    fs::remove_file(launch.path(&format!("withdrawn-{id:.16}.statement"))).unwrap();
 }
 
 #[test]
@@ -256,7 +261,8 @@ fn a_withdrawn_release_is_not_installed_nor_called_ready_and_an_install_of_it_is
 fn a_static_web_server_alone_brings_the_manifest_and_only_the_delta() {
     let launch = released("--open");
     let Some(nginx) = Nginx::start(&launch) else { return };
-    let options = format!("--from v1 --out web --open --mirror {}", nginx.http("web/public"));
+    let options =
+        format!("--from v1 --out web --open --web-confirms --mirror {}", nginx.http("web/public"));
     let key = publisher(&release(&launch, "v2", &options));
     let line = format!("update {} --install game", nginx.http("web/public/release.manifest"));
     launch.fail(&line, 3, "--publisher");

@@ -7,9 +7,9 @@
 //! | one that speaks for nobody | that origin's say, and no yes | | |
 //! | one that marks an unknown grant of our channel | no yes from anyone, until we have seen that grant | | |
 //! | an origin's word that it does not serve the patch | that origin's say, and no yes | | |
-//! | a current statement that has not expired | nothing: anyone can replay it | yes | yes where it was written, since a copy is never replaced |
-//! | no such file, or only a list of servers | | yes for a patch that has no current statement | nothing |
-//! | a channel that names the patch, and has not expired | | yes | yes |
+//! | a current statement that has not expired | nothing: anyone can replay it | yes, if the studio has chosen so | nothing |
+//! | no such file, or only a list of servers | | nothing | nothing |
+//! | a channel that names the patch, and has not expired | | yes, if the studio has chosen so | nothing |
 //! | any of those, from a cache that says it is old | | nothing | |
 //! | another patch's statement | the link is cut | nothing | nothing |
 //! | a refusal, or a site's page for any missing file | | nothing, and it is asked again | |
@@ -38,6 +38,14 @@ pub enum Place {
     },
 }
 
+impl Place {
+    /// Any file may be a stale copy, and nothing in it shows that. So the studio must have chosen the risk.
+    pub(super) fn may_say_yes(&self, manifest: &Manifest) -> bool {
+        manifest.terms().web_confirms
+            && !matches!(self, Self::File(_) | Self::Channel { is_on_the_web: false, .. })
+    }
+}
+
 /// What a driver finds at a [`Place`], as it is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
@@ -47,8 +55,6 @@ pub enum Answer {
         bytes: Vec<u8>,
         /// The last list of servers, if that lies in a file of its own beside a withdrawal.
         servers: Vec<u8>,
-        /// Unless it is on the web: its whole path, with every link followed.
-        path: Option<PathBuf>,
     },
     /// There is none: a 404, a 410, or no such path.
     Absent,
@@ -93,18 +99,23 @@ pub struct Reading {
 impl Answer {
     /// The table's last two columns. `wall_ms` is the Unix time.
     pub fn read(&self, manifest: &Manifest, place: &Place, wall_ms: u64) -> Reading {
-        let is_on_the_web = !matches!(place, Place::File(_));
-        let without_a_current = match is_on_the_web && !manifest.has_current_statement() {
-            true => Meaning::Yes,
-            false => Meaning::Nothing,
-        };
+        let reading = self.at_face_value(manifest, place, wall_ms);
+        match reading.meaning {
+            Meaning::Yes | Meaning::OldYes if !place.may_say_yes(manifest) => {
+                Reading { meaning: Meaning::Nothing, ..reading }
+            }
+            _ => reading,
+        }
+    }
+
+    fn at_face_value(&self, manifest: &Manifest, place: &Place, wall_ms: u64) -> Reading {
         let only = |meaning| Reading { statements: Vec::new(), meaning };
-        let (bytes, servers, path) = match self {
+        let (bytes, servers) = match self {
             Self::File { .. } | Self::Absent if matches!(place, Place::Channel { .. }) => {
                 return only(super::channel::meaning(manifest, self, wall_ms));
             }
-            Self::File { bytes, servers, path } => (bytes, servers, path),
-            Self::Absent => return only(without_a_current),
+            Self::File { bytes, servers } => (bytes, servers),
+            Self::Absent => return only(Meaning::Nothing),
             Self::Refused => return only(Meaning::Refused),
             Self::Silent => return only(Meaning::Silence),
             Self::Cached(answer) => {
@@ -119,12 +130,8 @@ impl Answer {
         };
         let (mut statements, unsigned): (Vec<_>, Vec<_>) =
             found.into_iter().partition(|it| manifest.is_signed(it));
-        let is_home =
-            |home| path.as_ref().is_some_and(|it| Change::home(manifest.id(), it) == home);
         let says_yes = |it: &Statement| match it.change {
-            Change::Current { expires_ms, home, .. } => {
-                expires_ms.is_none_or(|end| wall_ms < end) && (is_on_the_web || is_home(home))
-            }
+            Change::Current { expires_ms, .. } => expires_ms.is_none_or(|end| wall_ms < end),
             _ => false,
         };
         let meaning = match () {
@@ -133,7 +140,7 @@ impl Answer {
             }
             () if !unsigned.is_empty() => Meaning::Foreign,
             () if statements.iter().any(says_yes) => Meaning::Yes,
-            () => without_a_current,
+            () => Meaning::Nothing,
         };
         let servers = Statement::from_file(servers).unwrap_or_default();
         statements.extend(servers.into_iter().filter(|it| manifest.is_signed(it)));

@@ -1,7 +1,10 @@
-//! One question: whose say it waits for, and how it ends. Only this file makes a [`Cleared`].
+//! One question: whose say it waits for, and how it ends.
 //!
 //! The usual question ends with one stamp that speaks for every origin. Otherwise each origin that has
 //! not had its say is called. Without a yes, so are the peers that we know of, and the web is asked.
+//! A commit asks the web in any case.
+
+mod verdict;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,11 +12,12 @@ use std::time::Duration;
 use patchswarm_trust::{Digest, Manifest, Origin, PeerId};
 use rand::RngExt;
 
+pub use self::verdict::Cleared;
 use super::calls::{Calls, Target};
 use super::says::DIAL_TIME;
-use super::{Act, Exchange, Meaning, Order, Place, SLEEP, Shared, Statements, Why};
+use super::{Act, Exchange, Order, Shared, Statements, Why};
 use crate::wire::{Message, StampReply};
-use crate::{Event, LinkId, Output, Time};
+use crate::{LinkId, Output, Time};
 
 /// For the links that are open or opening, which nearly always make further calls needless.
 const HEAD_START: Duration = Duration::from_secs(1);
@@ -35,44 +39,6 @@ const PUBLISHERS_GAP: Duration = Duration::from_millis(75);
 
 /// The pause before a commit that has no yes asks again doubles within these bounds.
 const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(8));
-
-/// The user is told of no wait that is shorter, such as for an origin that has just started.
-const UNTOLD_MAX: Duration = Duration::from_secs(3);
-
-/// For so long after its last neighbour spoke, a player is not alone. One that has all that it needs
-/// may well have hung up.
-const COMPANY_LASTS: Duration = Duration::from_secs(60);
-
-/// Nobody in reach knew of a withdrawal just now. A save, an overwrite and a commit each take one.
-#[derive(Debug)]
-pub struct Cleared {
-    is_confirmed: bool,
-    is_replaced: bool,
-    wall_ms: u64,
-}
-
-impl Cleared {
-    /// Whether there was a yes. A commit has none only if the launcher has chosen to go on without.
-    pub fn is_confirmed(&self) -> bool {
-        self.is_confirmed
-    }
-
-    /// Whether an origin has said that it serves this release only as an earlier one.
-    pub fn is_replaced(&self) -> bool {
-        self.is_replaced
-    }
-
-    /// Whether the machine may have slept since, by this Unix time. It must then ask again.
-    pub fn is_stale(&self, wall_ms: u64) -> bool {
-        Duration::from_millis(wall_ms.saturating_sub(self.wall_ms)) > SLEEP
-    }
-
-    /// For tests that have nobody to ask.
-    #[cfg(feature = "testing")]
-    pub fn unasked() -> Self {
-        Self { is_confirmed: false, is_replaced: false, wall_ms: u64::MAX }
-    }
-}
 
 pub(super) enum Purpose {
     Act(Act),
@@ -259,10 +225,11 @@ impl Statements {
         // A machine that was left running where an origin once was says yes, and knows no better than we do.
         let has_moved = cx.other_origins().any(|it| former_place(&cx.manifest, it).is_some());
         let doubts = !has_yes || (has_moved && age >= DIAL_TIME);
-        let everywhere = is_catching_up || (doubts && is_late);
-        let has_channel = !matches!(hearing.purpose, Purpose::Act(Act::Commit))
-            || self.places.hear_the_channel(cx, hearing.began_at);
-        self.places.hear_out(cx, hearing.began_at, everywhere) && have_called && has_channel
+        // A withdrawal that no origin has been told of may lie anywhere.
+        let is_commit = matches!(hearing.purpose, Purpose::Act(Act::Commit));
+        let everywhere = is_catching_up || is_commit || (doubts && is_late);
+        let have_answered = self.places.hear_out(cx, hearing.began_at, everywhere);
+        have_called && (have_answered || (is_commit && !doubts && age >= DIAL_TIME))
     }
 
     /// The same for a player that waits to play: the first yes will do, and each origin has one dial.
@@ -327,67 +294,6 @@ impl Statements {
             wanted.extend(silent.map(|&it| (Target::Known(it), DIAL_TIME)));
         }
         wanted
-    }
-
-    /// Everyone in reach has had its say, and none has shown a withdrawal. Says whether that ends the question.
-    fn judge(&mut self, hearing: &mut Hearing, act: Act) -> bool {
-        let meanings = self.places.meanings(&self.cx, hearing.began_at);
-        let damaged = meanings.iter().find(|(_, it)| it.is_damaged()).map(|(place, _)| place);
-        let has_answered = |(place, meaning): &(Place, Meaning)| {
-            !matches!(place, Place::File(_)) && *meaning != Meaning::Silence
-        };
-        let forbidden = self.cx.channel_forbids(self.says.latest_wall_ms(&self.cx));
-        let is_behind = !self.says.ahead(&self.cx, hearing.since).is_empty();
-        let needs_yes = match act {
-            Act::Save => false,
-            _ if forbidden.is_some() => true,
-            _ if self.goes_on_unconfirmed => false,
-            Act::Commit => true,
-            Act::Keep => is_behind,
-        };
-        let lacks_yes = match () {
-            () if forbidden.is_some() => forbidden,
-            () if is_behind => Some(Why::StaleChannel),
-            () if self.says.yes >= Some(hearing.since) => None,
-            () if self.says.unsure >= Some(hearing.since) => Some(Why::OriginUnsure),
-            () if self.says.not_served >= Some(hearing.since) => Some(Why::NotServed),
-            () if damaged.is_some() => Some(Why::Damaged),
-            () if meanings.iter().any(|&(_, it)| it == Meaning::Yes) => None,
-            () if meanings.iter().any(|&(_, it)| it == Meaning::OldYes) => Some(Why::Cached),
-            () if meanings.iter().any(has_answered) => Some(Why::NotCurrent),
-            () => Some(Why::NoAnswer),
-        };
-        let (is_alone, cx) = (self.is_alone(), &mut self.cx);
-        match (lacks_yes, damaged) {
-            (Some(why), _) if needs_yes => {
-                hearing.again_at.get_or_insert(cx.now + hearing.pause);
-                if cx.now - hearing.asked_at >= UNTOLD_MAX && hearing.told.replace(why) != Some(why)
-                {
-                    cx.order(Order::Unconfirmed(why));
-                }
-                return false;
-            }
-            // It is not signed, so it stops nobody who has a path to other peers.
-            (Some(_), Some(place)) if is_alone => cx.order(Order::Halt(place.clone())),
-            _ => {
-                let is_confirmed = lacks_yes.is_none();
-                cx.outputs.push_back(Output::Event(Event::Cleared { act, is_confirmed }));
-                let is_replaced = self.says.replaced >= Some(hearing.since);
-                cx.order(Order::Cleared(Cleared {
-                    is_confirmed,
-                    is_replaced,
-                    wall_ms: cx.wall_ms,
-                }));
-            }
-        }
-        true
-    }
-
-    fn is_alone(&self) -> bool {
-        self.links.heard_at.is_none_or(|at| {
-            self.cx.now - at > COMPANY_LASTS
-                || (self.links.is_empty() && self.places.used_at > Some(at))
-        })
     }
 }
 

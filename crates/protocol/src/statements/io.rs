@@ -76,7 +76,7 @@ pub enum Order {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Why {
-    /// No origin answers, and no web server does.
+    /// No origin answers, and no web server does that may say yes.
     NoAnswer,
     /// No origin answers, and what the web servers send is no current statement.
     NotCurrent,
@@ -88,7 +88,8 @@ pub enum Why {
     OriginUnsure,
     /// An origin answers that it does not serve the release, or not yet.
     NotServed,
-    /// An origin has another grant of the channel, which may be later, and has not come.
+    /// The channel may have gone on: an origin has an unknown grant of it, or none follows it and it
+    /// cannot be read.
     StaleChannel,
     /// The channel has expired, so nobody's yes counts.
     Expired,

@@ -103,7 +103,7 @@ impl Statements {
             Message::Channel(file) => {
                 let channel = self.links.origins.contains(&id).then(|| Channel::from_bytes(file));
                 if channel.and_then(Result::ok).is_some_and(|it| self.cx.follow_channel(&it)) {
-                    self.links.tell_all_of_channels(&mut self.cx);
+                    self.links.tell_origins_of_channels(&mut self.cx);
                 }
                 return Some(Input::Message(id, message));
             }
@@ -171,7 +171,8 @@ impl Statements {
             hearing.into_iter().for_each(|it| it.greeted(link.peer, link.opened_at));
         }
         if let Some(exchange) = &mut self.exchange {
-            exchange.answered.insert(link.peer);
+            // One that does not serve the patch has shown none of its statements but a withdrawal.
+            exchange.answered.extend((*message != Message::NotServed).then_some(link.peer));
             exchange.informed.extend(matches!(message, Message::Receipt).then_some(link.peer));
         }
     }
@@ -212,8 +213,9 @@ impl Links {
         }
     }
 
-    pub(super) fn tell_all_of_channels(&self, cx: &mut Shared) {
-        self.all.keys().for_each(|&id| tell_of_channels(cx, id));
+    /// Each speaks for the others. Players are too many to tell at once, and see the mark in a stamp.
+    pub(super) fn tell_origins_of_channels(&self, cx: &mut Shared) {
+        self.origins.iter().for_each(|&id| tell_of_channels(cx, id));
     }
 
     pub(super) fn writing(&mut self) {

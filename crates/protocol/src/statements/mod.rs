@@ -257,7 +257,7 @@ impl Statements {
                 if let Place::Channel { .. } = place
                     && channel::offered(&answer).is_some_and(|it| self.cx.follow_channel(&it))
                 {
-                    self.links.tell_all_of_channels(&mut self.cx);
+                    self.links.tell_origins_of_channels(&mut self.cx);
                 }
                 for statement in self.places.answered(&mut self.cx, &place, &answer, is_asked) {
                     self.adopt(&statement).ok();
@@ -265,7 +265,7 @@ impl Statements {
             }
             Heard::Channels(channels) => {
                 if channels.iter().filter(|it| self.cx.follow_servers_channel(it)).count() > 0 {
-                    self.links.tell_all_of_channels(&mut self.cx);
+                    self.links.tell_origins_of_channels(&mut self.cx);
                 }
             }
             Heard::Replaced => self.cx.channels.is_replaced = true,

@@ -142,15 +142,6 @@ impl Places {
         have_all
     }
 
-    /// The same for the channel alone, which may have gone on to another release.
-    pub(super) fn hear_the_channel(&mut self, cx: &mut Shared, since: Time) -> bool {
-        let channel = self.given.iter().find(|it| matches!(it, Place::Channel { .. }));
-        channel.is_none_or(|place| {
-            let spot = self.spots.entry(place.clone()).or_default();
-            spot.hear_out(cx, place, since)
-        })
-    }
-
     /// What each has said since then. A removed mirror is left out: it is no longer kept up, and may
     /// be a stranger's.
     pub(super) fn meanings(&self, cx: &Shared, since: Time) -> Vec<(Place, Meaning)> {

@@ -67,6 +67,11 @@ impl Says {
         self.grants.iter().filter(|(_, it)| is_ahead(it)).map(|(&index, _)| index).collect()
     }
 
+    /// Whether any stamp since then has told of our channel. Only an origin that follows it does.
+    pub(super) fn have_marked_the_channel(&self, since: Time) -> bool {
+        self.grants.values().any(|&(at, _)| at >= since)
+    }
+
     /// One that is [ahead](Self::ahead) has more to say: a link to it brings its channel.
     pub(super) fn has_spoken(&self, cx: &Shared, origin: &PeerId, since: Time) -> bool {
         self.by_origin.get(origin) >= Some(&since)

@@ -46,6 +46,21 @@ fn a_stamp_under_an_unknown_grant_is_no_yes_until_that_grant_has_come() {
 }
 
 #[test]
+fn a_channel_that_cannot_be_read_holds_a_commit_up_unless_an_origin_follows_it() {
+    for is_followed in [false, true] {
+        let (mut rig, held) = following(Role::Player, HOUR_MS);
+        let grants = Vec::from_iter(is_followed.then(|| GrantMark::of(&held)));
+        rig.link(ORIGIN);
+        rig.question(Act::Commit);
+        let word = Word { speaks_for: BOTH, is_replaced: false, grants };
+        rig.stamps_with(ORIGIN, &word).into_iter().for_each(|it| rig.say(ORIGIN, it));
+        rig.drive(Duration::from_secs(4), |_| Answer::Silent);
+        assert_eq!(rig.cleared(), is_followed.then_some(true));
+        assert_eq!(rig.why(), (!is_followed).then_some(Why::StaleChannel));
+    }
+}
+
+#[test]
 fn only_an_origin_may_bring_a_channel_or_say_no() {
     let (mut rig, held) = following(Role::Player, HOUR_MS);
     rig.question(Act::Commit);
@@ -86,11 +101,11 @@ fn an_origin_tells_of_each_channel_of_the_game_that_its_server_follows() {
     };
     let beta = named("", "beta");
     assert!(!rig.word().unwrap().is_replaced);
-    rig.connect(HONEST, false);
+    rig.connect(ORIGIN, false);
     rig.hear(Heard::Channels(vec![beta.clone(), named("another game", "live"), later.clone()]));
     let word = rig.word().unwrap();
     assert!(word.is_replaced && word.grants == [&later, &beta].map(GrantMark::of));
-    let told = rig.take(HONEST, |it| match it {
+    let told = rig.take(ORIGIN, |it| match it {
         Message::Channel(file) => Channel::from_bytes(file).ok(),
         _ => None,
     });

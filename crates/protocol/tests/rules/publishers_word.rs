@@ -24,9 +24,13 @@ pub(crate) fn beside() -> Place {
     Place::File("/public/manifest".into())
 }
 
-/// A node that has just started, and looks in these places.
+/// A node that has just started, and looks in these places. Those on the web may say yes.
 pub(crate) fn started(role: Role, places: &[Place]) -> Rig {
-    let mut rig = Rig::new(&Launch::of_generations(1), role);
+    started_in(&Launch::of_generations(1).confirmed_by_the_web(), role, places)
+}
+
+pub(crate) fn started_in(launch: &Launch, role: Role, places: &[Place]) -> Rig {
+    let mut rig = Rig::new(launch, role);
     rig.settings.places = places.to_vec();
     rig.orders.clear();
     rig.restart();
@@ -34,7 +38,7 @@ pub(crate) fn started(role: Role, places: &[Place]) -> Rig {
 }
 
 pub(crate) fn file(bytes: Vec<u8>) -> Answer {
-    Answer::File { bytes, servers: Vec::new(), path: None }
+    Answer::File { bytes, servers: Vec::new() }
 }
 
 impl Rig {
@@ -46,9 +50,8 @@ impl Rig {
         self.signed(Change::withdrawal(self.launch.manifest.id(), "crashes"))
     }
 
-    /// The file that was written to `/public/manifest.statement`.
     pub(crate) fn current(&self, expires_ms: Option<u64>) -> Vec<u8> {
-        let home = Change::home(self.launch.manifest.id(), "/public/manifest.statement".as_ref());
+        let home = Digest([0; 32]);
         Statement::to_file([&self.signed(Change::Current { serial: 1, expires_ms, home })])
     }
 

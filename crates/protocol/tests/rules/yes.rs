@@ -8,8 +8,8 @@ use patchswarm_protocol::wire::Message;
 use patchswarm_trust::{Change, Statement};
 
 use crate::HONEST;
-use crate::publishers_word::{A_ROUND, BOTH, ITSELF, beside, file, mirror, started};
-use crate::rig::{INTERVAL, ORIGIN, OWN_ORIGIN, Rig};
+use crate::publishers_word::{A_ROUND, BOTH, ITSELF, beside, file, mirror, started, started_in};
+use crate::rig::{INTERVAL, Launch, ORIGIN, OWN_ORIGIN, Rig};
 
 const MOMENT: Duration = Duration::from_millis(300);
 
@@ -54,7 +54,7 @@ fn a_commit_takes_one_stamp_that_a_neighbour_carries_and_none_from_before_it_ask
     rig.pause(Duration::from_millis(1));
     rig.question(Act::Commit);
     held_back.into_iter().for_each(|stamp| rig.say(HONEST, stamp));
-    rig.wait(MOMENT);
+    rig.drive(MOMENT, |_| Answer::Absent);
     assert_eq!(rig.cleared(), None);
     rig.answer_seals(HONEST, BOTH);
     assert_eq!(rig.cleared(), Some(true));
@@ -131,17 +131,29 @@ fn a_statement_of_a_later_kind_is_passed_over() {
 }
 
 #[test]
-fn a_file_says_yes_where_it_was_written_and_a_copy_of_it_does_not() {
-    let at = |path: &'static str| {
-        move |rig: &Rig| Answer::File {
-            bytes: rig.current(None),
-            servers: Vec::new(),
-            path: Some(path.into()),
-        }
-    };
-    assert_eq!(commit_on(beside(), at("/public/manifest.statement")), Ok(()));
-    assert_eq!(commit_on(beside(), at("/home/manifest.statement")), Err(Why::NoAnswer));
+fn no_file_on_a_disk_says_yes() {
+    assert_eq!(commit_on(beside(), |rig| file(rig.current(None))), Err(Why::NoAnswer));
     assert_eq!(commit_on(beside(), |_| Answer::Absent), Err(Why::NoAnswer));
+}
+
+#[test]
+fn a_mirror_says_no_yes_unless_the_studio_has_chosen_that() {
+    let mut rig = started_in(&Launch::of_generations(1), Role::Player, &[mirror()]);
+    let current = file(rig.current(None));
+    rig.question(Act::Commit);
+    rig.drive(A_ROUND * 3, |_| current.clone());
+    assert_eq!((rig.cleared(), rig.why()), (None, Some(Why::NoAnswer)));
+}
+
+#[test]
+fn a_withdrawal_on_the_web_beats_an_origins_yes() {
+    let mut rig = well_served();
+    let withdrawal = file(Statement::to_file([&rig.withdrawal()]));
+    rig.question(Act::Commit);
+    rig.wait(MOMENT);
+    rig.answer_seals(HONEST, BOTH);
+    rig.drive(MOMENT, |_| withdrawal.clone());
+    assert!(rig.node.is_withdrawn() && rig.cleared().is_none());
 }
 
 #[test]

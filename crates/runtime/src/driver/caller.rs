@@ -85,7 +85,7 @@ fn call(
         let (bound, mut clock) = (host::bind(config, None).await?, Clock::new(None)?);
         let machine = machine(clock.read().now);
         let links = Links::new(bound, machine.manifest().clone());
-        let lookups = Lookups::new(LazyClient::default(), machine.manifest().id());
+        let lookups = Lookups::new(LazyClient::default(), machine.manifest().clone());
         let mut caller =
             Caller { machine, links, lookups, clock, inputs: Vec::new(), owner, last: None };
         caller.take_turns().await?;

@@ -81,6 +81,8 @@ pub(crate) struct Driver {
     budget: Budget,
     lookups: Lookups,
     asker: Asker,
+    /// An origin's, which tells of the channels that it follows.
+    host: Option<crate::Host>,
     stage: Stage,
     stalls: Stalls,
     speedometer: Speedometer,
@@ -137,11 +139,12 @@ impl Driver {
         let asker = options.asker.clone().unwrap_or_default();
         let mut driver = Self {
             workers: workers.map_err(Error::System)?,
-            lookups: Lookups::new(mirrors.client.clone(), links.manifest().id()),
+            lookups: Lookups::new(mirrors.client.clone(), links.manifest().clone()),
             mirrors,
             goal: None,
             saving: Saving::new(custody, settings.stored, found, asker.clone()),
             asker,
+            host: options.host.clone().filter(|_| role == Role::Origin),
             machine: build(settings, at.now, links.network()),
             links,
             keeper,
@@ -173,6 +176,7 @@ impl Driver {
                 // Before the first links open, or all of them would be asked at once.
                 Some(Input::DownlinkLimit(options.limits.down)),
                 options.surveys.then_some(Input::StartSurveys),
+                options.is_replaced.then_some(Input::Statements(Heard::Replaced)),
                 options.correct_clock.then_some(Input::CorrectClock),
             ]
             .into_iter()
@@ -182,6 +186,7 @@ impl Driver {
             jobs: Vec::new(),
             news: vec![Report::Started { peer, role, listen }],
         };
+        driver.pass_on_channels();
         driver.totals.generations_damaged = rotten.len() as u64;
         driver.news.extend(rotten.into_iter().map(|generation| Report::Damaged { generation }));
         Ok(driver)
@@ -268,6 +273,7 @@ impl Driver {
             self.next_tick = now.monotonic + TICK;
             self.limit_mirrors();
             self.watch_for_stall();
+            self.pass_on_channels();
             self.sample();
             self.inputs.push(Input::UplinkSpeed(self.links.network().uplink_speed()));
             self.inputs.push(Input::DownlinkLimit(self.wishes.borrow().limits.down));

@@ -62,6 +62,11 @@ impl Driver {
         Ok(())
     }
 
+    pub(super) fn pass_on_channels(&mut self) {
+        let channels = self.host.as_ref().map(|it| Heard::Channels(it.channels()));
+        self.inputs.extend(channels.map(Input::Statements));
+    }
+
     pub(super) fn stop_work(&mut self) {
         self.saving.give_up();
         self.mirrors.stop();
@@ -78,6 +83,7 @@ impl Driver {
         }
         let key = manifest.notice().filter(|&key| Some(key) != self.links.manifest().notice());
         self.news.extend(key.map(|key| Report::Unlocked { key }));
+        self.asker.offer_channel(manifest.channel());
         self.links.set_manifest(manifest);
     }
 }

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use patchswarm_protocol::statements::{Act, Cleared};
+use patchswarm_trust::Channel;
 use tokio::sync::Notify;
 
 /// How soon whoever waits notices that it should give up.
@@ -19,6 +20,7 @@ pub struct Asker(Arc<Shared>);
 #[derive(Debug, Default)]
 struct Shared {
     question: Mutex<Option<Question>>,
+    channel: Mutex<Option<Channel>>,
     is_put: Notify,
     keeps_the_peer: AtomicBool,
 }
@@ -47,6 +49,15 @@ impl Asker {
     /// Whether the peer must stay though its budget for uploads is spent, since a question is yet to come.
     pub fn keep_the_peer(&self, keeps: bool) {
         self.0.keeps_the_peer.store(keeps, Ordering::SeqCst);
+    }
+
+    /// The newest state of the manifest's channel, if the peer has had news since the last call.
+    pub fn take_channel(&self) -> Option<Channel> {
+        self.0.channel.lock().unwrap_or_else(PoisonError::into_inner).take()
+    }
+
+    pub(crate) fn offer_channel(&self, channel: Option<&Channel>) {
+        *self.0.channel.lock().unwrap_or_else(PoisonError::into_inner) = channel.cloned();
     }
 
     pub(crate) fn keeps_the_peer(&self) -> bool {

@@ -1,23 +1,32 @@
 //! Reading a statement's file, from the disk or from the web.
 
+use std::future::ready;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use patchswarm_mirror::{Client, FetchError, Miss, Throttle, Wanted, without_password};
-use patchswarm_protocol::statements::{Answer, Place};
-use patchswarm_trust::{Change, Channel, PatchId, Statement, StatementError, WebUrl};
+use patchswarm_protocol::statements::{Answer, Place, Reading};
+use patchswarm_trust::{Change, Channel, Manifest, PatchId, Statement, StatementError, WebUrl};
 use tokio::time::timeout;
 
-use crate::Error;
 use crate::files::{self, FileContext};
 use crate::paths::as_url;
+use crate::web::on_the_web;
+use crate::{Controls, Error, Tell};
 
 /// Before a command begins. Later the protocol decides when to ask again.
-pub(crate) const FIRST_TRIES: u32 = 8;
+const FIRST_TRIES: u32 = 8;
 
 /// The list of servers only says where they are, so it is not worth a long wait.
 const SERVERS_WAIT_MAX: Duration = Duration::from_secs(3);
+
+const SERVERS_SUFFIX: &str = ".servers";
+
+/// What lies at a place, and which of its files that is.
+type Found = Result<(Answer, PathBuf), Error>;
 
 /// Where the publisher's statement belongs: beside a manifest, or beside the patch on a mirror.
 pub fn statement_location(beside: &Path) -> PathBuf {
@@ -27,7 +36,7 @@ pub fn statement_location(beside: &Path) -> PathBuf {
 /// Where the last list of servers is kept once a withdrawal has taken its place in the `statement`'s
 /// file. A program of version 1 takes a file that holds both for none.
 pub fn servers_location(statement: &Path) -> PathBuf {
-    with_suffix(statement, ".servers")
+    with_suffix(statement, SERVERS_SUFFIX)
 }
 
 /// Where a release's withdrawal lies once more, in the folder of the `statement`'s file. A cache may keep
@@ -42,31 +51,119 @@ pub fn withdrawal_location(statement: &Path, patch: PatchId) -> PathBuf {
 
 /// The statements in a file, unchecked, or none if there is no such file.
 pub fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
-    let Answer::File { bytes, .. } = read(&path)? else { return Ok(Vec::new()) };
+    let Answer::File { bytes, .. } = read_file(&path)? else { return Ok(Vec::new()) };
     Statement::from_file(&bytes).map_err(|reason| Error::Statement { path, reason })
 }
 
 /// The same and, if there is a withdrawal, the [list](servers_location) beside it as far as that can be read.
 pub fn read_with_servers(path: PathBuf) -> Result<Vec<Statement>, Error> {
-    let Answer::File { bytes, servers, .. } = read(&path)? else { return Ok(Vec::new()) };
-    let first = Statement::from_file(&bytes).map_err(|reason| Error::Statement { path, reason })?;
-    Ok([first, Statement::from_file(&servers).unwrap_or_default()].concat())
+    let list = servers_location(&path);
+    let mut statements = read_statements(path)?;
+    if statements.first().is_some_and(|it| matches!(it.change, Change::Withdrawal { .. })) {
+        statements.extend(read_statements(list).unwrap_or_default());
+    }
+    Ok(statements)
+}
+
+/// What a player would find beside this path or URL of a manifest, or of the patch on a mirror. An
+/// error, as for a damaged file, means that it is not known.
+/// Blocks, and gives up once `controls` are stopped.
+pub fn read_place(
+    beside: &Path,
+    manifest: &Manifest,
+    controls: &Controls,
+) -> Result<Reading, Error> {
+    read_place_telling(beside, manifest, controls, &drop)
+}
+
+pub(crate) fn read_place_telling(
+    beside: &Path,
+    manifest: &Manifest,
+    controls: &Controls,
+    tell: Tell,
+) -> Result<Reading, Error> {
+    let (answer, file) = match as_url(beside) {
+        None => read_beside(beside, manifest)?,
+        Some(url) => on_the_web(url, controls, tell, async |client, throttle| {
+            fetch(url, manifest, client, throttle, FIRST_TRIES).await
+        })?,
+    };
+    let reading = answer.read(manifest, &place_of(beside), crate::unix_ms());
+    if reading.meaning.is_damaged() { Err(damage_to(&file)) } else { Ok(reading) }
+}
+
+/// The place of the manifest that is at this path or URL.
+pub(crate) fn place_of(manifest: &Path) -> Place {
+    as_url(manifest).map_or_else(|| Place::File(manifest.into()), |url| Place::Site(url.into()))
 }
 
 /// What lies beside a manifest that is a file.
-pub(crate) fn read_beside(manifest: &Path) -> Result<Answer, Error> {
-    read(&statement_location(manifest))
+pub(crate) fn read_beside(path: &Path, manifest: &Manifest) -> Found {
+    let gathered = pin!(gather(path, manifest, |path| ready(read_file(&path))));
+    match gathered.poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(answer) => answer,
+        Poll::Pending => unreachable!("each read is ready at once"),
+    }
 }
 
 /// What lies beside this URL. An error is [`Answer::Silent`], with its cause.
 pub(crate) async fn fetch(
     beside: &str,
-    patch: PatchId,
+    manifest: &Manifest,
+    client: &Client,
+    throttle: &Throttle,
+    tries: u32,
+) -> Found {
+    gather(beside.as_ref(), manifest, |url| fetch_file(url, client, throttle, tries)).await
+}
+
+/// Reads the files of one place with `get`. They are the same on a disk and on the web.
+async fn gather<Got: Future<Output = Result<Answer, Error>>>(
+    beside: &Path,
+    manifest: &Manifest,
+    get: impl Fn(PathBuf) -> Got,
+) -> Found {
+    let read = |answer: &Answer| answer.read(manifest, &place_of(beside), 0);
+    let withdraws = |answer: &Answer| {
+        read(answer).statements.iter().any(|it| matches!(it.change, Change::Withdrawal { .. }))
+    };
+    let is_damaged = |answer: &Answer| read(answer).meaning.is_damaged();
+    let statement = statement_location(beside);
+    let (mut answer, mut file) = (get(statement.clone()).await?, statement.clone());
+    // A cache, a backup or the next release's upload may have put anything in the first file's place.
+    if !withdraws(&answer) && manifest.index().is_some() {
+        let path = withdrawal_location(&statement, manifest.id());
+        let second = get(path.clone()).await?;
+        if withdraws(&second) || (is_damaged(&second) && !is_damaged(&answer)) {
+            (answer, file) = (second, path);
+        }
+    }
+    if let Some(bytes) = file_in(&answer).filter(|_| withdraws(&answer)) {
+        let list = get(servers_location(&statement)).await.unwrap_or(Answer::Silent);
+        answer = Answer::File {
+            bytes: bytes.into(),
+            servers: file_in(&list).unwrap_or_default().into(),
+        };
+    }
+    Ok((answer, file))
+}
+
+fn file_in(answer: &Answer) -> Option<&[u8]> {
+    match answer {
+        Answer::File { bytes, .. } => Some(bytes),
+        Answer::Cached(answer) => file_in(answer),
+        _ => None,
+    }
+}
+
+/// One file from the web, told from the pages that sites and portals send in its place.
+async fn fetch_file(
+    url: PathBuf,
     client: &Client,
     throttle: &Throttle,
     tries: u32,
 ) -> Result<Answer, Error> {
-    let url = statement_location(beside.as_ref());
+    let is_list = matches!(as_url(&url).map(WebUrl::parse), Some(Ok(it)) if it.file_name().ends_with(SERVERS_SUFFIX));
     let (any, within) = (|_: &[u8]| true, Duration::from_secs(90));
     let wanted = Wanted {
         len_max: Statement::LEN_MAX,
@@ -76,54 +173,46 @@ pub(crate) async fn fetch(
         tries,
         within,
     };
-    // Also says whether the answer is a cache's old copy.
-    let ask = async |url: &Path| {
-        let url = url.to_string_lossy();
-        match client.get_fresh(&url, &wanted, throttle).await {
-            Ok(file) => Ok((Ok(file.bytes), file.is_old)),
-            Err(reason) => match reason.miss() {
-                Miss::Absent => {
-                    Ok((Err(Answer::Absent), matches!(reason, FetchError::CachedAbsence(_))))
-                }
-                Miss::Refused | Miss::Garbled if !matches!(reason, FetchError::Truncated) => {
-                    Ok((Err(Answer::Refused), false))
-                }
-                _ => Err(Error::Fetch { url: without_password(&url), reason }),
-            },
-        }
-    };
-    let get = async |url: &Path| ask(url).await.map(|(answer, _)| answer);
-    let (first, is_old) = ask(&url).await?;
-    let with_its_age = |answer| if is_old { Answer::Cached(Box::new(answer)) } else { answer };
-    let mut bytes = match first {
-        Ok(bytes) => bytes,
-        Err(answer) => return Ok(with_its_age(answer)),
-    };
-    // A portal's page may be gone by the next request.
-    if bytes.trim_ascii_start().starts_with(b"<") {
-        return Ok(Answer::Refused);
-    } else if !Statement::looks_like_file(&bytes) {
+    let asked = ask(&url, &wanted, client, throttle);
+    if is_list {
+        return timeout(SERVERS_WAIT_MAX, asked).await.unwrap_or(Ok(Answer::Silent));
+    }
+    let answer = asked.await?;
+    let is_a_page = match file_in(&answer).filter(|it| !Statement::looks_like_file(it)) {
+        None => false,
+        // A portal's page may be gone by the next request.
+        Some(bytes) if bytes.trim_ascii_start().starts_with(b"<") => true,
         // Some sites send a page, or nothing, for any file that they lack. Does this one?
-        match get(&with_suffix(&url, ".absent.statement")).await? {
-            Ok(usual) if usual.is_empty() || !bytes.is_empty() => return Ok(Answer::Refused),
-            Err(Answer::Refused) if !bytes.is_empty() => return Ok(Answer::Refused),
-            _ => {}
+        Some(bytes) => {
+            let usual =
+                ask(&with_suffix(&url, ".absent.statement"), &wanted, client, throttle).await?;
+            match file_in(&usual) {
+                Some(page) => page.is_empty() || !bytes.is_empty(),
+                None => usual == Answer::Refused && !bytes.is_empty(),
+            }
         }
-    }
-    let is_current = |it: &Statement| matches!(it.change, Change::Current { .. });
-    if Statement::from_file(&bytes).is_ok_and(|all| all.iter().any(is_current))
-        && let Ok(withdrawal) = get(&withdrawal_location(&url, patch)).await?
-        && Statement::begins_as_withdrawal(&withdrawal)
-    {
-        bytes = withdrawal;
-    }
-    let mut servers = Vec::new();
-    if Statement::begins_as_withdrawal(&bytes)
-        && let Ok(Ok(Ok(list))) = timeout(SERVERS_WAIT_MAX, get(&servers_location(&url))).await
-    {
-        servers = list;
-    }
-    Ok(with_its_age(Answer::File { bytes, servers, path: None }))
+    };
+    Ok(if is_a_page { Answer::Refused } else { answer })
+}
+
+async fn ask(
+    url: &Path,
+    wanted: &Wanted,
+    client: &Client,
+    throttle: &Throttle,
+) -> Result<Answer, Error> {
+    let url = url.to_string_lossy();
+    let (answer, is_old) = match client.get_fresh(&url, wanted, throttle).await {
+        Ok(file) => (Answer::File { bytes: file.bytes, servers: Vec::new() }, file.is_old),
+        Err(reason) => match reason.miss() {
+            Miss::Absent => (Answer::Absent, matches!(reason, FetchError::CachedAbsence(_))),
+            Miss::Refused | Miss::Garbled if !matches!(reason, FetchError::Truncated) => {
+                (Answer::Refused, false)
+            }
+            _ => return Err(Error::Fetch { url: without_password(&url), reason }),
+        },
+    };
+    Ok(if is_old { Answer::Cached(Box::new(answer)) } else { answer })
 }
 
 /// The channel at this URL, unchecked.
@@ -138,7 +227,7 @@ pub(crate) async fn fetch_channel(url: &str, client: &Client) -> Answer {
     };
     match client.get_fresh(url, &wanted, &Throttle::default()).await {
         Ok(file) => {
-            let answer = Answer::File { bytes: file.bytes, servers: Vec::new(), path: None };
+            let answer = Answer::File { bytes: file.bytes, servers: Vec::new() };
             if file.is_old { Answer::Cached(Box::new(answer)) } else { answer }
         }
         Err(error) if error.miss() == Miss::NoAnswer => Answer::Silent,
@@ -148,11 +237,15 @@ pub(crate) async fn fetch_channel(url: &str, client: &Client) -> Answer {
 
 /// The error for a damaged file at this place.
 pub(crate) fn damage_at(place: &Place) -> Error {
-    let path = match place {
+    damage_to(&match place {
         Place::File(path) => statement_location(path),
-        Place::Channel { location, .. } => without_password(&location.to_string_lossy()).into(),
-        Place::Site(url) | Place::Mirror(url) => statement_location(without_password(url).as_ref()),
-    };
+        Place::Channel { location, .. } => location.clone(),
+        Place::Site(url) | Place::Mirror(url) => statement_location(url.as_ref()),
+    })
+}
+
+fn damage_to(file: &Path) -> Error {
+    let path = as_url(file).map_or_else(|| file.into(), |url| without_password(url).into());
     Error::Statement { path, reason: StatementError::Malformed }
 }
 
@@ -165,7 +258,7 @@ pub(crate) fn with_suffix(location: &Path, suffix: &str) -> PathBuf {
     }
 }
 
-pub(crate) fn read(path: &Path) -> Result<Answer, Error> {
+pub(crate) fn read_file(path: &Path) -> Result<Answer, Error> {
     let Some(found) = files::if_present(path.metadata()).to("read", path)? else {
         return Ok(Answer::Absent);
     };
@@ -173,8 +266,5 @@ pub(crate) fn read(path: &Path) -> Result<Answer, Error> {
     if !found.is_file() {
         return Err(io::Error::other("it is not a plain file")).to("read", path);
     }
-    let (bytes, list) = (files::read_small(path)?, servers_location(path));
-    let has_list = Statement::begins_as_withdrawal(&bytes) && list.is_file();
-    let servers = if has_list { files::read_small(&list).unwrap_or_default() } else { Vec::new() };
-    Ok(Answer::File { bytes, servers, path: path.canonicalize().ok() })
+    Ok(Answer::File { bytes: files::read_small(path)?, servers: Vec::new() })
 }

@@ -8,12 +8,12 @@ use std::time::Duration;
 use patchswarm_mirror::{LazyClient, Throttle};
 use patchswarm_net::{spare_addresses, usable_addresses};
 use patchswarm_protocol::statements::{Answer, Heard, Place};
-use patchswarm_trust::{Manifest, Origin, PatchId};
+use patchswarm_trust::{Manifest, Origin};
 use tokio::net::lookup_host;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
-use super::{damage_at, fetch, fetch_channel, read, read_beside};
+use super::{damage_at, fetch, fetch_channel, read_beside, read_file};
 use crate::workers::joined;
 
 /// How long a server, a share that hangs or a name server can hold up a question. The last may lose
@@ -26,35 +26,38 @@ const ADDRESSES_MAX: usize = 64;
 /// The machine has one request at most for each place and each name.
 pub(crate) struct Lookups {
     client: LazyClient,
-    patch: PatchId,
+    manifest: Manifest,
     running: JoinSet<Heard>,
     /// The places whose trouble has been logged.
     troubled: BTreeSet<Place>,
 }
 
 impl Lookups {
-    pub(crate) fn new(client: LazyClient, patch: PatchId) -> Self {
-        Self { client, patch, running: JoinSet::new(), troubled: BTreeSet::new() }
+    pub(crate) fn new(client: LazyClient, manifest: Manifest) -> Self {
+        Self { client, manifest, running: JoinSet::new(), troubled: BTreeSet::new() }
     }
 
     pub(crate) fn fetch(&mut self, place: Place) {
-        let (client, patch) = (self.client.clone(), self.patch);
+        let (client, manifest) = (self.client.clone(), self.manifest.clone());
         self.running.spawn(async move {
             let answer = async {
                 match place.clone() {
                     Place::File(path) => {
-                        joined(spawn_blocking(move || read_beside(&path)).await).ok()
+                        joined(spawn_blocking(move || read_beside(&path, &manifest)).await)
+                            .ok()
+                            .map(|it| it.0)
                     }
                     Place::Channel { location, is_on_the_web: false } => {
-                        joined(spawn_blocking(move || read(&location)).await).ok()
+                        joined(spawn_blocking(move || read_file(&location)).await).ok()
                     }
                     Place::Channel { location, .. } => {
                         Some(fetch_channel(location.to_str()?, client.get().await.ok()?).await)
                     }
                     Place::Site(url) | Place::Mirror(url) => {
-                        fetch(&url, patch, client.get().await.ok()?, &Throttle::default(), 1)
+                        fetch(&url, &manifest, client.get().await.ok()?, &Throttle::default(), 1)
                             .await
                             .ok()
+                            .map(|it| it.0)
                     }
                 }
             };
@@ -98,14 +101,16 @@ impl Lookups {
 
 #[cfg(test)]
 mod tests {
-    use patchswarm_trust::PeerId;
+    use patchswarm_trust::{Identity, Layout, PeerId, Terms};
 
     use super::*;
 
     /// With no brackets, `::1` is resolved as a name is, and to an IPv6 address alone.
     #[tokio::test]
     async fn an_origin_whose_name_has_only_an_ipv6_address_is_in_reach() {
-        let mut lookups = Lookups::new(LazyClient::default(), PatchId([0; 32]));
+        let (key, layout) = (Identity::from_bytes(&[1; 32]), Layout::new(1, 64).unwrap());
+        let manifest = Manifest::publish(&[0][..], layout, Terms::example(key.id()), &key).unwrap();
+        let mut lookups = Lookups::new(LazyClient::default(), manifest);
         let origin = Origin { key: PeerId([1; 32]), address: "::1:7400".into() };
         lookups.look_up(origin, ([0; 4], 0).into());
         let Heard::Addresses(_, found) = lookups.next().await else { panic!("no addresses") };

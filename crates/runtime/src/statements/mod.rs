@@ -5,7 +5,7 @@ mod asker;
 mod fetch;
 mod lookups;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use patchswarm_protocol::statements::{Place, Why};
 use patchswarm_trust::Channel;
@@ -13,20 +13,16 @@ use patchswarm_trust::Channel;
 pub use asker::Asker;
 pub(crate) use asker::Question;
 pub(crate) use fetch::{
-    FIRST_TRIES, damage_at, fetch, fetch_channel, read, read_beside, with_suffix,
+    damage_at, fetch, fetch_channel, place_of, read_beside, read_file, read_place_telling,
+    with_suffix,
 };
 pub use fetch::{
-    read_statements, read_with_servers, servers_location, statement_location, withdrawal_location,
+    read_place, read_statements, read_with_servers, servers_location, statement_location,
+    withdrawal_location,
 };
 pub(crate) use lookups::Lookups;
 
 use crate::Report;
-use crate::paths::as_url;
-
-/// The place of the manifest that is at this path or URL.
-pub(crate) fn place_of(manifest: &Path) -> Place {
-    as_url(manifest).map_or_else(|| Place::File(manifest.into()), |url| Place::Site(url.into()))
-}
 
 /// Where the manifest lies, and the user's own mirrors.
 pub(crate) fn places<'a>(
@@ -43,7 +39,7 @@ pub(crate) fn superseded(channel: Channel) -> Report {
 /// What the user is told while there is no yes.
 pub(crate) fn unconfirmed(reason: Why) -> Report {
     let cause = match reason {
-        Why::NoAnswer => "no origin or mirror answers",
+        Why::NoAnswer => "no origin answers, nor any other server that may confirm it",
         Why::NotCurrent => "no origin answers, and no mirror has the publisher's statement",
         Why::Cached => {
             "no origin answers, and a cache on the way gives only an old copy of the publisher's \
@@ -52,7 +48,7 @@ pub(crate) fn unconfirmed(reason: Why) -> Report {
         Why::Damaged => "no origin answers, and a copy of the publisher's statement is damaged",
         Why::OriginUnsure => "an origin answers, but cannot tell yet",
         Why::NotServed => "an origin answers that it does not serve this release, or not yet",
-        Why::StaleChannel => "an origin has another state of the channel, which has not come yet",
+        Why::StaleChannel => "the channel may have changed, and its newest state cannot be had",
         Why::Expired => "the channel has expired, and no renewal of it has come",
         Why::Superseded => "the channel names another release",
     };

@@ -19,6 +19,9 @@ pub(super) const FOLDER: u8 = 2;
 pub(super) const RELEASE: u8 = 3;
 pub(super) const OBJECTS: u8 = 4;
 
+/// The tag of the addition that sets [`Terms::web_confirms`]. It has no value.
+const WEB_CONFIRMS: u32 = 4;
+
 /// Twice what the longest lists of origins and mirrors take.
 pub(super) const BODY_LEN_MAX: usize = 48 << 10;
 
@@ -26,7 +29,7 @@ pub(super) const BODY_LEN_MAX: usize = 48 << 10;
 pub type Salt = [u8; 16];
 
 /// Tagged fields that later programs may add to a format. A reader refuses a tag that it does not
-/// know, since it may change what the rest means. The only one is a [`Deadline`]'s.
+/// know, since it may change what the rest means. They are a [`Deadline`], and [`Terms::web_confirms`].
 pub type Additions<'a> = Vec<(u32, &'a [u8])>;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,7 +72,8 @@ impl Body {
     /// What the publisher signs.
     pub(super) fn message(&self, salt: Salt, kind: u8, contents: &[u8]) -> Message {
         let deadline = self.terms.deadline.map(|it| postcard::to_stdvec(&it).expect("plain data"));
-        let additions = Additions::from_iter(deadline.as_deref().map(|it| (Deadline::TAG, it)));
+        let mut additions = Additions::from_iter(deadline.as_deref().map(|it| (Deadline::TAG, it)));
+        additions.extend(self.terms.web_confirms.then_some((WEB_CONFIRMS, &[][..])));
         let signed = postcard::to_stdvec(&(self, salt, additions, kind, contents));
         Message::manifest(&signed.expect("a body is plain data"))
     }
@@ -87,6 +91,7 @@ impl From<FirstBody> for Body {
             key_interval,
             max_skew,
             deadline: None,
+            web_confirms: false,
         };
         Self { version, publisher, size, block_len, file_hash, terms, spare_origins: Vec::new() }
     }
@@ -125,7 +130,9 @@ impl Signed {
         let signature = Signature(*tail.first_chunk().ok_or(ManifestError::Malformed)?);
         let message = Message::manifest(&file[MANIFEST_LABEL.len()..end]);
         body.publisher.verify(&message, &signature).map_err(|_| ManifestError::Signature)?;
-        body.terms.deadline = match additions[..] {
+        let others = additions.strip_suffix(&[(WEB_CONFIRMS, &[][..])]);
+        body.terms.web_confirms = others.is_some();
+        body.terms.deadline = match *others.unwrap_or(&additions) {
             [] => None,
             [(Deadline::TAG, deadline)] => Some(take(deadline)?.0),
             _ => return Err(ManifestError::Newer),

@@ -70,6 +70,11 @@ pub(crate) trait Supply {
     /// Waits for a yes: that the release is not withdrawn at this moment. Fails if it is.
     fn clearance(&mut self) -> Result<Cleared, Error>;
 
+    /// For a game that seems up to date. Fails if an origin in reach knows better, and needs none.
+    fn ensure_current(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// Stops fetching and serving, and lets go of `output`.
     fn end(&mut self);
 }

@@ -56,7 +56,7 @@ impl Job<'_> {
             matches!(&self.record.state, State::Holds(it) if it.version.release == id);
         let mut look = || {
             let leave = match is_installed && changes.paths().next().is_none() {
-                true => Leave(Ground::Installed),
+                true => supply.ensure_current().map(|()| Leave(Ground::Installed))?,
                 false => self.leave_to_change(finding, supply)?,
             };
             self.heed_withdrawal(finding, supply)?;

@@ -80,6 +80,7 @@ impl Launch {
             key_interval: Duration::from_secs(1),
             max_skew: Duration::from_millis(500),
             deadline: None,
+            web_confirms: false,
         };
         let layout = Layout::new(plan.patch_bytes, BLOCK_LEN).unwrap();
         let manifest = Manifest::publish(&patch[..], layout, terms, &identity(101)).unwrap();

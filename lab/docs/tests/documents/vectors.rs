@@ -46,6 +46,7 @@ impl Launch {
             key_interval: Duration::from_secs(5),
             max_skew: Duration::from_millis(500),
             deadline: None,
+            web_confirms: false,
         };
         let layout = Layout::new(4096, 64).unwrap();
         let manifest = Manifest::publish(&patch[..], layout, terms, &studio).unwrap();

@@ -119,5 +119,5 @@ impl Host {
 }
 
 fn file_of(statement: &Statement) -> Answer {
-    Answer::File { bytes: Statement::to_file([statement]), servers: Vec::new(), path: None }
+    Answer::File { bytes: Statement::to_file([statement]), servers: Vec::new() }
 }

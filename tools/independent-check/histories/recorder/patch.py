@@ -46,7 +46,7 @@ class Patch:
             self.source.write_bytes(whole)
         truth = tree(self.source)
         if self.kind == "release":
-            await launch.command("release", work / "new", "--from", work / "old", "--level", "1", *terms)
+            await launch.command("release", work / "new", "--from", work / "old", "--level", "1", "--web-confirms", *terms)
             # A copy, since `amend` and `withdraw` write to the folder beside the key, and a wiped source must not find their word.
             self.source, manifest = shutil.copytree(self.keys / "public", work / "public"), work / "public/release.manifest"
             whole = Manifest(manifest.read_bytes()).joined(self.source)

@@ -104,10 +104,19 @@ impl Launch {
             key_interval: INTERVAL,
             max_skew: INTERVAL / 2,
             deadline: None,
+            web_confirms: false,
         };
         let layout = Layout::new(size as u64, block_len).unwrap();
         let manifest = Manifest::publish(&bytes[..], layout, terms, &identity(PUBLISHER)).unwrap();
         Self { manifest: Arc::new(manifest), bytes: bytes.into() }
+    }
+
+    /// The same patch, which a place on the web may confirm.
+    pub(crate) fn confirmed_by_the_web(self) -> Self {
+        let terms = Terms { web_confirms: true, ..self.manifest.terms().clone() };
+        let (layout, key) = (self.manifest.layout().clone(), identity(PUBLISHER));
+        let manifest = Manifest::publish(&self.bytes[..], layout, terms, &key).unwrap();
+        Self { manifest: Arc::new(manifest), ..self }
     }
 
     pub(crate) fn generations(&self) -> u32 {
