@@ -59,6 +59,7 @@ mod paths;
 mod peer;
 pub mod places;
 mod platform;
+mod read_place;
 mod record;
 mod report;
 mod seeder_list;
@@ -91,6 +92,7 @@ pub use patchswarm_protocol::statements::{Act, Cleared, Exchange, Why as Unconfi
 pub use patchswarm_trust::{Manifest, PeerId, Ticket};
 pub use paths::is_url;
 pub use peer::Peer;
+pub use read_place::read_place;
 pub use report::{Ending, Report, Status, Tell, serialize_path};
 pub use seeder_list::seeder_list_location;
 pub use stall::Stall;
@@ -99,7 +101,7 @@ pub use state::{
     share_identity,
 };
 pub use statements::{
-    Asker, read_place, read_statements, read_with_servers, servers_location, statement_location,
+    Asker, read_statements, read_with_servers, servers_location, statement_location,
     withdrawal_location,
 };
 pub use totals::Totals;

@@ -9,8 +9,8 @@ use patchswarm_trust::{Channel, ChannelError, Listed, Manifest, PeerId, Via, Web
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
 use crate::paths::{as_url, is_url};
+use crate::read_place::read_place_telling;
 use crate::seeder_list::with_list;
-use crate::statements::read_place_telling;
 use crate::web::{failure_at, on_the_web};
 use crate::{Controls, Error, Tell};
 

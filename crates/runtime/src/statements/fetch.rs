@@ -8,17 +8,13 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use patchswarm_mirror::{Client, FetchError, Miss, Throttle, Wanted, without_password};
-use patchswarm_protocol::statements::{Answer, Place, Reading};
+use patchswarm_protocol::statements::{Answer, Place};
 use patchswarm_trust::{Change, Channel, Manifest, PatchId, Statement, StatementError, WebUrl};
 use tokio::time::timeout;
 
+use crate::Error;
 use crate::files::{self, FileContext};
 use crate::paths::as_url;
-use crate::web::on_the_web;
-use crate::{Controls, Error, Tell};
-
-/// Before a command begins. Later the protocol decides when to ask again.
-const FIRST_TRIES: u32 = 8;
 
 /// The list of servers only says where they are, so it is not worth a long wait.
 const SERVERS_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -63,33 +59,6 @@ pub fn read_with_servers(path: PathBuf) -> Result<Vec<Statement>, Error> {
         statements.extend(read_statements(list).unwrap_or_default());
     }
     Ok(statements)
-}
-
-/// What a player would find beside this path or URL of a manifest, or of the patch on a mirror. An
-/// error, as for a damaged file, means that it is not known.
-/// Blocks, and gives up once `controls` are stopped.
-pub fn read_place(
-    beside: &Path,
-    manifest: &Manifest,
-    controls: &Controls,
-) -> Result<Reading, Error> {
-    read_place_telling(beside, manifest, controls, &drop)
-}
-
-pub(crate) fn read_place_telling(
-    beside: &Path,
-    manifest: &Manifest,
-    controls: &Controls,
-    tell: Tell,
-) -> Result<Reading, Error> {
-    let (answer, file) = match as_url(beside) {
-        None => read_beside(beside, manifest)?,
-        Some(url) => on_the_web(url, controls, tell, async |client, throttle| {
-            fetch(url, manifest, client, throttle, FIRST_TRIES).await
-        })?,
-    };
-    let reading = answer.read(manifest, &place_of(beside), crate::unix_ms());
-    if reading.meaning.is_damaged() { Err(damage_to(&file)) } else { Ok(reading) }
 }
 
 /// The place of the manifest that is at this path or URL.
@@ -244,7 +213,7 @@ pub(crate) fn damage_at(place: &Place) -> Error {
     })
 }
 
-fn damage_to(file: &Path) -> Error {
+pub(crate) fn damage_to(file: &Path) -> Error {
     let path = as_url(file).map_or_else(|| file.into(), |url| without_password(url).into());
     Error::Statement { path, reason: StatementError::Malformed }
 }

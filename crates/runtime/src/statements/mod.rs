@@ -13,12 +13,10 @@ use patchswarm_trust::Channel;
 pub use asker::Asker;
 pub(crate) use asker::Question;
 pub(crate) use fetch::{
-    damage_at, fetch, fetch_channel, place_of, read_beside, read_file, read_place_telling,
-    with_suffix,
+    damage_at, damage_to, fetch, fetch_channel, place_of, read_beside, read_file, with_suffix,
 };
 pub use fetch::{
-    read_place, read_statements, read_with_servers, servers_location, statement_location,
-    withdrawal_location,
+    read_statements, read_with_servers, servers_location, statement_location, withdrawal_location,
 };
 pub(crate) use lookups::Lookups;
 
