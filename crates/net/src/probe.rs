@@ -43,7 +43,7 @@ pub(crate) async fn probe(host: &Host, swarm: usize, key: [u8; 32], at: SocketAd
     let by_udp = || async { timeout(PROBE_MAX, shake_hands(host, swarm, key, at)).await.ok()? };
     let by_tcp = async {
         let asked_at = Instant::now();
-        let owner = timeout(PROBE_MAX, knock(at)).await.ok()??;
+        let owner = knock(at).await?;
         Some((owner, asked_at.elapsed()))
     };
     match tokio::join!(by_udp(), by_tcp) {

@@ -15,6 +15,6 @@ mod wire;
 
 pub(crate) use self::{
     client::Clients,
-    knock::{Owner, knock},
+    knock::{Owner, ROUND_TRIP_MAX, knock},
     server::Server,
 };

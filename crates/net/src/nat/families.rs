@@ -12,15 +12,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::{task::JoinSet, time::timeout};
+use tokio::task::JoinSet;
 
 use super::surroundings::{spare_addresses, usable_addresses};
 use crate::relay::knock;
 
 /// From one trial to the next, while the origin is silent or is spoken to over IPv6.
 const TRIAL_PAUSE: Duration = Duration::from_secs(30);
-/// The addresses of each family that a trial calls, and how long they have to answer.
-const CALLS_MAX: (usize, Duration) = (8, Duration::from_millis(2500));
+/// The addresses of each family that a trial calls.
+const CALLS_MAX: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Family {
@@ -59,10 +59,9 @@ impl Family {
 }
 
 async fn any_answers(addresses: &[SocketAddr]) -> bool {
-    let call = |&at| timeout(CALLS_MAX.1, knock(at));
-    let mut calls: JoinSet<_> = addresses.iter().take(CALLS_MAX.0).map(call).collect();
+    let mut calls: JoinSet<_> = addresses.iter().take(CALLS_MAX).copied().map(knock).collect();
     while let Some(answer) = calls.join_next().await {
-        if matches!(answer, Ok(Ok(Some(_)))) {
+        if matches!(answer, Ok(Some(_))) {
             return true;
         }
     }

@@ -15,15 +15,13 @@ use super::{
 };
 use crate::{
     path::{Key, Path},
-    relay::{Owner, knock},
+    relay::{Owner, ROUND_TRIP_MAX, knock},
 };
 
 /// UDP gets this long to answer first.
 const UDP_HEAD_START: Duration = Duration::from_millis(300);
-/// Two round trips to find the port's owner, two to open the tunnel and one for the echo, by satellite.
-const OPENING_MAX: Duration = Duration::from_secs(5);
-/// The same if the port does not answer by TCP, as no player's does.
-const UDP_ONLY_MAX: Duration = Duration::from_millis(2500);
+/// Two round trips to open the tunnel, and one for the echo.
+const OPENING_MAX: Duration = ROUND_TRIP_MAX.saturating_mul(3);
 
 /// Probes a public peer by TCP, and perhaps by UDP. Returns the path that answers first.
 pub(super) async fn race(
@@ -38,18 +36,18 @@ pub(super) async fn race(
         if tries_udp {
             sleep(UDP_HEAD_START).await;
         }
-        let give_up = sleep(UDP_ONLY_MAX);
+        // UDP keeps its time even if the port refuses TCP at once, as a player's does.
+        let give_up = sleep(ROUND_TRIP_MAX);
         match ask_owner(peer, at).await {
-            Some(_) => match repeat(nat, &[Path::Tunnel(at)], &probe).await {},
+            Some(_) => _ = timeout(OPENING_MAX, repeat(nat, &[Path::Tunnel(at)], &probe)).await,
             _ => give_up.await,
         }
-        None
     };
     let by_udp = Vec::from_iter(tries_udp.then(|| Path::udp(at)));
     tokio::select! {
-        Ok(Some(Heard::Path(path))) = timeout(OPENING_MAX, attempt.hear()) => Some(path),
+        Some(Heard::Path(path)) = attempt.hear() => Some(path),
         never = repeat(nat, &by_udp, &probe) => match never {},
-        ended = timeout(OPENING_MAX, by_tcp) => ended.ok().flatten(),
+        () = by_tcp => None,
     }
 }
 
@@ -71,6 +69,5 @@ pub(crate) async fn open_tunnel(nat: &Arc<Nat>, peer: Key, at: SocketAddr) -> Op
 /// A tunnel is kept open for a minute. The address may be gossip, and a stranger's, so we first ask
 /// once whose port it is.
 pub(super) async fn ask_owner(peer: Key, at: SocketAddr) -> Option<Owner> {
-    let owner = timeout(UDP_ONLY_MAX, knock(at)).await.ok()?;
-    owner.filter(|owner| owner.key == Some(peer) && !owner.is_other_version)
+    knock(at).await.filter(|owner| owner.key == Some(peer) && !owner.is_other_version)
 }

@@ -26,6 +26,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
+    knock::ROUND_TRIP_MAX,
     ledger::{Backlog, Ledger, Queue},
     wire::{self, FRAME_MAX, PING, SWITCHING, Wish},
 };
@@ -39,8 +40,8 @@ use crate::{
 const CONNECTIONS_MAX: NonZero<usize> = NonZero::new(96).unwrap();
 /// A connection closes once we have had nothing to send on it for between one and two of these.
 const IDLE_MAX: Duration = Duration::from_secs(30);
-/// Three round trips by satellite, and a lost packet.
-const OPENING_MAX: Duration = Duration::from_secs(5);
+/// To connect, and to have the request answered.
+const OPENING_MAX: Duration = ROUND_TRIP_MAX.saturating_mul(2);
 /// The pause before a connection is opened again.
 const REOPEN_PAUSE: Duration = Duration::from_millis(500);
 /// After so long with nothing read we send a ping. A path can die without a word.

@@ -36,9 +36,8 @@ const SERVICES: [&str; 3] = [
     "urn:schemas-upnp-org:service:WANIPConnection:1",
     "urn:schemas-upnp-org:service:WANPPPConnection:1",
 ];
-/// The codes of the errors that we can do something about.
+/// The code of the only error that we can do something about.
 const PORT_TAKEN: &str = "718";
-const ONLY_PERMANENT_LEASES: &str = "725";
 const TRIES_MAX: usize = 4;
 
 /// The part of a router that forwards ports.
@@ -144,13 +143,14 @@ fn texts<'a>(document: &'a [u8], name: &'a str) -> impl Iterator<Item = String> 
 
 impl Service {
     /// Returns the outside address and port, which is another if the `wanted` one is taken.
+    /// A router that has only permanent leases gives none, since a crash would leave the port open for good.
     pub(super) async fn forward(
         &self,
         inside: SocketAddrV4,
         mut wanted: u16,
         lease: Duration,
     ) -> Option<SocketAddrV4> {
-        let mut lease_s = lease.as_secs();
+        let lease_s = lease.as_secs();
         for _ in 0..TRIES_MAX {
             let arguments = format!(
                 "{}<NewInternalPort>{}</NewInternalPort><NewInternalClient>{}</NewInternalClient>\
@@ -169,7 +169,6 @@ impl Service {
                     return Some(SocketAddrV4::new(outside, wanted));
                 }
                 Some(PORT_TAKEN) => wanted = rand::random_range(32_768..=u16::MAX),
-                Some(ONLY_PERMANENT_LEASES) => lease_s = 0,
                 _ => break,
             }
         }

@@ -176,11 +176,18 @@ async fn a_device_cannot_send_us_to_another() {
 }
 
 #[tokio::test]
-async fn a_router_whose_port_is_taken_and_that_has_no_leases_gives_a_port_renews_it_and_takes_it_back()
- {
-    let device = Device::new("127.0.0.1", ROUTER, |call| match call {
-        _ if call.contains("<NewExternalPort>7000<") => Some(718),
-        _ => call.contains("<NewLeaseDuration>7200<").then_some(725),
+async fn a_router_that_has_only_permanent_leases_is_asked_for_none() {
+    let device = Device::new("127.0.0.1", ROUTER, |call| {
+        call.contains("<NewLeaseDuration>7200<").then_some(725)
+    });
+    assert!(device.router.ask(Protocol::Upnp).await.is_none());
+    assert_eq!(device.requests.try_iter().filter(|it| it.contains("#AddPortMapping")).count(), 1);
+}
+
+#[tokio::test]
+async fn a_router_whose_port_is_taken_gives_another_renews_it_and_takes_it_back() {
+    let device = Device::new("127.0.0.1", ROUTER, |call| {
+        call.contains("<NewExternalPort>7000<").then_some(718)
     });
     let lease = device.router.ask(Protocol::Upnp).await.unwrap();
     let (outside, renewed) = (lease.outside, device.router.renew(&lease).await.unwrap());

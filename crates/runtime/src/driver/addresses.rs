@@ -38,11 +38,7 @@ impl Dials {
 
 /// Those that this network uses. Looked up at every dial, since the studio may move an origin.
 pub(super) async fn addresses_of(origin: &Origin, network: &Network) -> Vec<SocketAddr> {
-    network.choose_addresses(&origin.address, resolve(origin).await)
-}
-
-async fn resolve(origin: &Origin) -> Vec<SocketAddr> {
-    tokio::net::lookup_host(&origin.address).await.into_iter().flatten().collect()
+    network.choose_addresses(&origin.address, patchswarm_net::look_up(&origin.address).await)
 }
 
 /// A name may have dead addresses beside a live one, so dials take them in `turn`.

@@ -9,7 +9,6 @@ use patchswarm_mirror::{LazyClient, Throttle};
 use patchswarm_net::{spare_addresses, usable_addresses};
 use patchswarm_protocol::statements::{Answer, Heard, Place};
 use patchswarm_trust::{Manifest, Origin};
-use tokio::net::lookup_host;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
@@ -69,8 +68,8 @@ impl Lookups {
     /// Finds all the addresses that a socket at `local` can reach.
     pub(crate) fn look_up(&mut self, origin: Origin, local: SocketAddr) {
         self.running.spawn(async move {
-            let found = timeout(WAIT_MAX, lookup_host(origin.address.clone())).await;
-            let found = Vec::from_iter(found.into_iter().flatten().flatten());
+            let found = timeout(WAIT_MAX, patchswarm_net::look_up(&origin.address)).await;
+            let found = found.unwrap_or_default();
             let spare = spare_addresses(&found, local);
             let all = usable_addresses(found, local).into_iter().chain(spare);
             Heard::Addresses(origin, all.take(ADDRESSES_MAX).collect())

@@ -2,11 +2,12 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use tokio::{net::lookup_host, time::timeout_at};
+use tokio::time::timeout_at;
 
 use super::Introducer;
 use crate::{
     locks::lock,
+    names::look_up,
     nat::{
         Nat,
         sending::{send, send_call},
@@ -71,7 +72,7 @@ async fn address_of(nat: &Nat, id: Introducer) -> Option<SocketAddr> {
     if let Some((address, _)) = known.filter(|(_, found_at)| found_at.elapsed() < LOOKUP_LIFE) {
         return Some(address);
     }
-    let found: Vec<_> = lookup_host(&name).await.into_iter().flatten().collect();
+    let found = look_up(&name).await;
     let mut state = lock(state);
     let entry = state.entry(id).filter(|entry| entry.name == name)?;
     // Another request may have looked it up meanwhile.

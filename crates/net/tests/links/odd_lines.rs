@@ -1,0 +1,110 @@
+//! Lines that are very long, throttled or private. Host 1 is the origin.
+
+use std::time::{Duration, Instant};
+
+use patchswarm_net::{Address, Config, Event, Lane, RelayService};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    internet::{Internet, Nat, PORT, public},
+    nat::{at_origin, is_direct, member, origin, player, serving},
+    peer::{PATIENCE, pattern},
+    router::Router,
+};
+
+fn drop_incoming_udp(internet: &Internet, which: &str) {
+    let chain = format!("type filter hook input priority 0; meta l4proto udp {which} drop;");
+    internet.at_edge(3, &format!("nft 'table ip office {{ chain in {{ {chain} }}; }}'"));
+}
+
+#[tokio::test]
+async fn a_player_without_udp_links_over_a_round_trip_of_a_second_and_a_half() {
+    let router = Router::new(Duration::from_millis(1500));
+    let Some(mut internet) = Internet::routed(router) else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    internet.add(3, Nat::None);
+    drop_incoming_udp(&internet, "");
+    let (mut player, _player_power) = internet.start_beside(3, PORT, member(3)).await;
+    player.network.dial(origin.network.id(), at_origin());
+    let link = player.linked().await;
+    player.network.send(link, Lane::Control, pattern(100));
+    assert_eq!(origin.frame().await, (Lane::Control, pattern(100)));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the player stays on UDP")]
+async fn a_player_whose_udp_is_throttled_to_a_trickle_turns_to_tcp() {
+    let router = Router::new(Duration::from_millis(20));
+    let mut internet = Internet::routed(router).expect("known issue: the player stays on UDP");
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut player, _player_power) = internet.start(3, Nat::None, member(3)).await;
+    drop_incoming_udp(&internet, "limit rate over 20/second burst 50 packets");
+    let turns_to_tcp = async {
+        loop {
+            player.network.dial(origin.network.id(), at_origin());
+            let has_ended =
+                |it: &Event| matches!(it, Event::Linked { .. } | Event::DialFailed { .. });
+            let Event::Linked { link, .. } = player.wait(|it| Some(it).filter(has_ended)).await
+            else {
+                continue;
+            };
+            if !is_direct(&player, link) {
+                break;
+            }
+            let theirs = origin.linked().await;
+            (0..100).for_each(|_| origin.network.send(theirs, Lane::Bulk, pattern(16_000)));
+            player.expect(Event::Closed { link }).await;
+        }
+    };
+    assert!(
+        timeout(PATIENCE * 3 / 4, turns_to_tcp).await.is_ok(),
+        "known issue: the player stays on UDP"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the seeder is relayed")]
+async fn a_public_seeder_that_calls_the_origin_on_a_private_network_links_directly() {
+    let mut internet = Internet::new().expect("known issue: the seeder is relayed");
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (player, address, _player_power) = player(&mut internet, 4, Nat::Cone, &mut origin).await;
+    internet.add(3, Nat::None);
+    for host in [1, 3] {
+        internet.at_edge(host, &format!("ip addr add 172.16.0.{host}/24 dev wan"));
+    }
+    internet.at_edge(4, "ip route add blackhole 172.16.0.0/24");
+    let serve_relay = serving(true).map(|it| RelayService { is_origin: false, ..it });
+    let config = Config { relays: vec![format!("172.16.0.1:{PORT}")], serve_relay, ..member(3) };
+    let (mut seeder, _seeder_power) = internet.start_beside(3, PORT, config).await;
+    seeder.network.dial(player.network.id(), address);
+    let link = seeder.linked().await;
+    assert!(is_direct(&seeder, link), "known issue: the seeder is relayed");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the limit is passed")]
+async fn acknowledgements_keep_to_the_least_upload_limit() {
+    const LIMIT: u64 = 32_000;
+    let router = Router::new(Duration::from_millis(20));
+    let mut internet = Internet::routed(router.clone()).expect("known issue: the limit is passed");
+    let alone = |number| Config { relays: Vec::new(), ..member(number) };
+    let ((mut player, _power), mut senders) =
+        (internet.start(3, Nat::None, alone(3)).await, vec![]);
+    for host in 4..16 {
+        let (mut sender, power) = internet.start(host, Nat::None, alone(host)).await;
+        let address = Address { direct: public(host).parse().ok(), home: None };
+        player.network.dial(sender.network.id(), address);
+        player.linked().await;
+        senders.push((sender.linked().await, sender, power));
+    }
+    player.network.set_limits(Some(LIMIT), None);
+    let (start, _) = (Instant::now(), router.take_log());
+    for _ in 0..200 {
+        senders.iter().for_each(|(link, it, _)| it.network.send(*link, Lane::Bulk, pattern(4000)));
+        while player.events.try_recv().is_some() {}
+        sleep(Duration::from_millis(50)).await;
+    }
+    let sent: usize = router.take_log().iter().filter(|it| it.from == 3).map(|it| it.len).sum();
+    let share = (8 * sent) as f64 / start.elapsed().as_secs_f64() / LIMIT as f64;
+    assert!(share < 1.3, "known issue: the limit is passed {share:.1} times over");
+}
