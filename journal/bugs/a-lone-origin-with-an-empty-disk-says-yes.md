@@ -1,4 +1,4 @@
-# A lone origin with an empty disk says yes to a withdrawn release
+# A lone origin with an old disk says yes to a withdrawn release
 
 Found as new. Severity S1. Partly mended.
 
@@ -14,8 +14,11 @@ The tests are `a_lone_origin_with_an_empty_disk_says_no_yes_once_its_channel_has
 
 **Cost.** A channel that nobody renews stops all updates.
 
-**Why the rest cannot be mended.** An origin's first start and its start on a new disk have the same command, the same files and the same answers from the network. The first must say yes, so the second does.
-Only the time differs, and going by that is an expiry. An option that vouched for a first start would end up in the script that makes both.
+An origin with an empty disk now [waits until somebody vouches](an-origin-with-an-empty-disk-says-yes.md). Three cases are left.
 
-**Still open.** An origin that has missed a withdrawal, or has lost its whole disk, says yes if no other origin, seeder or mirror that it reaches knows of it. If the origin or the player follows a channel, that ends when the channel expires. Put the statement's file beside its manifest.
-The expected failure is `a_lone_origin_with_an_empty_disk_and_nobody_to_ask_says_no_yes`.
+- **An old disk,** or an old copy of the folder that `release` wrote. That start has the same files and the same answers from the network as a plain restart. No fix is possible while an origin may restart with the studio out of reach.
+- **An empty disk under a stale channel,** if the web that the origin itself reads has lost the withdrawal too. A fix is possible: followers could wait for a vouch as well. Every first deployment, and every new disk of a lone origin, would then need the publisher's key. It has not been built.
+- **`get`** needs no yes, so it saves a withdrawn patch from such an origin, as from any peer that has not heard.
+
+**Still open.** An origin that is restored from a backup, or whose new disk follows a stale copy of its channel, says yes to a release that was withdrawn meanwhile, if no other origin, seeder or web server that it reaches knows of that. Under a channel, that ends when the channel expires. Run `withdraw` again.
+The expected failures are `a_lone_origin_that_is_restored_from_a_backup_says_no_yes` and, for `get`, `a_lone_origin_with_an_empty_disk_and_nobody_to_ask_says_no_yes`.

@@ -175,7 +175,9 @@ impl OriginArgs {
         let (key, relay_limit) = self.key_and_relay_limit()?;
         let part = Part::Origin { key: key.into(), path: path.into(), repair: *repair };
         let first = peer.options(manifest, part, &self.key, ".state", controls)?;
-        self.source.with_others(Options { relay_limit, ..first })
+        let mut all = self.source.with_others(Options { relay_limit, ..first })?;
+        all.iter_mut().try_for_each(|it| crate::new_origin::catch_up_or_wait(it, &self.key))?;
+        Ok(all)
     }
 
     pub(crate) fn key_and_relay_limit(&self) -> Result<(Identity, u64), Error> {
@@ -280,6 +282,7 @@ impl PeerArgs {
             listen: self.listen,
             host: None,
             is_replaced: false,
+            awaits_vouch: false,
             ticket: self.ticket.as_deref().map(files::read_ticket).transpose()?,
             limits: self.limits(),
             map_port: self.map_port,

@@ -14,6 +14,7 @@ use crate::seeder_list::ListSeedersArgs;
 use crate::statements::{AmendArgs, WithdrawArgs};
 use crate::unlock::UnlockArgs;
 use crate::update::{InstalledArgs, StatusArgs, UpdateArgs, VerifyArgs};
+use crate::vouch::VouchArgs;
 
 /// Delivers game updates, or any file or folder, through a swarm that checks every block and expels those who forge them.
 #[derive(Debug, Parser)]
@@ -55,6 +56,8 @@ pub(crate) enum Command {
     Amend(AmendArgs),
     /// Stop everyone from fetching or serving a patch, for good; nothing is deleted
     Withdraw(WithdrawArgs),
+    /// Tell origins that are new to a release, and follow no channel, that it is not withdrawn
+    Vouch(VouchArgs),
     /// Print the peer key of a state folder, making one if need be
     Identity {
         /// The state folder

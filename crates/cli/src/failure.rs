@@ -44,6 +44,8 @@ pub(crate) enum Failure {
     NotAnIssuer(PathBuf),
     #[error("{0} did not sign this manifest; use the publisher.key that was written with it")]
     NotThePublisher(PathBuf),
+    #[error("these origins have not confirmed: {0}; run this again once they serve the release")]
+    NotVouched(String),
     #[error("{path} convicts nobody: {reason}")]
     Proof { path: PathBuf, reason: ProofError },
     #[error("cannot serve HTTP on {address}: {reason}; choose another address with --http")]
@@ -165,7 +167,7 @@ impl Failure {
             Self::NotAnIssuer(_) | Self::NotThePublisher(_) => Code::Credentials,
             Self::NotTheUnlockKey(_) => Code::Credentials,
             Self::WouldOverwrite(_) => Code::Conflict,
-            Self::Http { .. } => Code::Network,
+            Self::Http { .. } | Self::NotVouched(_) => Code::Network,
             Self::Statement(_) | Self::NoSuchServer(_) => Code::Usage,
             Self::OriginKeyTaken(_) | Self::Outranked | Self::ReplacedAnother => Code::Conflict,
             Self::NobodyTold(_)

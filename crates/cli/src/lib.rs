@@ -13,6 +13,7 @@ mod failure;
 mod follow;
 mod http;
 mod log;
+mod new_origin;
 mod offline;
 mod orders;
 mod outlet;
@@ -27,6 +28,7 @@ mod statement_files;
 mod statements;
 mod unlock;
 mod update;
+mod vouch;
 
 use std::process::ExitCode;
 
@@ -98,6 +100,7 @@ impl Cli {
         let result = match self.command {
             Command::Publish(args) => publish::publish(&args),
             Command::Withdraw(args) => statements::withdraw(args),
+            Command::Vouch(args) => vouch::vouch(&args),
             Command::Amend(args) => statements::amend(args),
             Command::Origin(args) if args.source.store.is_some() => {
                 follow::run(&args.source, Some(&args), voice)

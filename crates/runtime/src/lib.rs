@@ -76,7 +76,7 @@ pub use code::Code;
 pub use controls::{Controls, on_stop_signal};
 pub use copying::copy_patch;
 pub use driver::backlog::Backlog;
-pub use driver::{ask_without_a_peer, exchange_statements, report_failure};
+pub use driver::{ask_without_a_peer, exchange_statements, report_failure, vouch_for};
 pub use error::Error;
 pub use host::Host;
 pub use location::{

@@ -43,6 +43,9 @@ pub struct Options {
     pub host: Option<Host>,
     /// For an origin: its server has been given a later release of the same game too. Players are told so.
     pub is_replaced: bool,
+    /// For an origin: it says no yes until the [publisher](crate::vouch_for) or another origin has vouched for
+    /// the patch, in this run or an earlier one. Set it unless a withdrawal would lie beside the manifest.
+    pub awaits_vouch: bool,
     /// Needed by all but origins, unless the patch is open.
     pub ticket: Option<Ticket>,
     /// The rates to start with.
@@ -160,6 +163,7 @@ impl Options {
             listen: None,
             host: None,
             is_replaced: false,
+            awaits_vouch: false,
             ticket: None,
             limits: Limits::default(),
             map_port: false,

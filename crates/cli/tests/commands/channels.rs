@@ -412,6 +412,8 @@ fn nor_are_they_if_the_channel_expires_during_the_download() {
     fs::create_dir(launch.path("cache")).unwrap();
     [LIVE, "r1"].iter().for_each(|it| copy(&launch, it, &format!("cache/{it}")));
     withdraw(&launch, 1);
+    // Or the origin would find the withdrawal beside its key.
+    fs::rename(launch.path("r1/public"), launch.path("elsewhere")).unwrap();
     launch.write("shift", [0; 16]);
     let url = format!("{}/cache/{LIVE}", site(&launch));
     let mut player = update(&launch, &url, "--clock-shift shift --ask-for 1s --unconfirmed");

@@ -21,14 +21,19 @@ fn released(options: &str) -> Launch {
     updates::released(&format!("{options} --web-confirms"))
 }
 
-/// It has the manifest and the payloads in a folder of its own, and no statement.
+/// It has a copy of the studio's folder, with no statement.
 pub(crate) fn origin_apart(launch: &Launch, index: u8, port: u16) -> Process {
     let folder = format!("server-{index}/public");
     fs::create_dir_all(launch.path(&folder)).unwrap();
     for name in ["release.manifest", "objects"] {
         launch.copy(&format!("pub2/public/{name}"), &format!("{folder}/{name}"));
     }
-    let line = format!("origin {folder}/release.manifest {folder} --key pub2/origin-{index}.key");
+    for name in ["admission.key".into(), format!("origin-{index}.key")] {
+        launch.copy(&format!("pub2/{name}"), &format!("server-{index}/{name}"));
+    }
+    let line = format!(
+        "origin {folder}/release.manifest {folder} --key server-{index}/origin-{index}.key"
+    );
     let options =
         format!("--state server-{index}/state --no-http --json --listen 127.0.0.1:{port}");
     let mut origin = Process::spawn(launch.command(&format!("{line} {options}")));

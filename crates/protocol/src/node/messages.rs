@@ -131,8 +131,8 @@ impl Node {
             Message::LackProofs(names) => proofs.refused(cx, link, &names),
             Message::Proof(proof) | Message::UrgentProof(proof) => self.on_proof(link, *proof),
 
-            Message::Statement(_) | Message::Receipt | Message::Channel(_) | Message::NotServed => {
-            }
+            Message::Statement(_) | Message::Receipt | Message::Vouch => {}
+            Message::Channel(_) | Message::NotServed => {}
             Message::Survey(survey) => self.on_survey(link, survey),
             Message::Answer(answer) => self.surveys.answered(cx, link, *answer),
             Message::Failed(failure) => self.surveys.failed(cx, neighbour.role, &failure),

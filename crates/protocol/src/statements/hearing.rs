@@ -180,7 +180,10 @@ impl Statements {
         else {
             return true;
         };
-        let untold = peers.iter().filter(|it| !exchange.is_done_with(brought, &it.key));
+        let untold = peers.iter().filter(|it| match self.vouching.is_offered {
+            true => !exchange.informed.contains(&it.key),
+            false => !exchange.is_done_with(brought, &it.key),
+        });
         let wanted = Vec::from_iter(untold.map(|it| (Target::Named(it.clone()), ORIGINS_TIME)));
         let is_linked = |peer: &_| self.links.is_linked(peer, Time::ZERO);
         let mut has_ended = hearing.calls.step(&mut self.cx, &wanted, PUBLISHERS_GAP, is_linked);

@@ -35,6 +35,8 @@ pub enum Heard {
     Channels(Vec<Channel>),
     /// For an origin: its server has been given a later release of the same game too.
     Replaced,
+    /// For an origin, before any link: its disk is new to the patch. It says no yes until [`Order::Vouched`].
+    AwaitsVouch,
     /// The mirror with this URL has supplied part of the patch.
     Used(String),
     /// For each [`Order::LookUp`], within a bounded time. There may be none.
@@ -54,6 +56,8 @@ pub enum Order {
     LookUp(Origin),
     /// Keep these statements across restarts, for [`Settings::manifest`](crate::Settings::manifest).
     Keep(Manifest),
+    /// Somebody has vouched for the patch. Note that with the [`Order::Keep`] that follows.
+    Vouched,
     /// A better statement has come, or a later state of the channel.
     Changed(Manifest),
     /// Tell the user. The withdrawal is kept by now, unless the disk has failed. It ends a caller's question.
@@ -84,7 +88,7 @@ pub enum Why {
     Cached,
     /// No origin answers, and a statement's file is damaged.
     Damaged,
-    /// An origin answers, but is still catching up or cannot read its own statement.
+    /// An origin answers, but is still catching up, waits for a vouch, or cannot read its own statement.
     OriginUnsure,
     /// An origin answers that it does not serve the release, or not yet.
     NotServed,

@@ -71,6 +71,10 @@ impl Statements {
         };
         self.links.all.insert(id, link);
         self.links.origins.extend(cx.is_origin(&peer).then_some(id));
+        // Ahead of our statements, so that their receipt covers it.
+        if self.vouching.is_offered && cx.manifest.withdrawal().is_none() {
+            cx.outputs.push_back(Output::Send(id, Message::Vouch));
+        }
         tell_of_channels(cx, id);
         tell(cx, id);
         if let Some(hearing) = &mut self.hearing {
@@ -106,6 +110,12 @@ impl Statements {
                     self.links.tell_origins_of_channels(&mut self.cx);
                 }
                 return Some(Input::Message(id, message));
+            }
+            Message::Vouch => {
+                let peer = self.links.all.get(&id).map(|it| it.peer);
+                if self.cx.peer.is_some() && peer.is_some_and(|it| self.take_vouch(&it)) {
+                    self.links.owed_receipts.insert(id);
+                }
             }
             Message::NotServed if self.links.origins.contains(&id) => {
                 let Link { peer, opened_at, .. } = self.links.all[&id];

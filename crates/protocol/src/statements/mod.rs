@@ -11,6 +11,7 @@
 //! | `channel` | the newest state of each channel, and what that forbids |
 //! | `says` | what the origins have said since we woke |
 //! | `links` | statements and receipts on the open links |
+//! | `vouching` | when an origin with a new disk may say yes |
 //! | `withdrawn` | all that a node still does once it holds a withdrawal |
 //!
 //! Every [`Node`](crate::Node) has this machine. One who runs no node drives it alone.
@@ -23,6 +24,7 @@ mod io;
 mod links;
 mod places;
 mod says;
+mod vouching;
 mod withdrawn;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -40,6 +42,7 @@ pub use self::io::{Act, Exchange, Heard, Order, Why};
 use self::links::Links;
 use self::places::Places;
 use self::says::Says;
+use self::vouching::Vouching;
 use self::withdrawn::Withdrawn;
 use crate::wire::Contact;
 use crate::{Event, Input, Now, Output, Role, Settings, Time};
@@ -60,6 +63,7 @@ pub struct Statements {
     links: Links,
     places: Places,
     says: Says,
+    vouching: Vouching,
     hearing: Option<Hearing>,
     withdrawn: Option<Withdrawn>,
     exchange: Option<Exchange>,
@@ -119,6 +123,7 @@ impl Statements {
             links: Links::default(),
             places: Places::new(&cx, places),
             says: Says::default(),
+            vouching: Vouching::default(),
             hearing: None,
             withdrawn: None,
             exchange: None,
@@ -136,6 +141,14 @@ impl Statements {
         teller.exchange = Some(Exchange::new(manifest));
         teller.open(purpose);
         teller
+    }
+
+    /// A [teller](Self::teller) that also vouches for the patch, unless it holds a withdrawal. It must call
+    /// under the publisher's key.
+    pub fn voucher(manifest: &Manifest, seed: [u8; 32], now: Now) -> Self {
+        let mut voucher = Self::teller(manifest.clone(), &manifest.terms().origins, seed, now);
+        voucher.vouching.is_offered = true;
+        voucher
     }
 
     pub(crate) fn of_peer(settings: &Settings, now: Now) -> Self {
@@ -212,7 +225,7 @@ impl Statements {
     /// For an origin's next [stamp](Stamp::word). It speaks for those that it is linked to,
     /// since they would have told it. So one stamp is every origin's say while all is well.
     pub(crate) fn word(&self) -> Word {
-        if self.hearing.is_some() || self.places.has_trouble(&self.cx) {
+        if self.hearing.is_some() || self.places.has_trouble(&self.cx) || self.vouching.is_awaited {
             return self.cx.word(0);
         }
         let origins = self.links.live_origins(&self.cx).chain(self.cx.peer.map(|(_, id)| id));
@@ -268,6 +281,7 @@ impl Statements {
                     self.links.tell_origins_of_channels(&mut self.cx);
                 }
             }
+            Heard::AwaitsVouch => self.vouching.is_awaited = true,
             Heard::Replaced => self.cx.channels.is_replaced = true,
             Heard::Used(mirror) => self.places.used(&mut self.cx, mirror),
             Heard::Addresses(callee, found) => {
@@ -320,6 +334,7 @@ impl Statements {
             return withdrawn.step(&mut self.cx, &mut self.links);
         }
         self.step_hearing();
+        self.vouch_to_origins();
         self.places.keep_looking(&mut self.cx, self.says.last_stamp());
     }
 }

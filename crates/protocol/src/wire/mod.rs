@@ -176,6 +176,8 @@ pub enum Message {
     Channel(Vec<u8>),
     /// From an origin, in place of a hello: it does not serve this patch, or not yet.
     NotServed,
+    /// To an origin, from another or from the publisher: the release is not withdrawn.
+    Vouch,
 }
 
 /// See [`Message::Failed`]. It has no text, so a player can put none before an operator.

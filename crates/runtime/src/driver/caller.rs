@@ -8,7 +8,7 @@ use patchswarm_net::Config;
 use patchswarm_protocol::statements::{Act, Cleared, Exchange, Heard, Order, Statements};
 use patchswarm_protocol::wire::Contact;
 use patchswarm_protocol::{Input, Now, Output, Time};
-use patchswarm_trust::{Manifest, Origin};
+use patchswarm_trust::{Identity, Manifest, Origin};
 
 use super::links::{Links, base_config};
 use super::turns::Turns;
@@ -21,9 +21,23 @@ use crate::{Controls, Error, Options, host};
 /// Calls these origins or other peers, gives each the manifest's statement, and takes theirs. They
 /// pass it on to the whole swarm. Blocks for some seconds; not for asynchronous code.
 pub fn exchange_statements(manifest: &Manifest, peers: &[Origin]) -> Result<Exchange, Error> {
-    let mut config = base_config(manifest, rand::random());
-    config.links_max += peers.len();
     let machine = |now| Statements::teller(manifest.clone(), peers, rand::random(), now);
+    exchange(base_config(manifest, rand::random()), peers, machine)
+}
+
+/// The same for all the origins, and it lets those say yes that [await that](Options::awaits_vouch). The
+/// manifest must be under any withdrawal that the `publisher` has made.
+pub fn vouch_for(manifest: &Manifest, publisher: &Identity) -> Result<Exchange, Error> {
+    let machine = |now| Statements::voucher(manifest, rand::random(), now);
+    exchange(base_config(manifest, publisher.to_bytes()), &manifest.terms().origins, machine)
+}
+
+fn exchange(
+    mut config: Config,
+    peers: &[Origin],
+    machine: impl FnOnce(Now) -> Statements,
+) -> Result<Exchange, Error> {
+    config.links_max += peers.len();
     match call((config, peers), machine, (&Controls::default(), &drop, &|| false))? {
         (_, Some(Order::Exchanged(exchange))) => Ok(exchange),
         _ => unreachable!("nothing else ends a publisher's calls"),

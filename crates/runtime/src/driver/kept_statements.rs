@@ -23,12 +23,22 @@ pub(super) struct KeptStatements {
     news: Option<Heard>,
     retry_at: Time,
     has_warned: bool,
+    /// Each write then notes that too.
+    pub(super) is_vouched: bool,
 }
 
 impl KeptStatements {
     pub(super) fn new(state: Arc<State>) -> Self {
         let (writing, retry_at) = (Chore::default(), Time::ZERO);
-        Self { state, unwritten: None, writing, news: None, retry_at, has_warned: false }
+        Self {
+            state,
+            unwritten: None,
+            writing,
+            news: None,
+            retry_at,
+            has_warned: false,
+            is_vouched: false,
+        }
     }
 
     pub(super) fn keep(&mut self, manifest: Manifest) {
@@ -76,8 +86,14 @@ impl KeptStatements {
 
     fn write(&mut self) {
         if let Some(manifest) = self.unwritten.take_if(|_| self.writing.is_idle()) {
-            let state = self.state.clone();
-            self.writing.start(move || Ok((manifest.clone(), state.keep_statements(&manifest))));
+            let (state, is_vouched) = (self.state.clone(), self.is_vouched);
+            self.writing.start(move || {
+                let kept = state.keep_statements(&manifest);
+                Ok((
+                    manifest,
+                    kept.and_then(|()| if is_vouched { state.keep_vouch() } else { Ok(()) }),
+                ))
+            });
         }
     }
 }

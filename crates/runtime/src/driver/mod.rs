@@ -46,7 +46,7 @@ use crate::statements::{Asker, Lookups};
 use crate::workers::{Workers, joined};
 use crate::{Controls, Ending, Error, Options, Report, Status, Totals};
 use budget::Budget;
-pub use caller::{ask_without_a_peer, exchange_statements};
+pub use caller::{ask_without_a_peer, exchange_statements, vouch_for};
 pub use farewell::report_failure;
 use keeper::Keeper;
 use leaving::Leaving;
@@ -128,7 +128,7 @@ impl Driver {
         let links = Links::bind(options, &settings).await?;
         let workers = Workers::start(&custody.patch().store, settings.role);
         let at = clock.read();
-        let budget = Budget::new(state.resume().sent_bytes);
+        let (budget, is_vouched) = (Budget::new(state.resume().sent_bytes), state.is_vouched());
         let keeper = Keeper::new(state, kept, custody.patch(), &settings, at.now);
         let (peer, role, listen) = (settings.identity.id(), settings.role, links.local_addr());
         let is_resumed = role == Role::Player
@@ -176,7 +176,6 @@ impl Driver {
                 // Before the first links open, or all of them would be asked at once.
                 Some(Input::DownlinkLimit(options.limits.down)),
                 options.surveys.then_some(Input::StartSurveys),
-                options.is_replaced.then_some(Input::Statements(Heard::Replaced)),
                 options.correct_clock.then_some(Input::CorrectClock),
             ]
             .into_iter()
@@ -186,7 +185,7 @@ impl Driver {
             jobs: Vec::new(),
             news: vec![Report::Started { peer, role, listen }],
         };
-        driver.pass_on_channels();
+        driver.brief_statements(options, is_vouched);
         driver.totals.generations_damaged = rotten.len() as u64;
         driver.news.extend(rotten.into_iter().map(|generation| Report::Damaged { generation }));
         Ok(driver)

@@ -8,7 +8,7 @@ use patchswarm_trust::{Change, Manifest};
 
 use super::Driver;
 use crate::statements::{Question, damage_at, superseded, unconfirmed};
-use crate::{Error, Report};
+use crate::{Error, Options, Report};
 
 /// How far the driver has come with the machine's statements.
 #[derive(Default)]
@@ -42,6 +42,10 @@ impl Driver {
             }
             Order::LookUp(origin) => self.lookups.look_up(origin, self.links.local_addr()),
             Order::Keep(manifest) => self.keeper.statements.keep(manifest),
+            Order::Vouched => {
+                tracing::info!("the release has been vouched for, so this origin confirms updates");
+                self.keeper.statements.is_vouched = true;
+            }
             Order::Changed(manifest) => self.change(manifest),
             Order::Withdrawn => {
                 let reason = self.links.manifest().withdrawal().unwrap_or_default().into();
@@ -60,6 +64,19 @@ impl Driver {
             Order::Exchanged(_) => {}
         }
         Ok(())
+    }
+
+    /// Gives the machine what an origin's word depends on, before its first link.
+    pub(super) fn brief_statements(&mut self, options: &Options, is_vouched: bool) {
+        self.inputs.extend(options.is_replaced.then_some(Input::Statements(Heard::Replaced)));
+        if options.awaits_vouch && !is_vouched && options.manifest.withdrawal().is_none() {
+            tracing::warn!(
+                "this origin is new to the release, and confirms no update until another origin \
+                 vouches for it, or the studio runs `patchswarm vouch MANIFEST --publisher-key FILE`"
+            );
+            self.inputs.push(Input::Statements(Heard::AwaitsVouch));
+        }
+        self.pass_on_channels();
     }
 
     pub(super) fn pass_on_channels(&mut self) {

@@ -35,8 +35,25 @@ impl State {
 
     /// Once this returns, no power cut takes them.
     pub(crate) fn keep_statements(&self, manifest: &Manifest) -> Result<(), Error> {
+        // A file with none would read as a damaged one.
+        if manifest.statements().next().is_none() {
+            return Ok(());
+        }
         let file = Statement::to_file(manifest.statements());
         keep_statements_in(&self.folder, manifest.id(), &file)
+    }
+
+    /// Whether this folder is known to have been here since somebody vouched for the patch.
+    pub(crate) fn is_vouched(&self) -> bool {
+        self.vouch_note().is_file()
+    }
+
+    pub(crate) fn keep_vouch(&self) -> Result<(), Error> {
+        files::write_durably(self.vouch_note(), &[], Readers::Anyone)
+    }
+
+    fn vouch_note(&self) -> Place {
+        self.folder.join(format!("{}.vouched", self.manifest.id()))
     }
 }
 

@@ -44,7 +44,9 @@ pub(crate) fn unconfirmed(reason: Why) -> Report {
              statement"
         }
         Why::Damaged => "no origin answers, and a copy of the publisher's statement is damaged",
-        Why::OriginUnsure => "an origin answers, but cannot tell yet",
+        Why::OriginUnsure => {
+            "an origin answers, but cannot tell yet, as before the studio has run `patchswarm vouch`"
+        }
         Why::NotServed => "an origin answers that it does not serve this release, or not yet",
         Why::StaleChannel => "the channel may have changed, and its newest state cannot be had",
         Why::Expired => "the channel has expired, and no renewal of it has come",

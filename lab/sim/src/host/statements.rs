@@ -66,6 +66,7 @@ impl Host {
             // A player that lingers stays until it has passed the withdrawal on.
             Order::Changed(manifest) if manifest.withdrawal().is_some() => process.exit_at = NEVER,
             Order::Changed(_)
+            | Order::Vouched
             | Order::Withdrawn
             | Order::Leave
             | Order::Superseded(_)

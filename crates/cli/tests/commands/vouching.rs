@@ -1,0 +1,100 @@
+//! An origin on a new machine says no yes until somebody who would know of a withdrawal has vouched.
+
+use crate::harness::{Launch, Process, free_port};
+use crate::only_a_yes::waits;
+use crate::updates::{MANIFEST, released};
+
+const AS_PUBLISHER: &str = "pub2/public/release.manifest --publisher-key pub2/publisher.key";
+
+/// A release whose public folder has been copied to `image`, from which machines are set up.
+fn imaged(options: &str) -> Launch {
+    let launch = released(&format!("--open {options}"));
+    launch.copy("pub2/public", "image");
+    launch
+}
+
+fn start(launch: &Launch, machine: &str, key: &str, port: u16) -> Process {
+    launch.copy("image", &format!("{machine}/public"));
+    let line = format!("origin {machine}/public/release.manifest {machine}/public --key {key}");
+    let options = format!("--state {machine}/state --no-http --json --listen 127.0.0.1:{port}");
+    let mut origin = Process::spawn(launch.command(&format!("{line} {options}")));
+    origin.expect("started");
+    origin
+}
+
+/// It has its own key, and no other.
+fn on_machine(launch: &Launch, machine: &str, index: u8, port: u16) -> Process {
+    launch.copy(&format!("pub2/origin-{index}.key"), &format!("{machine}.key"));
+    start(launch, machine, &format!("{machine}.key"), port)
+}
+
+fn update(launch: &Launch, install: &str, options: &str) -> Process {
+    launch.start(&format!("update image/release.manifest --install {install} {options}"))
+}
+
+#[test]
+fn a_lone_origin_on_a_new_machine_says_no_yes_to_what_the_last_one_was_told_is_withdrawn() {
+    let launch = imaged("");
+    let first = on_machine(&launch, "first", 0, launch.port);
+    launch.succeed(&format!("withdraw {AS_PUBLISHER} --reason crashes"));
+    drop(first);
+    let _second = on_machine(&launch, "second", 0, launch.port);
+    assert_eq!(waits(update(&launch, "game", "--ask-for 1s")), "origin_unsure");
+    launch.fail(&format!("vouch {AS_PUBLISHER}"), 11, "crashes");
+    update(&launch, "game", "").expect_failure(11, "crashes");
+}
+
+#[test]
+fn the_publishers_vouch_outlasts_a_restart() {
+    let launch = imaged("");
+    let mut origin = on_machine(&launch, "first", 0, launch.port);
+    launch.fail(&format!("vouch {MANIFEST} --publisher-key first.key"), 4, "did not sign");
+    launch.succeed(&format!("vouch {AS_PUBLISHER}"));
+    origin.kill().end();
+    launch.fail(&format!("vouch {AS_PUBLISHER}"), 7, &format!(":{}", launch.port));
+    let _origin = on_machine(&launch, "first", 0, launch.port);
+    update(&launch, "game", "").expect_success();
+}
+
+#[test]
+fn an_origin_vouches_for_another_only_if_it_says_yes_itself() {
+    let port = free_port();
+    let launch = imaged(&format!("--origin localhost:{port}"));
+    let first = on_machine(&launch, "first", 0, launch.port);
+    let second = on_machine(&launch, "second", 1, port);
+    assert_eq!(waits(update(&launch, "game", "--ask-for 1s")), "origin_unsure");
+    launch.succeed(&format!("vouch {AS_PUBLISHER}"));
+    drop(second);
+    let mut third = on_machine(&launch, "third", 1, port);
+    let id = patchswarm_runtime::files::read_manifest(&launch.path(MANIFEST)).unwrap().id();
+    third.wait_until(|_| launch.has(&format!("third/state/{id}.vouched")));
+    drop(first);
+    update(&launch, "game", "").expect_success();
+}
+
+#[test]
+fn an_origin_whose_key_lies_in_the_studios_folder_finds_a_withdrawal_there() {
+    let launch = imaged("");
+    let first = start(&launch, "first", "pub2/origin-0.key", launch.port);
+    launch.succeed(&format!("withdraw {AS_PUBLISHER} --reason crashes"));
+    drop(first);
+    let _second = start(&launch, "second", "pub2/origin-0.key", launch.port);
+    update(&launch, "game", "").expect_failure(11, "crashes");
+}
+
+/// See journal/bugs/a-lone-origin-with-an-empty-disk-says-yes.md.
+#[test]
+#[should_panic(expected = "known issue: an old disk looks like a restart")]
+fn a_lone_origin_that_is_restored_from_a_backup_says_no_yes() {
+    let launch = imaged("");
+    let origin = on_machine(&launch, "first", 0, launch.port);
+    launch.succeed(&format!("vouch {AS_PUBLISHER}"));
+    drop(origin);
+    crate::update_faults::copy(&launch, "first", "backup");
+    let origin = on_machine(&launch, "first", 0, launch.port);
+    launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
+    drop(origin);
+    let _origin = on_machine(&launch, "backup", 0, launch.port);
+    let (code, _) = update(&launch, "game", "--ask-for 1s").end();
+    assert_ne!(code, Some(0), "known issue: an old disk looks like a restart");
+}
