@@ -9,7 +9,7 @@ Found as new. Severity S3. Mended.
 **Cause.** The filter split a message at white space, and ended a login at the first `/`, `?` or `#`.
 
 **Fix.** Unless a URL plainly has no password, all from its first `:` to the last `@` before the next URL or the line's end is hidden. `http://me:12/a@b` is a
-well-formed URL with a port and no password, and is still shown.
+well-formed URL with a port and no password, and [is now hidden too](a-refused-url-shows-a-password-that-begins-with-digits.md).
 
 **Test.** `a_password_may_hold_spaces_and_the_marks_that_divide_a_url` in `crates/mirror/src/passwords.rs`.
 
