@@ -42,7 +42,7 @@ The changes are now a series of patches, and a test shows that `vendor/` is the 
 | How do events arrive? | The launcher asks, with a timeout. | Callbacks run on our threads, which Node, .NET and every window toolkit must each hand over to their own. |
 | In what form? | A struct with what a progress bar needs, and the JSON for the rest. | JSON alone needs a parser in C. A struct for each of twenty events would change with each release. |
 | Static or shared? | Shared only. | A static library would share the panic hook of any other Rust in the launcher. |
-| How does Node call it? | Through koffi, so that nothing is compiled. | A native module is a second interface to build for each system. |
+| How does Node call it? | At first through koffi, so that nothing is compiled. [The library is now its own addon.](bugs/terminating-a-worker-aborts-the-node-launcher.md) | A native module is a second interface to build for each system. |
 
 **Catching panics at the boundary is not enough.** Most of our code runs on threads of its own, where tokio swallows a panic and leaves a peer with a dead task. The program aborts
 for that reason, which a library must not. So its hook stops every job, and reports the bug. That leaves one abort: a destructor that panics during unwinding, as noq's do on a poisoned lock.

@@ -7,6 +7,8 @@ mod controls;
 mod event;
 mod failure;
 mod job;
+/// cbindgen:ignore
+mod node;
 mod options;
 mod text;
 mod work;
@@ -276,6 +278,7 @@ mod tests {
             (Options { publisher: c"".as_ptr(), ..fine() }, Code::Usage, "`publisher`"),
             (Options { mirrors: c"ftp://a".as_ptr(), ..fine() }, Code::Usage, "ftp://a"),
             (Options { mirrors: c"ftp://me:pw@a".as_ptr(), ..fine() }, Code::Usage, "me:***@a"),
+            (Options { parts: c"\n".as_ptr(), ..fine() }, Code::Usage, "`parts`"),
             (Options { ticket: c"12".as_ptr(), ..fine() }, Code::Credentials, "`ticket`"),
         ] {
             let refused = refusal(&options);

@@ -145,7 +145,7 @@ impl Request {
                 allow_older: options.allow_older,
                 replace: options.replace,
                 quick: options.quick,
-                parts: text::optional("parts", options.parts)?.as_deref().map(Parts::from),
+                parts: parsed("parts", options.parts, Code::Usage)?,
                 state: text::optional("state", options.state)?.map(anchored).transpose()?,
                 ticket: parsed("ticket", options.ticket, Code::Credentials)?,
                 listen: parsed("listen", options.listen, Code::Usage)?,

@@ -24,26 +24,29 @@ fn the_header_is_current() {
     );
 }
 
-/// Node reads no header, so a field out of place there would be taken for its neighbour.
+/// Node reads no header, so it would not learn of a new option or function.
 #[test]
-fn the_node_wrapper_has_every_field_in_order_and_every_function() {
-    let header = fs::read_to_string(format!("{HERE}/include/patchswarm.h")).unwrap();
-    let node = fs::read_to_string(format!("{HERE}/../node/patchswarm.js")).unwrap();
+fn the_node_wrapper_has_every_option_and_every_function() {
+    let read = |path| fs::read_to_string(format!("{HERE}/{path}")).unwrap();
+    let [header, node, calls] =
+        ["include/patchswarm.h", "../node/patchswarm.js", "src/node/calls.rs"].map(read);
     let words = |text: &str| -> Vec<String> {
         text.split(|c: char| !c.is_alphanumeric() && c != '_').map(String::from).collect()
     };
-    let mut in_node = words(node.split_once("const OPTIONS").unwrap().1).into_iter();
-    for line in header.lines().map(str::trim).filter(|line| !line.starts_with("//")) {
-        if let Some((start, _)) = line.split_once('(') {
-            let function = words(start).pop().unwrap();
-            assert!(node.contains(&format!("{function}(")), "{function} is missing");
-        } else if let Some(field) = line.strip_suffix(';')
-            && !line.contains(')')
-            && !line.starts_with('}')
-            && !line.starts_with("typedef")
-        {
-            let name = words(field.split('[').next().unwrap()).pop().unwrap();
-            assert!(in_node.any(|word| word == name), "{name} is missing, or out of place");
+    let code = Vec::from_iter(header.lines().map(str::trim).filter(|it| !it.starts_with("//")));
+    let options = code.iter().skip_while(|it| **it != "size_t size;").skip(1);
+    let options = Vec::from_iter(options.take_while(|it| !it.starts_with('}')));
+    let in_node = words(node.split("const OPTIONS").nth(1).unwrap().split("};").next().unwrap());
+    assert!(!options.is_empty());
+    for line in options {
+        let name = words(line.trim_end_matches(';')).pop().unwrap();
+        assert!(in_node.contains(&name) && calls.contains(&format!("({name:?})")), "{name}");
+    }
+    for (start, _) in code.iter().filter_map(|line| line.split_once('(')) {
+        let name = format!("{:?}", words(start).pop().unwrap().trim_start_matches("patchswarm_"));
+        // The first is a part of `inspect`, and the second comes with every answer.
+        if !["\"installed\"", "\"last_error\""].contains(&name.as_str()) {
+            assert!(node.contains(&name) && calls.contains(&name), "{name} is missing");
         }
     }
 }

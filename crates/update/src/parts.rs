@@ -1,5 +1,7 @@
 //! A player's choice among a release's parts.
 
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
 
 /// Which parts an install has, besides the files that are in none.
@@ -24,13 +26,35 @@ impl Parts {
     }
 }
 
-impl From<&str> for Parts {
-    /// Reads `all`, or names with commas between them.
-    fn from(text: &str) -> Self {
+impl FromStr for Parts {
+    type Err = &'static str;
+
+    /// Reads `all`, or names with commas between them. Blank text, as from a setting that was lost, is
+    /// refused, since a choice of no part deletes them all.
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
         let names = text.split(',').map(str::trim).filter(|it| !it.is_empty());
         match text.trim() {
-            Self::ALL => Self::All,
-            _ => Self::Only(names.map(String::from).collect()),
+            "" => Err("give names, `all`, or `,` for none"),
+            Self::ALL => Ok(Self::All),
+            _ => Ok(Self::Only(names.map(String::from).collect())),
         }
+    }
+}
+
+impl From<&str> for Parts {
+    /// Text that does not [parse](Self::from_str) is taken for a name that no part has, so an update refuses it.
+    fn from(text: &str) -> Self {
+        text.parse().unwrap_or_else(|_| Self::Only(vec![text.into()]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_comma_chooses_no_part() {
+        let is_none = |text| Parts::from(text) == Parts::Only(Vec::new());
+        assert_eq!([",", "", " \r\n"].map(is_none), [true, false, false]);
     }
 }
