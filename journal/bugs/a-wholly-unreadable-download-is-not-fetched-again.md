@@ -15,4 +15,4 @@ One that may hold a saved patch is left alone, as before.
 
 **Test.** `a_download_of_which_nothing_can_be_read_until_it_is_written_again_is_fetched_again` in `crates/cli/tests/commands/get_faults.rs`.
 
-**Cost.** A volume that takes writes but gives no reads for those 10 s loses the download's progress.
+**Cost.** A volume that took writes but gave no reads for those 10 s lost the download's progress. [That is mended.](an-outage-of-reads-empties-a-download.md)

@@ -80,7 +80,7 @@ typedef enum PatchswarmPhase {
   PATCHSWARM_PHASE_NONE = 0,
   // Hashing files.
   PATCHSWARM_PHASE_CHECKING = 1,
-  // Fetching blocks. The old version of a game can still be played.
+  // Fetching blocks. The old version of a game can still be played, unless it is half updated.
   PATCHSWARM_PHASE_DOWNLOADING = 2,
   // Making the last of the new files.
   PATCHSWARM_PHASE_APPLYING = 3,

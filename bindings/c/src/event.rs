@@ -79,7 +79,7 @@ pub enum Phase {
     None = 0,
     /// Hashing files.
     Checking = 1,
-    /// Fetching blocks. The old version of a game can still be played.
+    /// Fetching blocks. The old version of a game can still be played, unless it is half updated.
     Downloading = 2,
     /// Making the last of the new files.
     Applying = 3,
@@ -203,6 +203,23 @@ impl Told {
     }
 }
 
+/// An update's latest phase, until the game is ready. Its peer reports progress through all of them.
+#[derive(Default)]
+pub(crate) struct Phases(Option<Phase>);
+
+impl Phases {
+    /// Gives a report of progress the phase that the update is in.
+    pub(crate) fn follow(&mut self, mut told: Told) -> Told {
+        match told.event.kind {
+            Kind::Phase => self.0 = Some(told.event.phase),
+            Kind::Saved | Kind::Playable | Kind::Fetched => self.0 = None,
+            Kind::Progress => told.event.phase = self.0.unwrap_or(Phase::Downloading),
+            _ => {}
+        }
+        told
+    }
+}
+
 fn in_phase(phase: Phase, done_bytes: u64, total_bytes: u64) -> Event {
     Event { kind: Kind::Phase, phase, done_bytes, total_bytes, ..OTHER }
 }
@@ -222,6 +239,16 @@ impl From<update::Phase> for Phase {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn progress_has_the_phase_that_the_update_is_in() {
+        let (mut phases, progress) = (Phases::default(), runtime::Report::Progress(<_>::default()));
+        for phase in [update::Phase::Downloading, update::Phase::Rewriting] {
+            let report = update::Report::Phase { phase, done_bytes: 0, total_bytes: 9 };
+            phases.follow(Told::of_update(&report));
+            assert_eq!(phases.follow(Told::of_peer(&progress)).event.phase, phase.into());
+        }
+    }
 
     #[test]
     fn a_file_that_is_set_aside_has_words_for_the_player() {

@@ -3,7 +3,7 @@
 use patchswarm_runtime::{self as runtime, Code, Controls, Ending, Part, Peer, files};
 use patchswarm_update::{self as update, Release, Updater};
 
-use crate::event::Told;
+use crate::event::{Phases, Told};
 use crate::failure::Failure;
 use crate::job::Owner;
 use crate::options::Request;
@@ -12,18 +12,18 @@ pub(crate) type Work = fn(Request, &Owner) -> Result<(), Failure>;
 
 pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
     let (state, early) = (files::with_suffix(&request.path, ".state"), owner.controls());
+    let cancel =
+        || runtime::cancel_download(&request.path, request.state.as_ref().unwrap_or(&state));
     let tell = |report| owner.tell_if_room(Told::of_peer(&report));
     let loaded =
         runtime::load_manifest_unless_stopped(&request.manifest, request.publisher, &early, &tell);
     let runtime::Loaded { manifest, found_at } = loaded.map_err(|error| match error {
-        runtime::Error::Stopped if early.is_cancelled() => {
-            runtime::cancel_download(&request.path, request.state.as_ref().unwrap_or(&state))
-        }
+        runtime::Error::Stopped if early.is_cancelled() => cancel(),
         error => error,
     })?;
     let Request { linger, repair, .. } = request;
     let part = Part::Player { output: request.path.clone(), linger, repair };
-    let options = request.over(runtime::Options::new(manifest, part, state));
+    let options = request.over(runtime::Options::new(manifest, part, state.clone()));
     let mut peer = Peer::start(runtime::Options { found_at, ..options })?;
     let controls = peer.controls().clone();
     owner.steer_by(&controls);
@@ -32,7 +32,10 @@ pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
     }
     match peer.wait()? {
         Ending::Saved => Ok(()),
-        Ending::Stopped => Err(stopped(&controls)),
+        Ending::Stopped => Err(stopped(&controls, || match cancel() {
+            runtime::Error::Cancelled => Ok(()),
+            error => Err(error.into()),
+        })),
     }
 }
 
@@ -67,7 +70,9 @@ fn update_options(
     let (early, tell) = (owner.controls(), |report| owner.tell_if_room(Told::of_peer(&report)));
     let loaded =
         match update::load_manifest_unless_stopped(manifest, *publisher, path, &early, &tell) {
-            Err(update::Error::Stopped) => return Err(stopped(&early)),
+            Err(update::Error::Stopped) => {
+                return Err(stopped(&early, || Ok(update::cancel(path)?)));
+            }
             Err(error) if !fetch_only => {
                 return Err(update::finish_after(error, path, &early).into());
             }
@@ -91,22 +96,25 @@ fn update_options(
 }
 
 fn run_updater(options: update::Options, owner: &Owner) -> Result<(), Failure> {
+    let (install, mut phases) = (options.install.clone(), Phases::default());
     let mut updater = Updater::start(options)?;
     let controls = updater.controls().clone();
     owner.steer_by(&controls);
     while let Some(report) = updater.next_report() {
-        owner.tell(Told::of_update(&report));
+        owner.tell(phases.follow(Told::of_update(&report)));
     }
     match updater.wait() {
-        Err(update::Error::Stopped) => Err(stopped(&controls)),
+        Err(update::Error::Stopped) => Err(stopped(&controls, || Ok(update::cancel(&install)?))),
         ended => Ok(ended?),
     }
 }
 
-fn stopped(controls: &Controls) -> Failure {
-    let message = match controls.is_cancelled() {
-        true => "cancelled, and the unfinished download is deleted",
-        false => "stopped; the next start resumes",
-    };
-    Failure::new(Code::Stopped, message)
+/// A cancel may have come after the work had ended for a stop, so it is carried out once more.
+fn stopped(controls: &Controls, cancel: impl FnOnce() -> Result<(), Failure>) -> Failure {
+    if !controls.is_cancelled() {
+        return Failure::new(Code::Stopped, "stopped; the next start resumes");
+    }
+    let deleted =
+        || Failure::new(Code::Stopped, "cancelled, and the unfinished download is deleted");
+    cancel().err().unwrap_or_else(deleted)
 }

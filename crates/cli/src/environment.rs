@@ -2,19 +2,44 @@
 
 use std::env;
 
-use clap::builder::BoolishValueParser;
-use clap::{Arg, ArgAction, Command};
+use clap::builder::{BoolishValueParser, TypedValueParser};
+use clap::parser::ValueSource;
+use clap::{Arg, ArgAction, ArgMatches, Command};
 
 /// Applies to all subcommands, so that a new option cannot be forgotten.
 pub(crate) fn with_variables(command: Command) -> Command {
-    command.mut_args(with_variable).mut_subcommands(with_variables)
+    let typed = command.clone().ignore_errors(true).try_get_matches().ok();
+    bind(command, typed.as_ref())
+}
+
+/// The command line wins, so an option that it excludes gets no variable.
+fn bind(command: Command, typed: Option<&ArgMatches>) -> Command {
+    let is_typed = |arg: &&Arg| {
+        typed.and_then(|it| it.value_source(arg.get_id().as_str()))
+            == Some(ValueSource::CommandLine)
+    };
+    let excludes = |one: &Arg, other: &Arg| command.get_arg_conflicts_with(one).contains(&other);
+    let is_excluded = |arg: &&Arg| {
+        command.get_arguments().filter(is_typed).any(|it| excludes(it, arg) || excludes(arg, it))
+    };
+    let excluded = Vec::from_iter(command.get_arguments().filter(is_excluded).cloned());
+    command
+        .mut_args(|arg| if excluded.contains(&arg) { arg } else { with_variable(arg) })
+        .mut_subcommands(|inner| {
+            let typed =
+                typed.and_then(ArgMatches::subcommand).filter(|it| it.0 == inner.get_name());
+            bind(inner, typed.map(|it| it.1))
+        })
 }
 
 /// Whether `--json` is given, which must be known even if the rest cannot be read.
 pub(crate) fn asks_for_json() -> bool {
-    let is_on =
-        |text: String| ["1", "y", "yes", "t", "true", "on"].contains(&&*text.to_lowercase());
+    let is_on = |text: String| switch(&text) == Some(true);
     env::args_os().any(|word| word == "--json") || env::var("PATCHSWARM_JSON").is_ok_and(is_on)
+}
+
+fn switch(text: &str) -> Option<bool> {
+    BoolishValueParser::new().parse_ref(&Command::default(), None, text.as_ref()).ok()
 }
 
 fn with_variable(arg: Arg) -> Arg {
@@ -23,6 +48,8 @@ fn with_variable(arg: Arg) -> Arg {
     match (arg.get_action(), env::var(&name)) {
         // As in `PATCHSWARM_UP_MBIT=`, which a template of settings leaves behind.
         (_, Ok(value)) if value.trim().is_empty() => arg,
+        // Clap would count it as given, for the options that it requires or excludes.
+        (ArgAction::SetTrue, Ok(value)) if switch(&value) == Some(false) => arg,
         (ArgAction::SetTrue, _) => arg.env(name).value_parser(BoolishValueParser::new()),
         // A variable cannot be repeated. A delimiter would split the command line's values too.
         (ArgAction::Append, Ok(list)) => {

@@ -5,7 +5,9 @@ use std::thread;
 
 use patchswarm_monitor::Monitor;
 use patchswarm_protocol::Role;
-use patchswarm_runtime::{Controls, Ending, Error, Host, Options, Peer, Report};
+use patchswarm_runtime::{
+    Controls, Ending, Error, Host, Options, Part, Peer, Report, cancel_download,
+};
 
 use crate::args::PeerArgs;
 use crate::failure::Failure;
@@ -62,10 +64,8 @@ pub(crate) fn run(
                 let failed = match peer.wait() {
                     Ok(ending) => {
                         screen.show_end();
-                        let is_cancelled = steering.controls().is_cancelled();
-                        let failure =
-                            if is_cancelled { Failure::Cancelled } else { Failure::Unfinished };
-                        (is_player && ending == Ending::Stopped).then_some(failure)
+                        (is_player && ending == Ending::Stopped)
+                            .then(|| unsaved(&options, &steering.controls()))
                     }
                     // One release that ends, as when it is withdrawn, is no reason to end the others.
                     Err(error)
@@ -103,5 +103,18 @@ pub(crate) fn tune_process(role: Role) {
         Role::Player => patchswarm_runtime::share_one_heap(),
         Role::Seeder => patchswarm_runtime::map_served_files(),
         Role::Origin => {}
+    }
+}
+
+/// A cancel may have come after the peer had ended for a stop, so it is carried out once more.
+fn unsaved(options: &Options, controls: &Controls) -> Failure {
+    match &options.part {
+        Part::Player { output, .. } if controls.is_cancelled() => {
+            match cancel_download(output, &options.state) {
+                Error::Cancelled => Failure::Cancelled,
+                error => error.into(),
+            }
+        }
+        _ => Failure::Unfinished,
     }
 }

@@ -62,7 +62,7 @@ pub(crate) struct UpdateArgs {
     #[arg(long)]
     replace: bool,
     /// The parts to have, besides the files that are in none, or `all` [default: as last time, or all]
-    #[arg(long, value_name = "NAME,...", value_parser = parse_parts)]
+    #[arg(long, value_name = "NAME,...", value_parser = str::parse::<Parts>)]
     parts: Option<Parts>,
     // `Options::fetch_only` says why this is off.
     /// Only download, and with --linger share, while the game runs; a later update installs it
@@ -107,7 +107,7 @@ pub(crate) struct StatusArgs {
     #[command(flatten)]
     pub(crate) common: VerifyArgs,
     /// The parts that the update would be given [default: as last time, or all]
-    #[arg(long, value_name = "NAME,...", value_parser = parse_parts)]
+    #[arg(long, value_name = "NAME,...", value_parser = str::parse::<Parts>)]
     parts: Option<Parts>,
 }
 
@@ -133,7 +133,9 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let steering = Steering::start(&args.peer)?;
     let (manifest, publisher) = (&args.manifest, &args.peer.publisher);
     let told = |error| match error {
-        Error::Stopped if steering.controls().is_cancelled() => Failure::Cancelled,
+        Error::Stopped if steering.controls().is_cancelled() => {
+            patchswarm_update::cancel(install).map_or_else(Failure::from, |()| Failure::Cancelled)
+        }
         error => error.into(),
     };
     let (controls, tell) = (steering.controls(), |report| args.peer.show_early(&report));
@@ -200,11 +202,6 @@ fn watch_ticket(path: PathBuf, controls: runtime::Controls) -> Result<(), runtim
         std::thread::sleep(TICKET_LOOK_EVERY);
     };
     std::thread::Builder::new().spawn::<_, ()>(watch).map(drop).map_err(runtime::Error::System)
-}
-
-/// A script's unset variable must not drop every part of a game.
-fn parse_parts(text: &str) -> Result<Parts, &'static str> {
-    (!text.trim().is_empty()).then(|| text.into()).ok_or("give names, `all`, or `,` for none")
 }
 
 pub(crate) fn status(StatusArgs { common: args, parts }: &StatusArgs) -> Result<(), Failure> {

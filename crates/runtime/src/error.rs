@@ -108,6 +108,11 @@ pub enum Error {
     #[error("{0} already exists and is not this patch; move it away, or choose another --output")]
     OutputTaken(PathBuf),
     #[error(
+        "{0} holds other files, and of a release `get` only copies the raw objects; use `update` to \
+         install the game, or choose an empty --output"
+    )]
+    NoPlaceForObjects(PathBuf),
+    #[error(
         "{0} has been changed since it was saved, and is left as it is; add --repair to overwrite \
          the changes, or choose another --output"
     )]
@@ -192,6 +197,7 @@ impl Error {
             | Self::Linked(_)
             | Self::OutputChanged(_)
             | Self::NotOurs(_)
+            | Self::NoPlaceForObjects(_)
             | Self::OutputTaken(_) => Code::Conflict,
             Self::StateInUse(_) | Self::OutputInUse(_) | Self::OutputHeld(_) => Code::InUse,
             Self::Network(_) | Self::Fetch { .. } => Code::Network,

@@ -187,6 +187,11 @@ pub enum Error {
          again to make the game playable"
     )]
     CancelledMidway,
+    #[error(
+        "cancelled, but what was downloaded ahead is kept, since it may be for another release; to \
+         delete that too, cancel an update to that release once it has begun"
+    )]
+    CancelledButKept,
 }
 
 impl Error {
@@ -230,7 +235,7 @@ impl Error {
             | Self::NoLinks(_) => Code::Conflict,
             Self::InstallInUse(_) | Self::FileInUse { .. } => Code::InUse,
             Self::NoSpace { .. } | Self::NoInodes { .. } => Code::NoSpace,
-            Self::Stopped | Self::CancelledMidway => Code::Stopped,
+            Self::Stopped | Self::CancelledMidway | Self::CancelledButKept => Code::Stopped,
         }
     }
 

@@ -349,11 +349,11 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     if !options.fetch_only && matches!(updated, Ok(()) | Err(Error::BehindLink { .. })) {
         // The game is ready all the same, and the next run tries again.
         clear_away().inspect_err(|error| tracing::warn!("{error}")).ok();
-    } else if pace.controls.is_cancelled()
-        && !clear_away()?
-        && matches!(updated, Err(Error::Stopped))
-    {
-        return Err(Error::CancelledMidway);
+    } else if pace.controls.is_cancelled() && updated.is_err() {
+        let is_cleared = clear_away()?;
+        if matches!(updated, Err(Error::Stopped)) {
+            ensure_nothing_kept(&disk, is_cleared)?;
+        }
     }
     updated?;
     Ok(match served.and(ended) {
@@ -445,14 +445,24 @@ pub(crate) fn remember_pin(install: &Path, pinned: Option<runtime::PeerId>) -> R
     }
 }
 
-/// For an update that is cancelled before it has its manifest.
-pub(crate) fn cancel(install: &Path) -> Result<(), Error> {
+/// Deletes what stopped updates have fetched and staged. The error says if anything is kept. It is for a
+/// [cancel](Controls::cancel) that came before the update had its manifest, or after it had ended.
+pub fn cancel(install: &Path) -> Result<(), Error> {
     let own = install.join(OWN_FOLDER);
     if files::if_present(own.symlink_metadata()).to("read", &own)?.is_none() {
         return Ok(());
     }
     let (_lock, disk) = lock(install)?;
-    crate::install::clear_away(&disk, None)?.then_some(()).ok_or(Error::CancelledMidway)
+    ensure_nothing_kept(&disk, crate::install::clear_away(&disk, None)?)
+}
+
+fn ensure_nothing_kept(disk: &Disk, is_cleared: bool) -> Result<(), Error> {
+    let folder = disk.place(&Download::folder(disk));
+    match files::if_present(folder.symlink_metadata()).to("read", &folder)? {
+        _ if !is_cleared => Err(Error::CancelledMidway),
+        Some(_) => Err(Error::CancelledButKept),
+        None => Ok(()),
+    }
 }
 
 /// The peer reaches what it has in the updater's folder as the updater does.

@@ -34,7 +34,10 @@ pub(crate) fn serve(listener: std::net::TcpListener, desk: Desk) -> io::Result<I
             let Ok((stream, _)) = listener.accept().await else { continue };
             let desk = desk.clone();
             let service = service_fn(move |request| respond(request, desk.clone()));
-            let call = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
+            // A client that kept its connection would hold its place until the time is up.
+            let call = http1::Builder::new()
+                .keep_alive(false)
+                .serve_connection(TokioIo::new(stream), service);
             tokio::spawn(async move {
                 tokio::time::timeout(CALL_TIME_MAX, call).await.ok();
                 drop(place);

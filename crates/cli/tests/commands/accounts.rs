@@ -83,3 +83,13 @@ fn a_race_for_tickets_has_one_winner() {
     let refusals: Vec<_> = racers.into_iter().filter_map(|r| r.join().unwrap().err()).collect();
     assert_eq!(refusals, [409; 15]);
 }
+
+#[test]
+fn a_client_that_would_keep_its_connection_is_told_that_it_closes() {
+    let launch = Launch::new(1, "");
+    let (mut stream, mut reply) = (TcpStream::connect(service(&launch)).unwrap(), [0; 1000]);
+    stream.write_all(b"POST /ticket HTTP/1.1\r\nHost: a\r\nContent-Length: 0\r\n\r\n").unwrap();
+    let len = stream.read(&mut reply).unwrap();
+    assert!(String::from_utf8_lossy(&reply[..len]).contains("connection: close"));
+    stream.read_to_end(&mut Vec::new()).unwrap();
+}

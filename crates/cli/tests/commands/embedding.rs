@@ -1,6 +1,8 @@
 //! The launchers of docs/launcher.md, each built by the commands on that page, against a real
 //! origin. `scripts/test-embedding` builds the C library and runs these.
 
+mod node;
+
 use std::io::{PipeWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -259,7 +261,7 @@ fn the_c_launcher_works_from_the_archive() {
 #[test]
 #[ignore = "needs scripts/test-embedding"]
 fn the_node_launcher_works_from_the_archive() {
-    if can("node --version && npm view koffi name", Path::new(ROOT)) {
+    if can("node --version", Path::new(ROOT)) {
         let launcher = on_linux("node").run_as(&["node"], "examples/node/launcher.js");
         let mut check = Command::new("node");
         succeed(

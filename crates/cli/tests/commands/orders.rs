@@ -16,11 +16,16 @@ impl Steered {
     }
 
     pub(crate) fn run(launch: &Launch, line: &str) -> Self {
+        let mut run = Self::spawn(launch, line);
+        run.process.expect("started");
+        run
+    }
+
+    /// Does not wait for a peer to start.
+    pub(crate) fn spawn(launch: &Launch, line: &str) -> Self {
         let (mut command, (reader, input)) = (launch.command(line), std::io::pipe().unwrap());
         command.stdin(reader);
-        let mut process = Process::spawn(command);
-        process.expect("started");
-        Self { process, input }
+        Self { process: Process::spawn(command), input }
     }
 
     pub(crate) fn order(&mut self, command: &str, fields: &str) -> &mut Process {

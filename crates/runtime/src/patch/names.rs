@@ -1,6 +1,6 @@
 //! The names that a download goes by, and what can be proved of whatever is at `OUTPUT.partial`.
 
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::path::Path;
 
 use patchswarm_trust::PatchId;
@@ -104,6 +104,19 @@ impl Names {
         }
         drop(lock);
         Ok(!exists(partial)?)
+    }
+
+    /// Whether the volume itself, and not the system's cache, gives back a file that is written now.
+    pub(super) fn can_read_a_new_file(&self) -> Result<bool, Error> {
+        let (probe, mut bytes) = (self.output.with_suffix(".patchswarm-probe"), [1; 8192]);
+        files::remove_if_present(&probe).to("delete", &probe)?;
+        let write = |mut file: std::fs::File| file.write_all(&bytes).and_then(|()| file.sync_all());
+        let written = probe.open(Access::CreateNew).and_then(write);
+        let is_read = written.and_then(|()| files::forget_cached(&probe)).map(|()| {
+            probe.open(Access::Read).and_then(|mut file| file.read_exact(&mut bytes)).is_ok()
+        });
+        files::remove_if_present(&probe).ok();
+        is_read.to("write", &probe)
     }
 
     /// Locks what is at `path`, which is the output or will become it. `None` if that is in use.

@@ -26,7 +26,7 @@ impl Download {
             return Ok(Found::Nothing);
         }
         self.patch.file.forget_cached(&self.names.partial)?;
-        if self.lent.holds_only_our_bytes() && self.is_wholly_unreadable() {
+        if self.lent.holds_only_our_bytes() && self.is_lost()? {
             tracing::warn!("nothing of the unfinished download can be read, so it begins again");
             self.patch.file.empty()?;
             return Ok(Found::Nothing);
@@ -34,11 +34,17 @@ impl Download {
         Ok(Found::Leftovers)
     }
 
-    /// As after a failed write-back. A volume that has dropped out looks so too, but takes no change.
-    fn is_wholly_unreadable(&self) -> bool {
+    /// Whether nothing of it can be read, as after a failed write-back. A volume that gives no reads for
+    /// a while looks so too, so this fails unless a new file beside it can be read meanwhile.
+    fn is_lost(&self) -> Result<bool, Error> {
         let first = self.patch.wanted_generations().first().map(|&it| self.patch.layout.offset(it));
-        let read = first.map_or(Ok(()), |offset| self.patch.file.read(offset, &mut [0]));
-        read.is_err_and(|error| platform::is_unreadable(&error))
+        let failure =
+            || self.patch.file.read(first?, &mut [0]).err().filter(platform::is_unreadable);
+        match failure() {
+            None => Ok(false),
+            Some(_) if self.names.can_read_a_new_file()? => Ok(failure().is_some()),
+            Some(error) => Err(error).to("read", &self.names.partial),
+        }
     }
 
     /// An output that does not match is taken back if it seems only to have rotted, or later if we are to
