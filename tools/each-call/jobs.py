@@ -195,9 +195,6 @@ class Withdraw:
             yield f"the next run did not finish it: {second}"
         if not self.is_refused(home, launch.manifest):
             yield "the origin serves it"
-        # It succeeds if a peer confirms. If it says that it could not write the file, it asks to be run again.
-        if is_told and first.failed and "unwritten" in first.text and (second := self.withdraw(home / "keys")).process.returncode:
-            yield f"the next run did not finish it: {second}"
         launch.origin.kill()
         shutil.rmtree(f"{home}-late.state", ignore_errors=True)
         if not self.is_refused(home, home / "keys/patch.manifest"):

@@ -11,8 +11,7 @@ use crate::channels::{PromoteArgs, RenewArgs};
 use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
 use crate::seeder_list::ListSeedersArgs;
-use crate::statements::{AmendArgs, WithdrawArgs};
-use crate::unlock::UnlockArgs;
+use crate::statements::{AmendArgs, UnlockArgs, WithdrawArgs};
 use crate::update::{InstalledArgs, StatusArgs, UpdateArgs, VerifyArgs};
 use crate::vouch::VouchArgs;
 

@@ -94,6 +94,11 @@ pub(crate) enum Failure {
          and nothing was written; run this again, or add --origins-down if nobody else has amended"
     )]
     NotAsked(String),
+    #[error(
+        "the origin at {0} did not answer, and may know of a withdrawal, so the key was told to nobody; \
+         run this again, or add --origins-down if nobody can have withdrawn the release"
+    )]
+    KeyHeldBack(String),
     #[error("another statement was made meanwhile, and it stands; run this again")]
     Outranked,
     #[error(
@@ -134,9 +139,82 @@ pub(crate) enum Failure {
     #[error("another patchswarm is writing to {0}; wait for it, and run this again")]
     ChannelInUse(PathBuf),
     #[error(
-        "the live release of {0} is withdrawn, so the channel was not renewed; promote another"
+        "the live release of {0} is withdrawn, so the channel was left as it is; promote another"
     )]
     LiveIsWithdrawn(PathBuf),
+    #[error(
+        "the channel was not renewed, since its live release may be withdrawn: {0}; if that release lies \
+         elsewhere, give the channel's URL with --live-at"
+    )]
+    LiveIsUnread(Error),
+    #[error(
+        "{0} is an old copy of the channel, and signing it would undo a later promotion; use the latest \
+         file or, if that is lost, promote the manifest of the release that is to be live"
+    )]
+    OldCopy(PathBuf),
+    #[error(
+        "players would take an old manifest in the place of {0}; use a channel whose name ends in .channel"
+    )]
+    NoSuffix(PathBuf),
+    #[error(
+        "the release's URL has a login or a query, which everyone could read in the channel; give the \
+         manifest's file, or the URL that players are to use with --url"
+    )]
+    SecretInPlace,
+    #[error(
+        "this sealed release uses files of {0}, which is not sealed and is not in the channel's folder, so \
+         the copy would show them; make the release again with a --base that players have or, if that \
+         one is no secret, promote it with --copy first"
+    )]
+    BaseInClear(PathBuf),
+    #[error(
+        "{0} is damaged, so the release was not promoted; put a sound copy there, as `promote --copy` does"
+    )]
+    DamagedObject(PathBuf),
+    #[error(
+        "{0} is signed by a key that has been handed over, so a thief may have chosen its release; give \
+         the release's own manifest, and hand that channel over too"
+    )]
+    RetiredSource(String),
+    #[error(
+        "{0} cannot hand this channel over, since it does not sign it, or is the new key itself; give a \
+         channel that has its handover with --handovers-from, or delete this one and promote a manifest"
+    )]
+    NoHandover(PathBuf),
+    #[error(
+        "the channel of --handovers-from lacks a handover that this one has, so launchers that pin an \
+         earlier key would be shut out; carry the handovers the other way"
+    )]
+    HandoverLost,
+    #[error(
+        "{0} renews the old key's channels, and may have leaked with that key; name a new file with \
+         --renewal-key"
+    )]
+    RetiredRenewer(PathBuf),
+    #[error(
+        "`amend` made {0} from an earlier publisher's key, so whoever has that key has this one too; add \
+         --new-origin-key with that origin's number, and start it with the key that is then written"
+    )]
+    DerivedOriginKey(PathBuf),
+    #[error(
+        "the live release is {0}, but this command may be meant for one that was live before, so nothing \
+         was withdrawn; name the bad release with --release, or give its manifest"
+    )]
+    WhichRelease(String),
+    #[error("--release {name:?} does not single out one of these, so nothing was done: {choice}")]
+    NoSuchRelease { name: String, choice: String },
+    #[error("{0}; so those who look there have not heard: run this again once it can be written")]
+    Unwritten(Error),
+    #[error(
+        "every origin has the withdrawal, but these may still confirm the release to players who reach \
+         none: {0}; upload {1} there, purge any cache, and run this again"
+    )]
+    WebStillConfirms(String, PathBuf),
+    #[error(
+        "{failure}. The channel may name another release by then, so give the manifest in its place: \
+         patchswarm {command} {manifest} ..."
+    )]
+    ByChannel { failure: Box<Failure>, command: &'static str, manifest: PathBuf },
     #[error(
         "{0} holds files that --follow did not put there, and might delete; give --store a new folder"
     )]
@@ -151,7 +229,7 @@ impl Failure {
         self.code() as u8
     }
 
-    fn code(&self) -> Code {
+    pub(crate) fn code(&self) -> Code {
         match self {
             Self::Runtime(error) => error.code(),
             Self::Update(error) => error.code(),
@@ -190,6 +268,14 @@ impl Failure {
             Self::NotAStore(_) => Code::Conflict,
             Self::ChannelInUse(_) | Self::StoreInUse(_) => Code::InUse,
             Self::LiveIsWithdrawn(_) => Code::Withdrawn,
+            Self::LiveIsUnread(error) | Self::Unwritten(error) => error.code(),
+            Self::ByChannel { failure, .. } => failure.code(),
+            Self::OldCopy(_) | Self::DamagedObject(_) => Code::Conflict,
+            Self::NoSuffix(_) | Self::SecretInPlace | Self::BaseInClear(_) => Code::Usage,
+            Self::HandoverLost | Self::RetiredRenewer(_) | Self::DerivedOriginKey(_) => Code::Usage,
+            Self::WhichRelease(_) | Self::NoSuchRelease { .. } => Code::Usage,
+            Self::RetiredSource(_) | Self::NoHandover(_) => Code::Credentials,
+            Self::WebStillConfirms(..) | Self::KeyHeldBack(_) => Code::Network,
             Self::Proof { .. } => Code::BadProof,
         }
     }

@@ -7,7 +7,7 @@ mod blocking;
 mod channels;
 mod command;
 mod deadline;
-mod earlier;
+mod derived_keys;
 mod environment;
 mod failure;
 mod follow;
@@ -26,7 +26,6 @@ mod serve;
 mod site;
 mod statement_files;
 mod statements;
-mod unlock;
 mod update;
 mod vouch;
 
@@ -99,9 +98,9 @@ impl Cli {
         };
         let result = match self.command {
             Command::Publish(args) => publish::publish(&args),
-            Command::Withdraw(args) => statements::withdraw(args),
             Command::Vouch(args) => vouch::vouch(&args),
-            Command::Amend(args) => statements::amend(args),
+            Command::Withdraw(args) => statements::withdraw(&args),
+            Command::Amend(args) => statements::amend(&args),
             Command::Origin(args) if args.source.store.is_some() => {
                 follow::run(&args.source, Some(&args), voice)
             }
@@ -122,7 +121,7 @@ impl Cli {
             Command::Release(args) => release::release(&args),
             Command::Promote(args) => channels::promote(&args),
             Command::ListSeeders(args) => seeder_list::list_seeders(&args),
-            Command::Unlock(args) => unlock::unlock(args),
+            Command::Unlock(args) => statements::unlock(&args),
             Command::Renew(args) => channels::renew(&args),
             Command::Update(args) => update::update(&args, voice),
             Command::Status(args) => update::status(&args),

@@ -10,9 +10,10 @@ use indicatif::{HumanBytes, ProgressBar, ProgressFinish};
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
 use patchswarm_runtime::listing::{self, Contents};
 use patchswarm_trust::{
-    Deadline, Identity, Layout, Manifest, ManifestError, Origin, PatchKind, Salt, Terms,
+    Deadline, Identity, Layout, Manifest, ManifestError, Origin, PatchKind, PeerId, Salt, Terms,
 };
 
+use crate::derived_keys::carry_on;
 use crate::failure::Failure;
 use crate::screen::{answer, bar_style};
 
@@ -66,6 +67,9 @@ pub(crate) struct LaunchArgs {
     /// Use all the keys in this earlier --out folder, so that one origin can serve both launches
     #[arg(long, value_name = "DIR")]
     keys: Option<PathBuf>,
+    /// Make a new origin-N.key, in place of the one in --keys; may be repeated
+    #[arg(long, value_name = "N", requires = "keys")]
+    new_origin_key: Vec<usize>,
 }
 
 /// The keys and the terms of a launch, before anything is written.
@@ -105,6 +109,37 @@ impl LaunchArgs {
         self.keys.as_deref().or_else(|| self.publisher_key.as_deref()?.parent())
     }
 
+    /// Adds the file of each one's key to the `secrets`.
+    fn origins(
+        &self,
+        publisher: PeerId,
+        secrets: &mut Vec<(PathBuf, String)>,
+    ) -> Result<Vec<Origin>, Failure> {
+        if let Some(index) = self.new_origin_key.iter().find(|&&it| it >= self.origins.len()) {
+            return Err(Failure::NoSuchServer(format!("origin {index}")));
+        }
+        let earlier = self.keys.as_deref().and_then(manifest_in);
+        let count_before = earlier.as_ref().map_or(usize::MAX, |it| it.terms().origins.len());
+        let origin = |(index, address): (usize, &String)| {
+            let name = format!("origin-{index}.key");
+            // Only an origin that is new gets a new key. Another's may merely have been moved to its server.
+            let is_kept = |file: &PathBuf| {
+                !self.new_origin_key.contains(&index) && (index < count_before || file.exists())
+            };
+            let file = self.keys.as_ref().map(|it| it.join(&name)).filter(is_kept);
+            let key = file
+                .as_deref()
+                .map_or_else(|| Ok(Identity::generate(&mut rand::rng())), files::read_key)?;
+            let text = match &file {
+                Some(file) => carry_on((file, &key), earlier.as_ref(), publisher)?,
+                None => key.to_text(),
+            };
+            secrets.push((self.out.join(name), text));
+            Ok(Origin { key: key.id(), address: address.clone() })
+        };
+        self.origins.iter().enumerate().map(origin).collect()
+    }
+
     pub(crate) fn block_len(&self) -> Option<usize> {
         self.block_size.map(|bytes| bytes.try_into().unwrap_or(usize::MAX))
     }
@@ -132,15 +167,12 @@ impl Launch {
             None => secret("publisher.key", keys)?,
         };
         let admission = secret("admission.key", keys)?.id();
-        let origins_before = keys.and_then(origins_in).unwrap_or(usize::MAX);
-        let origin = |(index, address): (usize, &String)| {
-            let name = format!("origin-{index}.key");
-            // Only an origin that is new gets a new key. Another's may merely have been moved to its server.
-            let from = keys.filter(|it| index < origins_before || it.join(&name).exists());
-            Ok(Origin { key: secret(&name, from)?.id(), address: address.clone() })
-        };
-        let origins =
-            args.origins.iter().enumerate().map(origin).collect::<Result<_, Failure>>()?;
+        // A studio that keeps its key with each release needs the new one there for the next.
+        if args.publisher_key.is_some() && keys.is_some_and(|it| it.join("publisher.key").exists())
+        {
+            secrets.push((args.out.join("publisher.key"), publisher.to_text()));
+        }
+        let origins = args.origins(publisher.id(), &mut secrets)?;
         let LaunchArgs { open, key_interval, max_skew, deadline, .. } = *args;
         let mirrors = args.mirrors.clone();
         let terms = Terms {
@@ -218,11 +250,12 @@ pub(crate) fn ensure_absent(path: &Path) -> Result<(), Failure> {
     }
 }
 
-/// How many origins the launch in this `--out` folder has.
-fn origins_in(out: &Path) -> Option<usize> {
-    let load = |name| patchswarm_runtime::load_manifest(&out.join(name), None).ok();
-    let manifest = ["public/release.manifest", "patch.manifest"].into_iter().find_map(load)?;
-    Some(manifest.terms().origins.len())
+/// That of the launch in this `--out` folder.
+fn manifest_in(out: &Path) -> Option<Manifest> {
+    let load = |path: PathBuf| {
+        patchswarm_runtime::load_manifest(&path, None).or_else(|_| files::read_manifest(&path)).ok()
+    };
+    ["public/release.manifest", "patch.manifest"].into_iter().find_map(|name| load(out.join(name)))
 }
 
 /// How many links that lead nowhere yet are followed. A loop of them must end.

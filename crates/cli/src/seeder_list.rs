@@ -49,16 +49,26 @@ pub(crate) fn list_seeders(args: &ListSeedersArgs) -> Result<(), Failure> {
 /// The seeders by region. Case makes no difference to a region's name.
 fn parse(text: &str) -> Result<BTreeMap<String, Vec<ListedSeeder>>, String> {
     let mut regions = BTreeMap::<_, Vec<_>>::new();
-    for (number, line) in (1_u64..).zip(text.lines()) {
+    for (number, line) in (1_u64..).zip(text.lines().flat_map(|it| it.split('\r'))) {
+        // Files that were joined have a byte order mark each.
+        let line = line.trim_start_matches('\u{feff}');
         let words = Vec::from_iter(line.split_whitespace().take_while(|it| !it.starts_with('#')));
         let (region, seeder) = match words[..] {
             [] => continue,
             [region, seeder] => (region, seeder),
             _ => return Err(format!("line {number}: give a region, a space, and then KEY@ADDR")),
         };
+        if region.contains(char::REPLACEMENT_CHARACTER) {
+            return Err(format!(
+                "line {number}: the region's name cannot be read; save the file as UTF-8"
+            ));
+        }
         let (key, address) = crate::args::parse_key_and_address(seeder)
             .map_err(|why| format!("line {number}: {why}"))?;
         regions.entry(region.to_lowercase()).or_default().push(ListedSeeder { key, address });
     }
-    Ok(regions)
+    match regions.is_empty() {
+        true => Err("it names no seeder; to list none, delete the signed list".into()),
+        false => Ok(regions),
+    }
 }

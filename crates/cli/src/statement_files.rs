@@ -1,14 +1,20 @@
 //! The files of statements that the publisher's commands write, and find again.
+//!
+//! A place is named by the path beside which its statements lie: a manifest's, or that of a release's objects.
 
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_runtime::{
-    Error, read_with_servers, servers_location, statement_location, withdrawal_location,
+    Controls, Error, read_place, read_statements, servers_location, statement_location,
+    withdrawal_location,
 };
-use patchswarm_trust::{Change, Identity, Manifest, Statement};
+use patchswarm_trust::{Change, Digest, Identity, Manifest, Statement, StatementError};
 use patchswarm_update::Release;
+
+/// A file in a release's `--out`, with the way from there to each folder that `promote --copy` has made of it.
+pub(crate) const COPIES_NOTE: &str = "copies.txt";
 
 /// Says that a new release is current: beside its manifest, and beside its objects for the mirrors.
 pub(crate) fn write_current(
@@ -16,40 +22,56 @@ pub(crate) fn write_current(
     release: &Manifest,
     publisher: &Identity,
 ) -> Result<(), Error> {
+    let current = current(release, publisher);
     in_public(public, release)
         .iter()
-        .try_for_each(|path| write_statements(path, release, publisher))
+        .try_for_each(|place| write_statements(place, release, current.as_ref()))
 }
 
-/// A withdrawal lies alone at `path`, which every launcher can read. It waits only so long for its
-/// turn, so one may have been written there meanwhile, and that stays.
+/// The publisher's word that a release is not withdrawn, if that is so and players have a use for it.
+pub(crate) fn current(manifest: &Manifest, publisher: &Identity) -> Option<Statement> {
+    let serial = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let change = Change::Current { serial, expires_ms: None, home: Digest([0; 32]) };
+    (manifest.withdrawal().is_none() && is_confirmed_by_a_file(manifest))
+        .then(|| Statement::issue(manifest, publisher, change))
+}
+
+/// What the publisher has signed for this patch at a place on a disk. A file that is damaged or cannot
+/// be read may be a withdrawal, and so is an error.
+pub(crate) fn signed_at(place: &Path, manifest: &Manifest) -> Result<Vec<Statement>, Error> {
+    let reading = read_place(place, manifest, &Controls::default())?;
+    let (path, reason) = (statement_location(place), StatementError::Malformed);
+    match reading.meaning.is_damaged() {
+        true => Err(Error::Statement { path, reason }),
+        false => Ok(reading.statements),
+    }
+}
+
+/// Only a withdrawal replaces what may be one. It waits only so long for its turn, so one may have been
+/// written there since this command began.
 pub(crate) fn write_statements(
-    path: &Path,
+    place: &Path,
     manifest: &Manifest,
-    publisher: &Identity,
+    current: Option<&Statement>,
 ) -> Result<(), Error> {
-    let present = manifest.amended_by_any(&read_with_servers(path.into()).unwrap_or_default());
-    if let (None, Some(reason)) = (manifest.withdrawal(), present.withdrawal()) {
-        return Err(Error::Withdrawn(reason.into()));
-    }
+    let path = statement_location(place);
     let write = |path: &Path, file: Vec<u8>| files::write_durably(path, &file, Readers::Everyone);
-    let mut rest =
-        Vec::from_iter(manifest.statements().filter(|&it| Some(it) != manifest.statement()));
-    if manifest.withdrawal().is_some()
-        && !rest.is_empty()
-        && let Err(error) = write(&servers_location(path), Statement::to_file(rest.drain(..)))
-    {
-        tracing::warn!(%error, "the last list of servers was not kept");
+    let first = manifest.statement();
+    let rest = Vec::from_iter(manifest.statements().filter(|&it| Some(it) != first));
+    if manifest.withdrawal().is_none() {
+        ensure_stands(&manifest.amended_by_any(&signed_at(place, manifest)?))?;
+        return write(&path, Statement::to_file(first.into_iter().chain(current).chain(rest)));
     }
-    let is_current = manifest.withdrawal().is_none() && is_confirmed_by_a_file(manifest);
-    let current = is_current.then(|| current_at(path, manifest, publisher)).transpose()?;
-    write(path, Statement::to_file(manifest.statement().into_iter().chain(&current).chain(rest)))?;
-    if let Some(copy) = second_copy(path, manifest)
-        && let Err(error) = write(&copy, Statement::to_file(manifest.statement()))
-    {
-        tracing::warn!(%error, "the withdrawal has no second copy");
-    }
-    Ok(())
+    // A withdrawal lies alone in its files. Each is tried, whichever fails.
+    let list =
+        (!rest.is_empty()).then(|| write(&servers_location(&path), Statement::to_file(rest)));
+    let own = write(&path, Statement::to_file(first));
+    let second = second_copy(&path, manifest).map(|it| write(&it, Statement::to_file(first)));
+    [Some(own), second, list].into_iter().flatten().collect()
+}
+
+pub(crate) fn ensure_stands(manifest: &Manifest) -> Result<(), Error> {
+    manifest.withdrawal().map_or(Ok(()), |reason| Err(Error::Withdrawn(reason.into())))
 }
 
 /// Where the statement at this path or URL belongs too, if it withdraws a release.
@@ -63,53 +85,65 @@ fn is_confirmed_by_a_file(manifest: &Manifest) -> bool {
     manifest.index().is_some() && manifest.has_current_statement()
 }
 
-/// The files beside the `manifest` and in the keys' folders that say that it is current, but for `path`.
-pub(crate) fn saying_yes(
-    manifest: &Path,
-    keys: &[&PathBuf],
+/// The other places that hold the statements of the release whose manifest is at `own`: in that one's
+/// folder, in the public folder beside each of these `keys`, and where `promote --copy` has put it, as
+/// it may have `on_the_site` of the channel that was given.
+pub(crate) fn copies(
+    own: &Path,
+    keys: &[PathBuf],
+    on_the_site: Option<PathBuf>,
     release: &Manifest,
-    path: &Path,
-) -> Vec<PathBuf> {
-    let folders = manifest.canonicalize().map(|it| it.with_file_name("")).into_iter();
-    let files = folders
-        .chain(keys.iter().map(|key| key.with_file_name("public")))
-        .flat_map(|it| in_public(&it, release));
-    let mut files = Vec::from_iter(files.filter_map(|it| it.canonicalize().ok()));
-    files.sort();
-    files.dedup();
-    let is_current =
-        |it: &Statement| matches!(it.change, Change::Current { .. }) && release.is_signed(it);
-    files.retain(|it| {
-        path.canonicalize().ok().as_ref() != Some(it)
-            && read_with_servers(it.clone()).unwrap_or_default().iter().any(is_current)
-    });
-    files
+) -> Result<Vec<PathBuf>, Error> {
+    let real = own.canonicalize().ok();
+    let mut folders =
+        Vec::from_iter(real.iter().chain(&on_the_site).map(|it| it.with_file_name("")));
+    folders.extend(keys.iter().map(|it| it.join("public")));
+    for public in folders.clone().iter().filter(|it| holds(&it.join(Release::MANIFEST), release)) {
+        folders.extend(noted_copies(&public.join(".."))?);
+    }
+    let mut folders = Vec::from_iter(folders.into_iter().map(|it| it.canonicalize().unwrap_or(it)));
+    folders.sort();
+    folders.dedup();
+    let is_its = |place: &PathBuf| match read_statements(statement_location(place)) {
+        Ok(found) if found.is_empty() => holds(place, release),
+        Ok(found) => found.iter().any(|it| release.is_signed(it)),
+        Err(_) => !holds_another(&place.with_file_name(Release::MANIFEST), release),
+    };
+    let own = statement_location(own).canonicalize().ok();
+    let places = folders.iter().flat_map(|it| in_public(it, release));
+    Ok(places.filter(|it| Some(statement_location(it)) != own).filter(is_its).collect())
+}
+
+/// The folders in the [note](COPIES_NOTE) of this `--out`.
+pub(crate) fn noted_copies(out: &Path) -> Result<Vec<PathBuf>, Error> {
+    let path = out.join(COPIES_NOTE);
+    let note = files::if_present(std::fs::read(&path)).to("read", &path)?.unwrap_or_default();
+    Ok(files::text(&note).lines().filter(|it| !it.is_empty()).map(|it| out.join(it)).collect())
 }
 
 /// The manifest under any statement that a command has left in this folder of keys, whether it was
 /// given the manifest's path or its URL.
 pub(crate) fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, Error> {
-    let mut manifest = manifest.clone();
-    for path in statements_in(keys, &manifest) {
-        manifest = manifest.amended_by_any(&read_with_servers(path)?);
-    }
-    Ok(manifest)
+    let amend = |it: Manifest, place: &PathBuf| Ok(it.amended_by_any(&signed_at(place, &it)?));
+    places_in(keys, manifest).iter().try_fold(manifest.clone(), amend)
 }
 
-pub(crate) fn statements_in(keys: &Path, manifest: &Manifest) -> Vec<PathBuf> {
+/// Those in a folder of keys that may be this patch's.
+pub(crate) fn places_in(keys: &Path, manifest: &Manifest) -> Vec<PathBuf> {
     let release = keys.join("public").is_dir().then(|| Path::new("public").join(Release::MANIFEST));
     let names = [format!("{:.16}", manifest.id()).into(), "patch.manifest".into()];
-    names.into_iter().chain(release).map(|name| statement_location(&keys.join(name))).collect()
+    let places = names.into_iter().chain(release).map(|name| keys.join(name));
+    places.filter(|it| !holds_another(it, manifest)).collect()
+}
+
+fn holds(path: &Path, manifest: &Manifest) -> bool {
+    path.is_file() && files::read_manifest(path).is_ok_and(|it| it.id() == manifest.id())
+}
+
+fn holds_another(path: &Path, manifest: &Manifest) -> bool {
+    path.is_file() && files::read_manifest(path).is_ok_and(|it| it.id() != manifest.id())
 }
 
 fn in_public(public: &Path, release: &Manifest) -> [PathBuf; 2] {
-    [Release::patch_name(release), Release::MANIFEST]
-        .map(|name| statement_location(&public.join(name)))
-}
-
-fn current_at(path: &Path, manifest: &Manifest, publisher: &Identity) -> Result<Statement, Error> {
-    let folder = path.with_file_name(".").canonicalize().to("find the folder of", path)?;
-    let home = Change::home(manifest.id(), &folder.join(path.file_name().unwrap_or_default()));
-    let serial = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    Ok(Statement::issue(manifest, publisher, Change::Current { serial, expires_ms: None, home }))
+    [Release::patch_name(release), Release::MANIFEST].map(|name| public.join(name))
 }

@@ -109,7 +109,7 @@ pub enum ChannelError {
     Place,
     #[error(
         "a channel holds at most {RELEASES_MAX} releases and {HANDOVERS_MAX} changes of key; \
-         promote a release that has no base, or begin a new channel"
+         promote with --copy, which needs no bases listed, or begin a new channel"
     )]
     TooLong,
     #[error("a key that has been handed over cannot sign the channel again; use the latest key")]

@@ -12,6 +12,9 @@ use crate::{ParseError, PeerId, Signature, VerifyError};
 /// Starts a key file, so that a public key is never taken for a secret one or the reverse.
 const KEY_FILE_PREFIX: &str = "patchswarm-secret-key:";
 
+/// What stands between the digits of a derived key and the id of its source.
+const DERIVED_MARK: &str = ":derived-from:";
+
 /// An Ed25519 secret key: a peer's, an origin's, the publisher's or the admission key.
 #[derive(Clone)]
 pub struct Identity {
@@ -60,9 +63,20 @@ impl Identity {
         format!("{KEY_FILE_PREFIX}{}\n", hex::encode(self.to_bytes()))
     }
 
+    /// The same for a key that the holder of the `source` key can work out.
+    pub fn to_text_derived_from(&self, source: PeerId) -> String {
+        format!("{}{DERIVED_MARK}{source}\n", self.to_text().trim_end())
+    }
+
+    /// The source that such a file names.
+    pub fn derived_from(text: &str) -> Option<PeerId> {
+        split_mark(text).1
+    }
+
     /// Reads a key file, whatever white space an editor left around the line.
     pub fn from_text(text: &str) -> Result<Self, ParseError> {
-        crate::ids::trimmed(text)
+        split_mark(text)
+            .0
             .strip_prefix(KEY_FILE_PREFIX)
             .and_then(|digits| hex::FromHex::from_hex(digits).ok())
             .map(|secret| Self::from_bytes(&secret))
@@ -111,6 +125,15 @@ impl PeerId {
         }
         holds().then_some(()).ok_or(VerifyError::Signature)
     }
+}
+
+/// A key file's line without its mark, and the key that the mark names.
+fn split_mark(text: &str) -> (&str, Option<PeerId>) {
+    let line = crate::ids::trimmed(text);
+    let marked = line
+        .split_once(DERIVED_MARK)
+        .and_then(|(key, source)| Some((key, Some(source.parse().ok()?))));
+    marked.unwrap_or((line, None))
 }
 
 #[cfg(test)]

@@ -85,6 +85,11 @@ impl WebUrl {
         self.0.path().rsplit('/').next().unwrap_or_default()
     }
 
+    /// Whether it has a part in which passwords and tokens travel.
+    pub fn has_login_or_query(&self) -> bool {
+        !self.0.username().is_empty() || self.0.password().is_some() || self.0.query().is_some()
+    }
+
     /// A file in this folder, by a `path` whose parts are divided by `/`. The query is kept, since it
     /// may hold a token for the whole folder.
     pub fn inside(&self, path: &str) -> Self {

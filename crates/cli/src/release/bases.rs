@@ -3,11 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, FileContext, Readers};
-use patchswarm_runtime::{Error, Manifest, read_with_servers, statement_location};
+use patchswarm_runtime::{Error, Manifest};
 use patchswarm_update::{Base, Release};
 
 use crate::failure::Failure;
-use crate::statement_files::statements_in;
+use crate::statement_files::{places_in, signed_at};
 
 /// The secret of a sealed release, in its `--out`.
 pub(super) const UNLOCK_KEY: &str = "unlock.key";
@@ -54,9 +54,9 @@ pub(crate) fn folders(
 /// They tell whether it has been unlocked. A damaged file of them is no reason not to release.
 pub(super) fn with_its_statements(path: &Path, outs: &[&Path]) -> Result<Manifest, Error> {
     let manifest = files::read_manifest(path)?;
-    let files =
-        outs.iter().flat_map(|out| statements_in(out, &manifest)).chain([statement_location(path)]);
-    let statements = Vec::from_iter(files.flat_map(|it| read_with_servers(it).unwrap_or_default()));
+    let places = outs.iter().flat_map(|out| places_in(out, &manifest)).chain([path.into()]);
+    let statements =
+        Vec::from_iter(places.flat_map(|it| signed_at(&it, &manifest).unwrap_or_default()));
     Ok(manifest.amended_by_any(&statements))
 }
 

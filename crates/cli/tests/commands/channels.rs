@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use patchswarm_runtime::files::read_key;
-use patchswarm_trust::Channel;
+use patchswarm_trust::{Channel, ChannelGrant};
 
 use crate::harness::{Launch, Process};
 use crate::orders::Steered;
@@ -187,6 +187,12 @@ fn nothing_else_of_the_publishers_passes_for_the_channel() {
     promote(&launch, 4, "");
     update(&launch, &url, "").expect_failure(3, "\"other\"");
 
+    // An earlier version would begin a channel of any name.
+    let beta = Channel::from_bytes(&launch.read("beta.channel")).unwrap();
+    let grant = ChannelGrant { name: "latest".into(), ..beta.grant().clone() };
+    let key = read_key(&launch.path("r1/publisher.key")).unwrap();
+    launch
+        .write("latest", Channel::sign(beta.lineage().clone(), grant, &key, 0).unwrap().to_bytes());
     launch.succeed(&promotion(2, "latest"));
     assert_gives(&launch, "latest", "v2");
     launch.write("r2/public/release.manifest", launch.read("r3/public/release.manifest"));
@@ -270,7 +276,7 @@ fn a_promotion_keeps_the_channels_lifetime() {
 }
 
 #[test]
-fn a_rollback_unlists_a_hotfix_whose_withdrawal_is_yet_to_be_uploaded() {
+fn a_rollback_stops_serving_a_hotfix_whose_withdrawal_is_yet_to_be_uploaded() {
     let launch = Launch::new(300_000, "");
     add_release(&launch, 1, "--open");
     add_release(&launch, 2, "--open --keys r1 --base r1/public");
@@ -283,7 +289,8 @@ fn a_rollback_unlists_a_hotfix_whose_withdrawal_is_yet_to_be_uploaded() {
     launch.succeed(&by_r2("uploaded"));
     withdraw(&launch, 2);
     launch.succeed(&by_r2("r1/public"));
-    assert_eq!(Channel::from_bytes(&launch.read(LIVE)).unwrap().grant().releases.len(), 1);
+    let channel = Channel::from_bytes(&launch.read(LIVE)).unwrap();
+    assert_eq!(channel.grant().releases.iter().filter(|it| it.is_served).count(), 1);
     launch.fail(&by_r2("uploaded"), 11, "withdrawn");
 }
 
@@ -314,7 +321,7 @@ fn a_known_withdrawal_wins_over_a_channel_that_still_names_the_release() {
     promote(&launch, 2, "");
     let origin = origin(&launch, "r2/public", "");
     let said =
-        launch.succeed("withdraw live.channel --publisher-key r1/publisher.key --reason crashes");
+        launch.succeed("withdraw live.channel --publisher-key r2/publisher.key --reason crashes");
     assert!(said.contains("to promote another release"), "{said}");
     drop(origin);
     update(&launch, LIVE, "").expect_failure(11, "crashes");

@@ -374,8 +374,9 @@ fn withdraw_names_the_mirrors_though_it_has_no_file_for_them() {
     let launch = released("--open --mirror http://localhost:1/a");
     let _origin = origin_apart(&launch, 0, launch.port);
     fs::create_dir_all(launch.path(&format!("{CURRENT}.new/in-the-way"))).unwrap();
-    let said = launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
-    assert!(said.contains("still yes  http://localhost:1/a/objects.statement"), "{said}");
+    let mut withdraw = Process::spawn(launch.command(&format!("withdraw {AS_PUBLISHER}")));
+    withdraw.expect_line("still yes  http://localhost:1/a/objects.statement");
+    withdraw.expect_failure(1, CURRENT);
 }
 
 #[test]

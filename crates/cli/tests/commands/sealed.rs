@@ -209,7 +209,7 @@ fn a_mirror_alone_brings_the_objects_and_then_the_key_and_only_a_cancel_deletes_
     }
     let mut waiting = update(&launch, "copy.manifest", &mirror);
     waiting.expect("sealed");
-    launch.fail(&format!("unlock {SEALED} {UNLOCK}"), 7, "no peer");
+    launch.fail(&format!("unlock {SEALED} {UNLOCK} --origins-down"), 7, "no peer");
     waiting.expect_success();
     assert_holds(&launch, "game", "v2");
 }

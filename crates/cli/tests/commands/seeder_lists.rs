@@ -69,3 +69,22 @@ fn a_mistake_is_named_and_the_old_list_stays() {
     }
     assert_eq!(launch.read(FILE), before);
 }
+
+#[test]
+fn a_list_gives_the_same_regions_however_it_was_saved_or_is_refused() {
+    let launch = Launch::new(100, "");
+    let [one, two] = [1, 2].map(|it| {
+        format!("{}@192.0.2.{it}:7400", launch.succeed(&format!("identity --state s{it}")))
+    });
+    for saved in [
+        format!("\u{feff}eu {one}\r\n\u{feff}eu {two}\r\n"),
+        format!("# ours\reu {one}\reu {two}\r"),
+    ] {
+        launch.write("seeders.txt", saved);
+        assert!(launch.succeed(LIST).ends_with(".seeders\n  eu: 2"));
+    }
+    launch.write("seeders.txt", [b"s\xfcd ", one.as_bytes()].concat());
+    launch.fail(LIST, 2, "line 1: the region's name cannot be read");
+    launch.write("seeders.txt", "# nobody\n");
+    launch.fail(LIST, 2, "names no seeder");
+}

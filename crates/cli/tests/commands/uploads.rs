@@ -58,7 +58,7 @@ fn an_earlier_statement_that_cannot_be_read_stops_no_withdrawal() {
     let launch = Launch::new(1, "--open");
     let mut origin = launch.origin();
     fs::create_dir(launch.path(STATEMENT)).unwrap();
-    launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
+    launch.fail(&format!("withdraw {AS_PUBLISHER}"), 1, STATEMENT);
     origin.expect("withdrawn");
 }
 

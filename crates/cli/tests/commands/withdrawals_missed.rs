@@ -179,7 +179,7 @@ fn a_file_that_cannot_be_written_stops_no_withdrawal() {
     fs::create_dir_all(launch.path(&format!("{STATEMENT}.new/in-the-way"))).unwrap();
     let withdraw = format!("withdraw {AS_PUBLISHER} --reason crashes");
     let mut origin = launch.origin();
-    assert!(launch.succeed(&withdraw).contains("unwritten"));
+    launch.fail(&withdraw, 1, STATEMENT);
     origin.expect("withdrawn");
     drop(origin);
     launch.fail(&withdraw, 1, STATEMENT);

@@ -46,5 +46,5 @@ async def unlock(launch: "Launch") -> None:
     await asyncio.sleep(0.35 * launch.seconds)
     key = launch.patch.keys / "unlock.key"
     launch.note("unlock_key", bytes=key.read_text().strip().rpartition(":")[2])
-    await publisher.state(launch, "unlock", "--key", key)
+    await publisher.state(launch, "unlock", "--key", key, "--origins-down")
     launch.patch.unlocking = Path(shutil.copy(publisher.upload(launch), launch.work / "unlocking"))

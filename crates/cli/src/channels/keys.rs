@@ -1,0 +1,195 @@
+//! The keys that a promotion signs into a channel.
+
+use std::path::{Path, PathBuf};
+
+use clap::Args;
+use patchswarm_runtime::files::{self, Readers};
+use patchswarm_runtime::{Controls, Error, file_name_of, load_channel};
+use patchswarm_trust::{Channel, Identity, Lineage, PeerId};
+
+use super::file::folder_of;
+use crate::failure::Failure;
+use crate::screen::print;
+
+#[derive(Debug, Args)]
+pub(super) struct KeyArgs {
+    /// The publisher.key that signs the channel
+    #[arg(long, value_name = "FILE")]
+    pub(super) publisher_key: PathBuf,
+    /// The key that may renew the channel, which is made if need be [default: the same as before or, for a
+    /// new channel or publisher's key, renewal.key beside that key]
+    #[arg(long, value_name = "FILE")]
+    renewal_key: Option<PathBuf>,
+    /// The publisher's key until now, which hands over to --publisher-key for good
+    #[arg(long, value_name = "FILE")]
+    previous_key: Option<PathBuf>,
+    /// Take the publisher's changes of key from this other channel of the game
+    #[arg(long, value_name = "CHANNEL")]
+    handovers_from: Option<PathBuf>,
+}
+
+pub(super) struct Keys {
+    /// It ends in the key that is to sign.
+    pub(super) lineage: Lineage,
+    pub(super) renewer: PeerId,
+    /// The renewer's secret and its path, if that is yet to be written.
+    unwritten: Option<(PathBuf, Identity)>,
+    /// The key that this very promotion retires with its own signature.
+    handing_over: Option<PeerId>,
+    /// The game's other channels in the same folder.
+    neighbours: Vec<Channel>,
+}
+
+impl KeyArgs {
+    /// For the channel at `path`, which is `old` so far.
+    pub(super) fn settle(
+        &self,
+        (path, old): (&Path, Option<&Channel>),
+        product: &str,
+        publisher: &Identity,
+    ) -> Result<Keys, Failure> {
+        let neighbours = neighbours(path, product)?;
+        let previous = self.previous_key.as_deref().map(files::read_key).transpose()?;
+        let mut lineage = match (self.other_lineage(product)?, old) {
+            (Some(other), _) => other,
+            (None, Some(old)) => old.lineage().clone(),
+            // Launchers go on pinning the first key, so a new channel needs the game's handovers too.
+            (None, None) => (neighbours.iter().map(Channel::lineage))
+                .filter(|it| it.present() == publisher.id())
+                .filter(|it| previous.as_ref().is_none_or(|key| it.has(key.id())))
+                .max_by_key(|it| it.keys().count())
+                .cloned()
+                .unwrap_or_else(|| Lineage::new(previous.as_ref().unwrap_or(publisher).id())),
+        };
+        let is_due = |it: &&Identity| it.id() == lineage.present() && it.id() != publisher.id();
+        let handing_over = previous.as_ref().filter(is_due);
+        if let Some(previous) = handing_over {
+            lineage.hand_over(product, previous, publisher.id());
+        }
+        let lost = old.filter(|old| !old.lineage().keys().all(|key| lineage.has(key)));
+        if lineage.present() != publisher.id()
+            || lost.is_some_and(|it| !lineage.has(it.publisher()))
+        {
+            let key = lost.map_or(lineage.present(), Channel::publisher);
+            return Err(Failure::NotTheChannelsKey { path: self.publisher_key.clone(), key });
+        } else if lost.is_some() {
+            return Err(Failure::HandoverLost);
+        } else if previous
+            .as_ref()
+            .is_some_and(|key| lineage.handovers(product).all(|it| it.old != key.id()))
+        {
+            return Err(Failure::NoHandover(self.previous_key.clone().unwrap_or_default()));
+        }
+        let (renewer, unwritten) = self.renewer(old, &neighbours, &lineage)?;
+        Ok(Keys {
+            lineage,
+            renewer,
+            unwritten,
+            handing_over: handing_over.map(Identity::id),
+            neighbours,
+        })
+    }
+
+    fn other_lineage(&self, product: &str) -> Result<Option<Lineage>, Failure> {
+        let Some(path) = &self.handovers_from else { return Ok(None) };
+        let other = load_channel(path, None, &Controls::default())?.channel;
+        match &other.grant().product {
+            held if held == product => Ok(Some(other.lineage().clone())),
+            held => Err(Failure::OtherChannel { held: held.clone(), offered: product.into() }),
+        }
+    }
+
+    /// Whoever has stolen a publisher's key may have the renewal key that lay beside it, so that one is
+    /// retired with it.
+    fn renewer(
+        &self,
+        old: Option<&Channel>,
+        neighbours: &[Channel],
+        lineage: &Lineage,
+    ) -> Result<(PeerId, Option<(PathBuf, Identity)>), Failure> {
+        let path = match (&self.renewal_key, old.filter(|it| it.publisher() == lineage.present())) {
+            (Some(path), _) => path.clone(),
+            (None, Some(old)) => return Ok((old.grant().renewer, None)),
+            (None, None) => self.publisher_key.with_file_name("renewal.key"),
+        };
+        let found = match files::read_key(&path) {
+            Err(Error::NoKeyOrTicketFile(_)) => {
+                // One key renews all of a game's channels, whichever release's folder began each.
+                let sibling = neighbours.iter().find(|it| it.publisher() == lineage.present());
+                if let Some(sibling) =
+                    sibling.filter(|_| self.renewal_key.is_none() && old.is_none())
+                {
+                    return Ok((sibling.grant().renewer, None));
+                }
+                let key = Identity::generate(&mut rand::rng());
+                return Ok((key.id(), Some((path, key))));
+            }
+            key => key?.id(),
+        };
+        let mut retired = old.into_iter().chain(neighbours).filter(|it| is_retired(it, lineage));
+        match self.renewal_key.is_none() && retired.any(|it| it.grant().renewer == found) {
+            true => Err(Failure::RetiredRenewer(path)),
+            false => Ok((found, None)),
+        }
+    }
+}
+
+impl Keys {
+    /// Fails if a retired key has chosen the release, by the `source` channel. It may only while it hands
+    /// over: by its own signature, or by leaving the release of the `old` channel as it is.
+    pub(super) fn ensure_may_choose(
+        &self,
+        source: &Channel,
+        old: Option<&Channel>,
+    ) -> Result<(), Failure> {
+        let is_handing_over = self.handing_over == Some(source.publisher())
+            || old.is_some_and(|old| {
+                (old.grant(), old.lineage()) == (source.grant(), source.lineage())
+            });
+        match is_retired(source, &self.lineage) && !is_handing_over {
+            true => Err(Failure::RetiredSource(source.grant().name.clone())),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn write_secret(&self) -> Result<(), Error> {
+        let Some((path, key)) = &self.unwritten else { return Ok(()) };
+        files::write_new(path, key.to_text().as_bytes(), Readers::OwnerOnly)?;
+        print(format_args!("secret     {}", path.display()));
+        Ok(())
+    }
+
+    /// Says what a handover has left to do, now that the channel has gone from `old` to `new`.
+    pub(super) fn print_what_is_left(&self, old: Option<&Channel>, new: &Channel) {
+        if old.is_some_and(|it| it.grant().renewer != self.renewer) {
+            print(
+                "to give    the new renewal key to the job that runs `renew`; the old one no longer works",
+            );
+        }
+        for other in &self.neighbours {
+            let name = &other.grant().name;
+            if is_retired(other, &self.lineage) {
+                print(format_args!("to hand over {name} too, with --handovers-from"));
+            } else if is_retired(new, other.lineage()) {
+                tracing::warn!(
+                    "{name} says that this key has been handed over, so installs that have seen that refuse this channel"
+                );
+            }
+        }
+    }
+}
+
+fn is_retired(channel: &Channel, by: &Lineage) -> bool {
+    let product = &channel.grant().product;
+    by.handovers(product).any(|it| it.ends(product, channel.lineage()))
+}
+
+/// They only add to what is known, so those that cannot be read are left out.
+fn neighbours(channel: &Path, product: &str) -> Result<Vec<Channel>, Failure> {
+    let paths = folder_of(channel)?.read_dir().into_iter().flatten().flatten().map(|it| it.path());
+    let is_another =
+        |name: String| name.ends_with(Channel::SUFFIX) && name != file_name_of(channel);
+    let files = paths.filter(|it| is_another(file_name_of(it)) && it.is_file());
+    let loaded = files.filter_map(|it| load_channel(&it, None, &Controls::default()).ok());
+    Ok(loaded.map(|it| it.channel).filter(|it| it.grant().product == product).collect())
+}

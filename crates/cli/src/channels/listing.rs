@@ -1,0 +1,141 @@
+//! Which earlier releases a channel goes on listing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use patchswarm_runtime::{Controls, Error, LoadedChannel};
+use patchswarm_trust::{Listed, Manifest, Object, PatchId};
+use patchswarm_update::Release;
+
+use crate::statement_files::amended_in;
+
+/// How many releases stay listed whose manifests cannot be read.
+const UNREAD_MAX: usize = 64;
+
+/// How many stay listed that are withdrawn. A fix is usually made on the release that it mends.
+const WITHDRAWN_MAX: usize = 8;
+
+/// A channel's releases but for the one that is to be live, the latest first.
+#[derive(Default)]
+pub(super) struct Past(Vec<Entry>);
+
+struct Entry {
+    listed: Listed,
+    /// `None` if it cannot be read from here.
+    release: Option<Release>,
+    is_withdrawn: bool,
+}
+
+impl Past {
+    /// A withdrawal may so far lie only in the folder of the `keys`.
+    pub(super) fn read(old: &LoadedChannel, live: PatchId, keys: &Path) -> Self {
+        let entry = |listed: &Listed| {
+            let release = match old.load(listed, &Controls::default()) {
+                Err(error @ Error::Channel { .. }) => {
+                    tracing::warn!(%error, "an earlier release has been overwritten, and is no longer listed");
+                    return None;
+                }
+                loaded => loaded.ok().and_then(|it| Release::maybe_sealed(it, None).ok()),
+            };
+            let is_withdrawn = release.as_ref().map(Release::manifest).is_some_and(|it| {
+                amended_in(keys, it).as_ref().unwrap_or(it).withdrawal().is_some()
+            });
+            Some(Entry { listed: listed.clone(), release, is_withdrawn })
+        };
+        let earlier = old.channel.grant().releases.iter().filter(|it| it.patch != live);
+        Self(earlier.filter_map(entry).collect())
+    }
+
+    /// The last few that are not withdrawn, to be served, and their bases and those of the `live` one.
+    /// Also the last few that are withdrawn, and the last of all, by which `withdraw` sees that another
+    /// has been live.
+    pub(super) fn still_listed(
+        &self,
+        live: &Release,
+        served_max: usize,
+        is_beside: &dyn Fn(&Object) -> bool,
+    ) -> Vec<Listed> {
+        let standing = self.0.iter().filter(|it| it.listed.is_served && !it.is_withdrawn);
+        let fits = |it: &&Entry| it.release.as_ref().is_none_or(|it| !replaces_a_key(live, it));
+        let served = Vec::from_iter(standing.filter(fits).take(served_max));
+        let users = Vec::from_iter(served.iter().flat_map(|it| &it.release));
+        let mut kept = self.bases(live, &users, is_beside);
+        let withdrawn = self.0.iter().filter(|it| it.is_withdrawn).take(WITHDRAWN_MAX);
+        kept.extend(withdrawn.chain(self.0.first()).map(|it| it.listed.patch));
+        let marked = self.0.iter().map(|Entry { listed, .. }| Listed {
+            is_served: served.iter().any(|it| it.listed.patch == listed.patch),
+            ..listed.clone()
+        });
+        marked.filter(|it| it.is_served || kept.contains(&it.patch)).collect()
+    }
+
+    /// Only those that the `live` release needs for their objects.
+    pub(super) fn bases_of(
+        &self,
+        live: &Release,
+        is_beside: &dyn Fn(&Object) -> bool,
+    ) -> Vec<Listed> {
+        let bases = self.bases(live, &[], is_beside);
+        let listed = self.0.iter().map(|it| &it.listed).filter(|it| bases.contains(&it.patch));
+        listed.map(|it| Listed { is_served: false, ..it.clone() }).collect()
+    }
+
+    /// Warns if an amendment of the last release has moved an origin, and the `live` one lacks that move.
+    pub(super) fn warn_of_moved_origins(&self, live: &Manifest) {
+        let Some(last) = self.0.first().and_then(|it| it.release.as_ref()).map(Release::manifest)
+        else {
+            return;
+        };
+        let origins = live.terms().origins.iter().zip(&last.terms().origins);
+        for (index, ((ours, theirs), published)) in
+            origins.zip(last.published_origins()).enumerate()
+        {
+            if ours == published && ours != theirs {
+                tracing::warn!(
+                    "origin {index} was moved from {} to {}; unless it is back, give this release that --move-origin too",
+                    ours.address,
+                    theirs.address
+                );
+            }
+        }
+    }
+
+    /// The manifest of this one, if it is here and could be read.
+    pub(super) fn manifest(&self, patch: PatchId) -> Option<&Manifest> {
+        self.0.iter().find(|it| it.listed.patch == patch)?.release.as_ref().map(Release::manifest)
+    }
+
+    /// The first release to have had each object that is in use, since its folder may hold the only copy.
+    /// An object that `is_beside` the channel needs none.
+    fn bases(
+        &self,
+        live: &Release,
+        served: &[&Release],
+        is_beside: &dyn Fn(&Object) -> bool,
+    ) -> BTreeSet<PatchId> {
+        let mut first_in = BTreeMap::new();
+        for release in self.0.iter().flat_map(|it| &it.release).chain([live]) {
+            let own = (release.index().number, release.manifest().id());
+            for object in release.manifest().objects() {
+                first_in.entry(object.hash).and_modify(|it| *it = own.min(*it)).or_insert(own);
+            }
+        }
+        let used = served.iter().chain([&live]).flat_map(|it| it.manifest().objects());
+        let bases =
+            used.filter(|it| !is_beside(it)).filter_map(|it| Some(first_in.get(&it.hash)?.1));
+        // One that cannot be read from here may be a base all the same.
+        let unread = self.0.iter().filter(|it| it.release.is_none()).take(UNREAD_MAX);
+        bases.chain(unread.map(|it| it.listed.patch)).collect()
+    }
+}
+
+/// Whether the `live` release has the other keys of the `earlier` one, but a new key for one of its
+/// origins. No server can serve both, so the earlier would keep it out.
+fn replaces_a_key(live: &Release, earlier: &Release) -> bool {
+    let [ours, theirs] = [live, earlier].map(|it| it.manifest().published_origins());
+    live.manifest().terms().admission == earlier.manifest().terms().admission
+        && ours
+            .iter()
+            .zip(theirs)
+            .any(|(ours, theirs)| ours.address == theirs.address && ours.key != theirs.key)
+}

@@ -1,0 +1,10 @@
+//! `patchswarm promote` and `patchswarm renew`: writing a channel.
+
+mod file;
+mod keys;
+mod listing;
+mod promote;
+mod renew;
+
+pub(crate) use promote::{PromoteArgs, promote};
+pub(crate) use renew::{RenewArgs, renew};

@@ -1,0 +1,52 @@
+//! A site's folders: who may read them, and the ways between them.
+
+use std::path::{Component, Path, PathBuf};
+
+use patchswarm_runtime::Error;
+use patchswarm_runtime::files::{self, FileContext};
+
+/// Makes a folder and any missing parents, so that everyone may read those.
+pub(crate) fn create(folder: &Path) -> Result<(), Error> {
+    let existing = folder.ancestors().find(|it| it.as_os_str().is_empty() || it.exists());
+    files::create_folder(folder)?;
+    let_all_read(existing.unwrap_or(folder), &[folder.into()]);
+    Ok(())
+}
+
+/// These paths, and the folders between the `site` and them, whatever the umask. Or the web server would show
+/// the channel, and not its release. What another user has put there stays as it is.
+#[cfg(unix)]
+pub(super) fn let_all_read(site: &Path, paths: &[PathBuf]) {
+    use std::os::unix::fs::PermissionsExt;
+
+    for path in paths.iter().flat_map(|it| it.ancestors().take_while(|&it| it != site)) {
+        let Ok(found) = path.metadata() else { continue };
+        let (mode, wanted) =
+            (found.permissions().mode(), if found.is_dir() { 0o555 } else { 0o444 });
+        if mode & wanted != wanted {
+            std::fs::set_permissions(path, PermissionsExt::from_mode(mode | wanted)).ok();
+        }
+    }
+}
+
+#[cfg(not(unix))]
+pub(super) fn let_all_read(_: &Path, _: &[PathBuf]) {}
+
+/// The way from a folder to a file, with `/` between the names. It goes through the links that were
+/// named, as a web server would, unless that leads to another file.
+pub(crate) fn path_from(folder: &Path, file: &Path) -> Result<Option<String>, Error> {
+    let real = |path: &Path| path.canonicalize().to("read", path);
+    let named = |path: &Path| std::path::absolute(path).to("find", path);
+    let between = |folder: PathBuf, file: PathBuf| {
+        let shared = folder.components().zip(file.components()).take_while(|(a, b)| a == b).count();
+        let up = folder.components().skip(shared).map(|_| Some(".."));
+        let down = file.components().skip(shared).map(|it| match it {
+            Component::Normal(name) => name.to_str(),
+            _ => None,
+        });
+        Some(up.chain(down).collect::<Option<Vec<_>>>()?.join("/"))
+    };
+    let leads_there = |way: &String| real(&folder.join(way)).ok() == real(file).ok();
+    let by_name = between(named(folder)?, named(file)?).filter(leads_there);
+    Ok(by_name.or(between(real(folder)?, real(file)?)))
+}

@@ -1,0 +1,76 @@
+//! Whether servers will find a release's objects where its channel leads them.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use patchswarm_runtime::files::FileContext;
+use patchswarm_runtime::{LoadedChannel, is_url};
+use patchswarm_trust::{Manifest, Object, PatchId};
+use patchswarm_update::Release;
+
+use crate::failure::Failure;
+
+/// Fails if an object of the `live` release lies in the channel's folders only damaged, and warns of those
+/// that a new origin would not find. `manifest_of` gives the other listed releases, and the live one's
+/// was read from `source`.
+pub(crate) fn check_objects(
+    by: &LoadedChannel,
+    live: &Manifest,
+    manifest_of: &dyn Fn(PatchId) -> Option<Manifest>,
+    source: &Path,
+) -> Result<(), Failure> {
+    if !live.layout().has_objects() {
+        return Ok(());
+    }
+    let releases = by.channel.grant().releases.iter();
+    let (on_the_web, here): (Vec<_>, Vec<_>) = releases.partition(|it| is_url(&by.place_of(it)));
+    let places = [by.location.clone()].into_iter().chain(here.iter().map(|it| by.place_of(it)));
+    let folders = Vec::from_iter(places.map(|it| it.with_file_name(Release::OBJECTS)));
+    let mut missing = missing_from(&folders, live)?;
+    // A release on the web is taken to have been uploaded whole.
+    for listed in on_the_web {
+        match manifest_of(listed.patch) {
+            Some(other) => {
+                let brought = BTreeSet::from_iter(other.objects().map(|it| it.hash));
+                missing.retain(|it| !brought.contains(&it.hash));
+            }
+            None => {
+                let own = source.with_file_name(Release::OBJECTS);
+                let is_known = listed.patch == live.id() && !is_url(source) && own.is_dir();
+                missing.retain(|it| is_known && !has(&own, it));
+            }
+        }
+    }
+    if !missing.is_empty() && live.terms().mirrors.is_empty() {
+        tracing::warn!(
+            "a new origin will not find {} of this release's objects: it has no mirror, and they \
+             lie neither beside the channel nor beside any of its releases; promote it again with --copy",
+            missing.len()
+        );
+    }
+    Ok(())
+}
+
+/// The objects that none of these folders has. Each of the others is read, and one copy must be sound.
+fn missing_from(folders: &[PathBuf], release: &Manifest) -> Result<Vec<Object>, Failure> {
+    let mut missing = Vec::new();
+    'objects: for (generation, object) in (0..).zip(release.objects()) {
+        let mut fault = None;
+        for path in folders.iter().map(|it| it.join(object.path())).filter(|it| it.exists()) {
+            let is_whole = path.metadata().is_ok_and(|it| it.len() == u64::from(object.len));
+            match is_whole.then(|| std::fs::read(&path).to("read", &path)) {
+                Some(Ok(bytes)) if release.matches(generation, &bytes) => continue 'objects,
+                Some(Err(error)) => fault = Some(error.into()),
+                _ => fault = Some(Failure::DamagedObject(path)),
+            }
+        }
+        fault.map_or(Ok(()), Err)?;
+        missing.push(object);
+    }
+    Ok(missing)
+}
+
+/// Whether a file of its name and length lies there. It may be damaged.
+pub(crate) fn has(objects: &Path, object: &Object) -> bool {
+    objects.join(object.path()).metadata().is_ok_and(|it| it.len() == u64::from(object.len))
+}

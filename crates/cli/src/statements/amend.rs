@@ -1,0 +1,165 @@
+//! `patchswarm amend`.
+
+use clap::Args;
+use patchswarm_runtime::files::{self, Readers};
+use patchswarm_runtime::{Error, Exchange, without_password};
+use patchswarm_trust::{Change, Manifest, StatementError};
+
+use super::add_missing;
+use super::announce::announce;
+use super::asking::Answers;
+use super::choice::others;
+use super::earlier::Earlier;
+use super::subject::{Purpose, StatementArgs, Subject, next_serial};
+use crate::args::parse_origin;
+use crate::failure::Failure;
+use crate::payloads::{listed_mirror_urls, mirror_urls};
+use crate::screen::print;
+
+#[derive(Clone, Debug, Args)]
+pub(crate) struct AmendArgs {
+    #[command(flatten)]
+    common: StatementArgs,
+    /// Add an origin here; its origin-N.key is written beside the publisher's key
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_origin)]
+    add_origin: Vec<String>,
+    /// Give the origin with this number a new address
+    #[arg(long, value_name = "N=HOST:PORT", value_parser = parse_move)]
+    move_origin: Vec<(usize, String)>,
+    /// Add a web mirror
+    #[arg(long, value_name = "URL", value_parser = crate::args::parse_mirror)]
+    add_mirror: Vec<String>,
+    /// Stop using a web mirror
+    #[arg(long, value_name = "URL")]
+    remove_mirror: Vec<String>,
+    /// Replace the deadline that paces the studio's servers, as for `release`, or end it with `none`
+    #[arg(long, value_name = "WHEN", value_parser = crate::deadline::parse_amended)]
+    #[arg(conflicts_with_all = ["add_origin", "move_origin", "add_mirror", "remove_mirror"])]
+    deadline: Option<crate::deadline::Amended>,
+    // Gains an amendment while an origin does not answer; nothing was measured. Off because one that is
+    // built on a stale list undoes a later amendment. Turn it on to move a dead origin, with the latest
+    // statement in hand. See journal/bugs/amend-built-on-a-stale-list.md.
+    /// Go on though an origin does not answer; it must then hold no later statement than this command finds
+    #[arg(long)]
+    origins_down: bool,
+}
+
+pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
+    let mut left_behind = Vec::new();
+    args.common.act(Purpose::Amend, |subject| {
+        let answers = Answers::gather(subject)?;
+        let old = &answers.exchange.manifest;
+        let Some(deadline) = args.deadline else {
+            left_behind = args.for_earlier_releases(&subject.manifest);
+            return change_servers(args, subject, &answers);
+        };
+        let new = subject.sign(old, Change::notice(next_serial(old), &deadline.0))?;
+        announce(subject, (old, &new), subject.peers(&old.terms().origins)).map(drop)
+    })?;
+    left_behind.iter().try_for_each(|args| match amend(args) {
+        Err(Failure::Runtime(Error::Withdrawn(_))) => Ok(()),
+        outcome => outcome,
+    })
+}
+
+/// A statement replaces whole lists, so it must build on the latest, wherever that was made.
+fn change_servers(args: &AmendArgs, subject: &Subject, answers: &Answers) -> Result<(), Failure> {
+    let Answers { exchange: before, asked, unmoved } = answers;
+    let old = &before.manifest;
+    let mut earlier = Earlier::read(&subject.key_file, old);
+    let new = subject.sign(old, args.change(before, &earlier)?)?;
+    new.check_family().map_err(StatementError::from)?;
+    // One receipt confirms an amendment, so any one origin may be alone in holding the latest.
+    if !args.origins_down {
+        answers.ensure_from_all(Failure::NotAsked)?;
+    }
+    earlier.note(old, unmoved, &new);
+
+    let (old, origins) = (&old.terms().origins, &new.terms().origins);
+    for index in old.len()..origins.len() {
+        let key =
+            new.spare_origin(&subject.publisher, index as u8).expect("the statement was accepted");
+        let path = subject.key_file.with_file_name(format!("origin-{index}.key"));
+        let is_ours = || files::read_key(&path).is_ok_and(|found| found.id() == key.id());
+        if path.symlink_metadata().is_ok() && !is_ours() {
+            return Err(Failure::OriginKeyTaken(path));
+        }
+        let text = key.to_text_derived_from(subject.publisher.id());
+        files::write_durably(&path, text.as_bytes(), Readers::OwnerOnly)?;
+        print(format_args!("secret     {}", path.display()));
+    }
+    // An origin that is to move may not have done so yet, and one that is added has had no key.
+    // If this amendment does not move it, a machine at a former address cannot confirm for it.
+    let running = origins.iter().zip(old).map(|(new, old)| {
+        let answered =
+            asked.iter().rfind(|it| it.key == new.key && before.answered.contains(&it.key));
+        answered
+            .or(unmoved.iter().find(|it| it.key == new.key && new != old))
+            .unwrap_or(new)
+            .clone()
+    });
+    let peers = subject.peers(&running.collect::<Vec<_>>());
+    let replaced = announce(subject, (&before.manifest, &new), peers)?.replaced;
+    match replaced.is_some_and(|it| it.outranks(before.manifest.statement())) {
+        true => Err(Failure::ReplacedAnother),
+        false => Ok(()),
+    }
+}
+
+impl AmendArgs {
+    /// An origin moves with all that it serves, and a rollback must find it. So these are the same moves
+    /// for each other release that the channel of the `live` one serves, and that its key has signed.
+    fn for_earlier_releases(&self, live: &Manifest) -> Vec<Self> {
+        let is_for_all = self.common.release.is_none() && !self.move_origin.is_empty();
+        let Some(channel) = live.channel().filter(|_| is_for_all) else { return Vec::new() };
+        let key = |it: &Manifest, index: usize| it.terms().origins.get(index).map(|it| it.key);
+        let args = |earlier: Manifest| {
+            let mut args = self.clone();
+            (args.add_origin, args.add_mirror, args.remove_mirror) = Default::default();
+            args.common.release = Some(earlier.id().to_string());
+            args.move_origin.retain(|(index, _)| key(&earlier, *index) == key(live, *index));
+            args
+        };
+        let served = others(live)
+            .flatten()
+            .filter(|it| channel.serves(it.id()) && it.publisher() == live.publisher());
+        served.map(args).filter(|it| !it.move_origin.is_empty()).collect()
+    }
+
+    /// A peer still holds `earlier` if it has missed the last amendment, which may have been this one.
+    fn change(&self, before: &Exchange, noted: &Earlier) -> Result<Change, Failure> {
+        let (old, earlier) = (&before.manifest, before.replaced.as_ref());
+        let mut origins: Vec<_> = old.terms().origins.iter().map(|it| it.address.clone()).collect();
+        for (index, address) in &self.move_origin {
+            let missing = || Failure::NoSuchServer(format!("origin {index}"));
+            origins.get_mut(*index).ok_or_else(missing)?.clone_from(address);
+        }
+        let mut mirrors = old.terms().mirrors.clone();
+        for url in &listed_mirror_urls(old, &self.remove_mirror) {
+            let was_listed = old.published_mirrors().contains(url)
+                || noted.mirrors().any(|it| it == without_password(url))
+                || earlier.is_some_and(|it| matches!(&it.change, Change::Servers { mirrors, .. } if mirrors.contains(url)));
+            if !was_listed && !old.terms().mirrors.contains(url) {
+                // With no peer to show the earlier list, nothing says that the last run was not this one.
+                if !before.answered.is_empty() || old.statement().is_none() {
+                    return Err(Failure::NoSuchServer(format!("mirror {url}")));
+                }
+                tracing::warn!(
+                    "{} is not listed: it has been removed already, or is misspelt",
+                    without_password(url)
+                );
+            }
+            mirrors.retain(|it| it != url);
+        }
+        add_missing(&mut origins, &self.add_origin);
+        add_missing(&mut mirrors, &mirror_urls(old, &self.add_mirror));
+
+        Ok(Change::Servers { serial: next_serial(old), origins, mirrors })
+    }
+}
+
+fn parse_move(text: &str) -> Result<(usize, String), &'static str> {
+    let parse =
+        |(index, address): (&str, &str)| Some((index.parse().ok()?, parse_origin(address).ok()?));
+    text.split_once('=').and_then(parse).ok_or("give the N of origin-N.key, then =, then HOST:PORT")
+}

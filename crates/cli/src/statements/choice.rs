@@ -1,0 +1,73 @@
+//! Which of a channel's releases a command line means.
+
+use std::path::Path;
+
+use patchswarm_runtime::files;
+use patchswarm_runtime::{LoadedChannel, load_manifest_as_published};
+use patchswarm_trust::{Listed, Manifest, Via};
+use patchswarm_update::Release;
+
+use crate::failure::Failure;
+
+/// With fewer digits, a version's name could be taken for the start of an id.
+const ID_DIGITS_MIN: usize = 16;
+
+/// The `given` patch, or any release of the channel by which it came, that has this name or id.
+pub(super) fn named(given: Manifest, name: &str) -> Result<Manifest, Failure> {
+    let name = name.trim();
+    let all = Vec::from_iter([given.clone()].into_iter().chain(others(&given).flatten()));
+    let is_named = |it: &&Manifest| {
+        version(it).is_some_and(|it| it.trim() == name)
+            || (name.len() >= ID_DIGITS_MIN
+                && it.id().to_string().starts_with(&name.to_lowercase()))
+    };
+    match Vec::from_iter(all.iter().filter(is_named))[..] {
+        [only] => Ok(only.clone()),
+        _ => {
+            let choice = Vec::from_iter(all.iter().map(label)).join(", ");
+            Err(Failure::NoSuchRelease { name: name.into(), choice })
+        }
+    }
+}
+
+/// Fails if the same command line could once have meant another release than the channel's `live` one:
+/// a promotion may have come between. The key's folder tells, if that is a release's `--out`.
+/// Otherwise the key must have signed no other release that has been live.
+pub(super) fn ensure_meant(live: &Manifest, keys: &Path) -> Result<(), Failure> {
+    let Some(channel) = live.channel() else { return Ok(()) };
+    let own = keys.join("public").join(Release::MANIFEST);
+    let is_meant = match own.symlink_metadata() {
+        Ok(_) => files::read_manifest(&own).is_ok_and(|it| it.id() == live.id()),
+        Err(_) => {
+            Release::maybe_sealed(live.clone(), None)?.index().number
+                >= channel.grant().highest_number
+                && others(live).all(|it| it.is_some_and(|it| it.publisher() != live.publisher()))
+        }
+    };
+    is_meant.then_some(()).ok_or_else(|| Failure::WhichRelease(label(live)))
+}
+
+/// Its version's name, and as much of its id as `--release` needs.
+pub(super) fn label(manifest: &Manifest) -> String {
+    let id = format!("{:.ID_DIGITS_MIN$}", manifest.id());
+    version(manifest).map_or_else(|| id.clone(), |name| format!("{name} ({id})"))
+}
+
+fn version(manifest: &Manifest) -> Option<String> {
+    Some(Release::maybe_sealed(manifest.clone(), None).ok()?.index().version.clone())
+}
+
+/// The other releases of the channel by which the `live` one came. `None` for each that cannot be read.
+pub(super) fn others(live: &Manifest) -> impl Iterator<Item = Option<Manifest>> {
+    let load = |via: &Via, listed: &Listed| {
+        let Via { channel, location, .. } = via.clone();
+        let place = LoadedChannel { channel, location, found_at: None }.place_of(listed);
+        let mut keys = via.channel.lineage().keys();
+        let manifest = keys.find_map(|key| load_manifest_as_published(&place, key).ok())?;
+        (manifest.id() == listed.patch)
+            .then(|| manifest.found_via(Via { manifest_at: vec![place], ..via.clone() }))
+    };
+    let listed = live.via().into_iter();
+    listed
+        .flat_map(move |via| via.channel.grant().releases[1..].iter().map(move |it| load(via, it)))
+}

@@ -1,0 +1,218 @@
+//! The patch that a statement is about, with its key and all that this machine knows of it.
+
+use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
+
+use clap::Args;
+use patchswarm_protocol::wire::Contact;
+use patchswarm_runtime::files::{self, Lock};
+use patchswarm_runtime::{
+    Code, Error, is_url, load_manifest, load_manifest_as_published, without_password,
+};
+use patchswarm_trust::{Change, ChannelError, Identity, Manifest, Origin, Statement};
+
+use super::choice;
+use crate::args::parse_contact;
+use crate::failure::Failure;
+use crate::screen::print;
+use crate::statement_files::{copies, places_in, signed_at};
+
+/// Time for two commands that wait in vain for an origin.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
+const TURN_LOOK_EVERY: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug, Args)]
+pub(super) struct StatementArgs {
+    /// The patch's manifest, or a channel that lists it; the statement is written beside the manifest, as
+    /// MANIFEST.statement
+    manifest: PathBuf,
+    /// The publisher.key that signed the manifest
+    #[arg(long, value_name = "FILE")]
+    publisher_key: PathBuf,
+    /// The release's --name or id; the command acts on no other [default: a channel's live one]
+    #[arg(long, value_name = "VERSION")]
+    pub(super) release: Option<String>,
+    /// A seeder or player to tell besides the origins; may be repeated
+    #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse_contact)]
+    contacts: Vec<Contact>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose<'a> {
+    Amend,
+    /// With the file of the key, beside which the release's public folder may lie.
+    Unlock(&'a Path),
+    Withdraw,
+}
+
+pub(super) struct Subject {
+    /// Under every statement that lies beside it, its copies and its keys.
+    pub(super) manifest: Manifest,
+    /// Its path or URL, and never a channel's.
+    pub(super) location: PathBuf,
+    pub(super) publisher: Identity,
+    pub(super) key_file: PathBuf,
+    key_folders: Vec<PathBuf>,
+    contacts: Vec<Contact>,
+}
+
+impl StatementArgs {
+    /// Settles once which patch is meant, waits for its turn, and does the `work`.
+    pub(super) fn act(
+        &self,
+        purpose: Purpose,
+        work: impl FnOnce(&Subject) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        crate::log::install_for_warnings();
+        let mut subject = self.choose(purpose)?;
+        let _turn = take_turn(&self.publisher_key);
+        let outcome = subject.read_statements(purpose).and_then(|()| work(&subject));
+        let passing = [Code::System, Code::Conflict, Code::Network, Code::NoSpace];
+        outcome.map_err(|failure| {
+            if subject.location == self.manifest || !passing.contains(&failure.code()) {
+                return failure;
+            }
+            let command = match purpose {
+                Purpose::Amend => "amend",
+                Purpose::Unlock(_) => "unlock",
+                Purpose::Withdraw => "withdraw",
+            };
+            Failure::ByChannel { failure: failure.into(), command, manifest: subject.location }
+        })
+    }
+
+    fn choose(&self, purpose: Purpose) -> Result<Subject, Failure> {
+        let (publisher, key_file) =
+            (files::read_key(&self.publisher_key)?, self.publisher_key.clone());
+        let given = match load_manifest_as_published(&self.manifest, publisher.id()) {
+            Err(Error::WrongPublisher { .. }) => return Err(Failure::NotThePublisher(key_file)),
+            loaded => loaded?,
+        };
+        let mut key_folders = vec![key_file.with_file_name("")];
+        let manifest = match &self.release {
+            Some(name) => choice::named(given, name)?,
+            None => given,
+        };
+        if manifest.publisher() != publisher.id() {
+            return Err(Failure::NotThePublisher(key_file));
+        }
+        match purpose {
+            Purpose::Withdraw if self.release.is_none() => {
+                choice::ensure_meant(&manifest, &key_folders[0])?;
+            }
+            Purpose::Unlock(key) => key_folders.push(key.with_file_name("")),
+            _ => {}
+        }
+        let location = manifest.via().map_or(&self.manifest, |via| &via.manifest_at[0]).clone();
+        if manifest.index().is_some() {
+            print(format_args!("release    {}", without_password(&location.to_string_lossy())));
+            print(format_args!("version    {}", choice::label(&manifest)));
+        }
+        let contacts = self.contacts.clone();
+        Ok(Subject { manifest, location, publisher, key_file, key_folders, contacts })
+    }
+}
+
+impl Subject {
+    fn read_statements(&mut self, purpose: Purpose) -> Result<(), Failure> {
+        let is_withdrawing = purpose == Purpose::Withdraw;
+        let read = |from: &dyn Fn() -> Result<Vec<Statement>, Error>| match is_withdrawing {
+            true => read_at_any_cost(from),
+            false => from(),
+        };
+        let mut found = read(&|| self.beside_the_manifest())?;
+        // A withdrawal meets that failure again, once it has written what it can.
+        let mut places = self.copies().or_else(|it| is_withdrawing.then(Vec::new).ok_or(it))?;
+        places.extend(self.key_folders.iter().flat_map(|it| places_in(it, &self.manifest)));
+        for place in &places {
+            found.extend(read(&|| signed_at(place, &self.manifest))?);
+        }
+        self.manifest = self.manifest.amended_by_any(&found);
+        Ok(())
+    }
+
+    /// The manifest is loaded again, as a player would, for the sake of links and redirects.
+    fn beside_the_manifest(&self) -> Result<Vec<Statement>, Error> {
+        // A pipe can be read only once.
+        if !is_url(&self.location) && !self.location.is_file() {
+            return signed_at(&self.location, &self.manifest);
+        }
+        let loaded = load_manifest(&self.location, Some(self.publisher.id()))?;
+        match loaded.id() == self.manifest.id() {
+            true => Ok(loaded.statements().cloned().collect()),
+            false => Err(Error::Channel {
+                path: self.location.clone(),
+                reason: ChannelError::OtherRelease,
+            }),
+        }
+    }
+
+    /// Where the statement is written first. For a manifest on the web that is beside the key, which may
+    /// have signed many of one name.
+    pub(super) fn own_place(&self) -> PathBuf {
+        match is_url(&self.location) {
+            true => self.key_file.with_file_name(format!("{:.16}", self.manifest.id())),
+            false => self.location.clone(),
+        }
+    }
+
+    /// Where it is written too.
+    pub(super) fn copies(&self) -> Result<Vec<PathBuf>, Error> {
+        let channel = self.manifest.via().map(|it| &it.location).filter(|it| !is_url(it));
+        let on_the_site = channel.map(|it| crate::site::copy_of(&self.manifest, it));
+        copies(&self.own_place(), &self.key_folders, on_the_site, &self.manifest)
+    }
+
+    pub(super) fn peers(&self, origins: &[Origin]) -> Vec<Origin> {
+        let others = self.contacts.iter().filter_map(|contact| {
+            Some(Origin { key: contact.peer, address: contact.address.direct?.to_string() })
+        });
+        origins.iter().cloned().chain(others).collect()
+    }
+
+    pub(super) fn sign(&self, manifest: &Manifest, change: Change) -> Result<Manifest, Failure> {
+        Ok(manifest.amended(&Statement::issue(manifest, &self.publisher, change))?)
+    }
+}
+
+/// A withdrawal builds on no earlier statement, so one that is damaged is moved out of its way, and one
+/// that cannot be read is passed over.
+fn read_at_any_cost(
+    read: &dyn Fn() -> Result<Vec<Statement>, Error>,
+) -> Result<Vec<Statement>, Error> {
+    loop {
+        let (label, path) = match read() {
+            Err(Error::File { path, .. }) => ("unreadable", path),
+            Err(Error::Fetch { url, .. }) => ("unreadable", url.into()),
+            Err(Error::Statement { path, .. }) => {
+                let aside = files::with_suffix(&path, ".damaged");
+                if !is_url(&path) && std::fs::rename(&path, &aside).is_ok() {
+                    print(format_args!("damaged    {}", aside.display()));
+                    continue;
+                }
+                ("damaged   ", path)
+            }
+            found => return found,
+        };
+        print(format_args!("{label} {}", path.display()));
+        return Ok(Vec::new());
+    }
+}
+
+/// Waits for any other command that uses this key's folder, since each builds on what the last
+/// one wrote. Without the lock it goes on: nothing may keep a patch from being withdrawn.
+fn take_turn(key: &Path) -> Option<Lock> {
+    let key = std::path::absolute(key).ok()?;
+    let began = Instant::now();
+    loop {
+        match Lock::on_folder(key.parent()?).ok()? {
+            None if began.elapsed() < TURN_WAIT_MAX => sleep(TURN_LOOK_EVERY),
+            lock => return lock,
+        }
+    }
+}
+
+pub(super) fn next_serial(manifest: &Manifest) -> u64 {
+    manifest.next_serial(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs())
+}

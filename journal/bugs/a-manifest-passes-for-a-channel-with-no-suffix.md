@@ -1,0 +1,15 @@
+# A manifest passes for a channel whose name has no suffix
+
+Found as B70. Severity S1. Mended.
+
+**Found by.** An independent review of the manual's caveats.
+
+**How it showed.** A web server gave an old manifest in the place of a channel called `live`, and a new player installed it.
+
+**Cause.** Only the suffix `.channel` tells a first install that it must get a channel, and `promote` took any name.
+
+**Fix.** `promote` begins no channel without the suffix.
+
+**Test.** `a_new_channel_must_be_named_as_one`.
+
+**Cost.** A channel that already has such a name can still be promoted, since launchers hold its URL. It stays open to this until they are given a new one, and `promote` warns of that.

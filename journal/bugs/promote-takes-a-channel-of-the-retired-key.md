@@ -1,0 +1,15 @@
+# `promote` takes a release from a channel of the retired key
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent test of keys and handovers.
+
+**How it showed.** A thief of the old key replaced `next.channel`. The studio promoted that to the live channel, and so signed the thief's build with its new key.
+
+**Cause.** Any key of the lineage was accepted as the source channel's signer.
+
+**Fix.** `promote` refuses a source that one of the target's handovers ends, by the rule that players use. The exception is the handover itself, in which the old key's choice stays live. Nothing can tell a thief's channel from the studio's at that moment, so the manual says to name the manifest if the web folder is in doubt.
+
+**Test.** `a_channel_of_the_retired_key_chooses_no_release_for_the_new_one`.
+
+**Cost.** None.
