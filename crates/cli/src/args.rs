@@ -180,6 +180,11 @@ impl OriginArgs {
         Ok(all)
     }
 
+    /// The state folder that it has by default, unless it follows channels.
+    pub(crate) fn state_beside_key(&self) -> PathBuf {
+        files::with_suffix(&self.key, ".state")
+    }
+
     pub(crate) fn key_and_relay_limit(&self) -> Result<(Identity, u64), Error> {
         Ok((files::read_key(&self.key)?, self.relay_mbit.unwrap_or(Options::RELAY_LIMIT)))
     }

@@ -221,6 +221,10 @@ pub(crate) enum Failure {
     NotAStore(PathBuf),
     #[error("another patchswarm is using {0}; stop it, or choose another --store")]
     StoreInUse(PathBuf),
+    #[error(
+        "this release was withdrawn, but the statement is lost here; run `withdraw` on it again"
+    )]
+    WithdrawalLost,
 }
 
 impl Failure {
@@ -265,6 +269,7 @@ impl Failure {
                 Code::Usage
             }
             Self::ListOnTheWeb | Self::Seeders { .. } => Code::Usage,
+            Self::WithdrawalLost => Code::Withdrawn,
             Self::NotAStore(_) => Code::Conflict,
             Self::ChannelInUse(_) | Self::StoreInUse(_) => Code::InUse,
             Self::LiveIsWithdrawn(_) => Code::Withdrawn,

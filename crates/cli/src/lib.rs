@@ -19,6 +19,7 @@ mod orders;
 mod outlet;
 mod payloads;
 mod publish;
+mod records;
 mod release;
 mod screen;
 mod seeder_list;

@@ -2,14 +2,15 @@
 
 use std::path::{Path, PathBuf};
 
-use patchswarm_protocol::statements::{Answer, Meaning, Place};
 use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_runtime::{
-    Controls, Error, Loaded, Manifest, Options, Part, amended_manifest, is_url,
-    load_manifest_unless_stopped, move_records, read_with_servers, statement_location,
+    Archive, Controls, Error, Host, Loaded, Manifest, Options, Part, load_manifest_unless_stopped,
 };
-use patchswarm_trust::{Statement, StatementError};
 use patchswarm_update::Release;
+
+use crate::records::{
+    former_state, has_a_patchs_name, inner_state, recall, with_kept_statements, with_notes,
+};
 
 /// A server is given a release's public folder, or else the patch in it.
 pub(crate) fn find_payloads(options: &mut Options) {
@@ -26,10 +27,6 @@ fn is_the_patch(path: &Path, manifest: &Manifest) -> bool {
     has_a_patchs_name(path)
         || path.is_file()
         || manifest.objects().any(|it| path.join(it.path()).exists())
-}
-
-fn has_a_patchs_name(path: &Path) -> bool {
-    path.ends_with(Release::OBJECTS) || path.ends_with(Release::PAYLOADS)
 }
 
 /// What a seeder's state folder lies beside, so that its secret is never inside what is published:
@@ -67,46 +64,33 @@ pub(crate) fn listed_mirror_urls(manifest: &Manifest, urls: &[String]) -> Vec<St
 
 /// The options of `first`, and then those for serving each of these public folders beside it.
 ///
-/// The others have state folders of their own inside the first's. Any release may have come first in
-/// an earlier run, so what is known of each is moved to where this run looks for it.
+/// The others have state folders of their own inside the first's.
 pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Options>, Error> {
-    let mut all = vec![first];
-    for public in also {
-        let other = beside(&all[0], public)?;
-        match all.iter_mut().find(|it| it.manifest.id() == other.manifest.id()) {
-            None => all.push(other),
+    let others = also.iter().map(|it| beside(&first, it)).collect::<Result<Vec<_>, _>>()?;
+    let (top, given) = (first.state.clone(), [vec![first], others].concat());
+    let (former, archive) =
+        (Vec::from_iter(given.iter().filter_map(former_state)), Archive::open([&*top]));
+    let mut all = Vec::<Options>::new();
+    for mut options in given {
+        let kept = with_kept_statements(&options.manifest, (&top, &former), &archive)?;
+        options.manifest = with_notes(&options, kept)?;
+        match all.iter_mut().find(|it| it.manifest.id() == options.manifest.id()) {
+            None => all.push(options),
             // It is served once, but a statement may lie in either place, now or later.
             Some(same) => {
-                let mut known = other.manifest.statements().cloned().collect::<Vec<_>>();
-                for note in withdrawal_notes(&other) {
-                    known.extend(read_with_servers(note).unwrap_or_default());
-                }
-                same.manifest = same.manifest.amended_by_any(&known);
-                same.also_at.extend(other.location.into_iter().chain(other.found_at));
+                same.manifest = same.manifest.amended_by_any(options.manifest.statements());
+                same.also_at.extend(options.location.into_iter().chain(options.found_at));
             }
         }
     }
-    let top = all[0].state.clone();
-    let former: Vec<_> = all.iter().filter_map(former_state).collect();
     // The first comes last, once the others have left its folder.
-    for options in all.iter_mut().rev() {
-        let inner = inner_state(&top, &options.manifest);
-        let elsewhere = if options.state == top { &inner } else { &top };
-        for top in former.iter().chain([&top]) {
-            for state in [top, &inner_state(top, &options.manifest)] {
-                options.manifest = amended_manifest(state, &options.manifest)?;
-            }
-        }
-        for note in withdrawal_notes(options).into_iter().chain(as_written(options)) {
-            options.manifest =
-                options.manifest.amended_by_any(&read_with_servers(note).unwrap_or_default());
-        }
-        if options.manifest.withdrawal().is_none() {
-            as_written(options).into_iter().try_for_each(|it| refuse_damaged(it, options))?;
-        }
-        move_records(elsewhere, &options.state, &options.manifest)?;
-    }
+    all.iter_mut().rev().try_for_each(|it| recall(it, (&top, &former), &archive))?;
     share_objects(&all)?;
+    if all.len() > 1 || matches!(all[0].part, Part::Origin { .. }) {
+        let host = Host::new(all.iter().map(|it| it.manifest.clone()).collect())?;
+        let host = host.with_archive(&archive);
+        all.iter_mut().for_each(|it| it.host = Some(host.clone()));
+    }
     Ok(all)
 }
 
@@ -118,90 +102,27 @@ fn share_objects(all: &[Options]) -> Result<(), Error> {
         Part::Player { .. } => None,
     }));
     let is_served = |it: &Manifest| it.layout().has_objects() && it.withdrawal().is_none();
-    for (manifest, own) in folders.iter().filter(|(manifest, _)| is_served(manifest)) {
-        for name in manifest.objects().map(|it| it.path()).filter(|it| !own.join(it).exists()) {
-            let mut others = folders.iter().map(|(_, folder)| folder.join(&name));
-            let (Some(from), to) = (others.find(|it| it.is_file()), own.join(&name)) else {
-                continue;
-            };
-            to.parent().map(files::create_folder).transpose()?;
-            if std::fs::hard_link(&from, &to).is_err() {
-                files::write_durably(
-                    &to,
-                    &std::fs::read(&from).to("read", &from)?,
-                    Readers::Anyone,
-                )?;
-            }
+    for (place, (manifest, own)) in folders.iter().enumerate().filter(|it| is_served(it.1.0)) {
+        let mut missing =
+            manifest.objects().map(|it| it.path()).filter(|it| !own.join(it).exists());
+        let shared = missing.try_for_each(|name| {
+            let found = folders.iter().map(|it| it.1.join(&name)).find(|it| it.is_file());
+            found.map_or(Ok(()), |from| link_or_copy(&from, &own.join(&name)))
+        });
+        match shared {
+            // That release then ends by itself, for lack of an object.
+            Err(error) if place > 0 => tracing::warn!(%error, "an object was not shared"),
+            shared => shared?,
         }
     }
     Ok(())
 }
 
-/// A statement's file that was put beside the manifest under the name that `withdraw` or `amend` gave it.
-fn as_written(options: &Options) -> Vec<PathBuf> {
-    let id = format!("{:.16}", options.manifest.id());
-    let places = options.location.iter().chain(&options.found_at).filter(|it| !is_url(it));
-    let names = [&id, "patch.manifest", Release::MANIFEST];
-    let paths =
-        places.flat_map(|it| names.map(|name| statement_location(&it.with_file_name(name))));
-    paths.filter(|it| it.is_file()).collect()
-}
-
-/// Fails for a damaged withdrawal. One that does not parse names no patch, so it is left to any
-/// manifest that has its name.
-fn refuse_damaged(path: PathBuf, options: &Options) -> Result<(), Error> {
-    let bytes = files::read_small(&path).unwrap_or_default();
-    let is_anothers = Statement::from_file(&bytes).is_err() && path.with_extension("").exists();
-    let answer = Answer::File { bytes, servers: Vec::new() };
-    let meaning = answer.read(&options.manifest, &Place::File(path.with_extension("")), 0).meaning;
-    if meaning == Meaning::DamagedWithdrawal && !is_anothers {
-        Err(Error::Statement { path, reason: StatementError::Malformed })
-    } else {
-        Ok(())
-    }
-}
-
-/// Where a server notes a withdrawal: beside its patch or public folder, which may be copied afresh, and
-/// in a public folder, since it may be moved. The default state folder is named after the first release
-/// or its key, so the next run may well have another.
-fn withdrawal_notes(options: &Options) -> Vec<PathBuf> {
-    let (Part::Origin { path, .. } | Part::Seeder { path, .. }) = &options.part else {
-        return Vec::new();
-    };
-    let name = format!("{:.16}.withdrawn", options.manifest.id());
-    let is_release = options.manifest.index().is_some() && has_a_patchs_name(path);
-    let served = if is_release { path.with_file_name(".") } else { path.clone() };
-    let Ok(served) = served.canonicalize() else { return Vec::new() };
-    [served.with_file_name(&name)]
-        .into_iter()
-        .chain(is_release.then(|| served.join(name)))
-        .collect()
-}
-
-/// To be called once the peer has reported a withdrawal, which its state folder then has.
-pub(crate) fn note_withdrawal(options: &Options) {
-    let write = |note: PathBuf| {
-        let manifest = amended_manifest(&options.state, &options.manifest)?;
-        if manifest.withdrawal().is_none() {
-            return Ok(());
-        }
-        files::write_durably(&note, &Statement::to_file(manifest.statements()), Readers::Anyone)
-    };
-    let written = Vec::from_iter(withdrawal_notes(options).into_iter().map(write));
-    if let Some(Err(error)) = written.first().filter(|_| written.iter().all(Result::is_err)) {
-        tracing::warn!(%error, "only this state folder knows of the withdrawal; keep it with --state");
-    }
-}
-
-/// A seeder's default state folder once lay beside its first release's payloads, and may know of a
-/// withdrawal of any.
-fn former_state(options: &Options) -> Option<PathBuf> {
-    let Part::Seeder { path, .. } = &options.part else { return None };
-    Some(files::with_suffix(path, ".seed-state")).filter(|it| it.is_dir())
-}
-
-pub(crate) fn inner_state(top: &Path, manifest: &Manifest) -> PathBuf {
-    top.join("also").join(format!("{:.16}", manifest.id()))
+fn link_or_copy(from: &Path, to: &Path) -> Result<(), Error> {
+    to.parent().map(files::create_folder).transpose()?;
+    std::fs::hard_link(from, to).or_else(|_| {
+        files::write_durably(to, &std::fs::read(from).to("read", from)?, Readers::Anyone)
+    })
 }
 
 /// It has the same identity as `first`.

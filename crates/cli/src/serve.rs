@@ -6,7 +6,7 @@ use std::thread;
 use patchswarm_monitor::Monitor;
 use patchswarm_protocol::Role;
 use patchswarm_runtime::{
-    Controls, Ending, Error, Host, Options, Part, Peer, Report, cancel_download,
+    Controls, Ending, Error, Options, Part, Peer, Report, cancel_download,
 };
 
 use crate::args::PeerArgs;
@@ -25,15 +25,11 @@ pub(crate) fn run(
     let is_player = role == Role::Player;
     tune_process(role);
     let steering = Steering::start(args)?;
-    let mut all = match load(&steering.controls()) {
+    let all = match load(&steering.controls()) {
         Err(Error::Stopped) if !is_player => return Ok(()),
         loaded => loaded?,
     };
     let is_shared = all.len() > 1;
-    if is_shared {
-        let host = Host::new(all.iter().map(|options| options.manifest.clone()).collect())?;
-        all.iter_mut().for_each(|options| options.host = Some(host.clone()));
-    }
     let (monitor, mut peers) = (Monitor::new(role), Vec::new());
     for (place, mut options) in all.into_iter().enumerate() {
         options.surveys = args.http.wants_surveys(role);
@@ -52,7 +48,7 @@ pub(crate) fn run(
                 let mut has_started = false;
                 while let Some(report) = peer.next_report() {
                     if let Report::Withdrawn { .. } = report {
-                        crate::payloads::note_withdrawal(&options);
+                        crate::records::note_withdrawal(&options);
                     }
                     monitor.observe(options.manifest.id(), &report);
                     screen.show(&report);

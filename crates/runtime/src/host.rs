@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, RwLock};
+use std::time::Duration;
 
 use patchswarm_net::{BindError, Config, Events, Network};
 use patchswarm_trust::{Change, Channel, Manifest, PeerId};
@@ -11,7 +12,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::Mutex;
 
 use crate::workers::cores;
-use crate::{Archive, Error};
+use crate::{Archive, Error, desk};
 
 /// A source has a network thread for every two cores, within these bounds. Handshakes and tag pages
 /// at a full launch's rate keep between one and two busy, and sending is about half of a seeder's work.
@@ -19,6 +20,10 @@ const NETWORK_THREADS: (usize, usize) = (2, 16);
 
 /// A lasting port has the links of so many full swarms. Most of its releases are old, and have few players.
 const LASTING_PATCHES: usize = 4;
+
+/// How long the end waits for a name lookup, or a whole program's end for a sync. Nothing rests on
+/// their finishing, since a peer may be killed at any instant anyway.
+pub(crate) const STRAGGLERS_MAX: Duration = Duration::from_secs(1);
 
 /// A port that several peers share. Give each of them a clone in
 /// [`Options::host`](crate::Options::host). They must all have the same key, and the first to start
@@ -36,7 +41,14 @@ struct Shared {
     banned_from_relay: Arc<RwLock<BTreeSet<PeerId>>>,
     archive: OnceLock<Archive>,
     /// The network's tasks must outlive whichever peer started them.
-    runtime: Arc<Runtime>,
+    runtime: Option<Runtime>,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.network.get_mut().take();
+        self.runtime.take().into_iter().for_each(|it| it.shutdown_timeout(STRAGGLERS_MAX));
+    }
 }
 
 impl Host {
@@ -61,16 +73,22 @@ impl Host {
             .ok_or(Error::CannotShare)
     }
 
-    /// Gives the port's peers what the server knows beyond their own patches. Call it before any starts.
+    /// Gives the port's peers what the server knows beyond their own patches. An origin then also answers
+    /// for the patches that it does not serve. Call it before any peer starts.
     #[must_use]
     pub fn with_archive(self, archive: &Archive) -> Self {
         self.0.archive.get_or_init(|| archive.clone());
         self
     }
 
+    /// That archive.
+    pub fn archive(&self) -> Option<&Archive> {
+        self.0.archive.get()
+    }
+
     /// The newest state of each channel that the server follows.
     pub fn channels(&self) -> Vec<Channel> {
-        self.0.archive.get().map(Archive::channels).unwrap_or_default()
+        self.archive().map(Archive::channels).unwrap_or_default()
     }
 
     fn with(manifests: Vec<Manifest>, is_lasting: bool) -> Result<Self, Error> {
@@ -81,12 +99,12 @@ impl Host {
             joined: AtomicUsize::new(0),
             banned_from_relay: Arc::default(),
             archive: OnceLock::new(),
-            runtime: Arc::new(network_threads().map_err(Error::System)?),
+            runtime: Some(network_threads().map_err(Error::System)?),
         })))
     }
 
-    pub(crate) fn runtime(&self) -> Arc<Runtime> {
-        self.0.runtime.clone()
+    pub(crate) fn runtime(&self) -> &Runtime {
+        self.0.runtime.as_ref().expect("only a drop takes it")
     }
 
     /// There is one relay, so a culprit of any of the patches is kept from it.
@@ -140,7 +158,14 @@ pub(crate) async fn bind(
     }
     let (network, events) = match shared.as_deref() {
         Some(Some(network)) => network.join(config.alpn, Some(config.frame_max)),
-        _ => Network::bind(config).await?,
+        _ => {
+            let bound = Network::bind(config.clone()).await?;
+            let is_origin = config.serve_relay.as_ref().is_some_and(|it| it.is_origin);
+            if let Some(archive) = host.and_then(Host::archive).filter(|_| is_origin) {
+                tokio::spawn(desk::open(&bound.0, &config, archive.clone()));
+            }
+            bound
+        }
     };
     if let (Some(host), Some(shared)) = (host, &mut shared) {
         shared.get_or_insert_with(|| network.clone());

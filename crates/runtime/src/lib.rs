@@ -46,6 +46,7 @@ mod clock;
 mod code;
 mod controls;
 mod copying;
+mod desk;
 mod driver;
 mod error;
 pub mod files;
@@ -76,7 +77,7 @@ pub use code::Code;
 pub use controls::{Controls, on_stop_signal};
 pub use copying::copy_patch;
 pub use driver::backlog::Backlog;
-pub use driver::{ask_without_a_peer, exchange_statements, report_failure, vouch_for};
+pub use driver::{ask_without_a_peer, exchange_statements, open_port, report_failure, vouch_for};
 pub use error::Error;
 pub use host::Host;
 pub use location::{
@@ -85,7 +86,7 @@ pub use location::{
 };
 pub use options::{Limits, Manners, Options, Part};
 pub use patch::{PARTIAL, Selected, cancel_download};
-pub use patchswarm_mirror::{Reason as MirrorReason, without_password};
+pub use patchswarm_mirror::{Miss, Reason as MirrorReason, without_password};
 pub use patchswarm_net::{abort_on_fatal_panics, is_contained_panic, raise_descriptor_limit};
 pub use patchswarm_protocol::Goal;
 pub use patchswarm_protocol::statements::{Act, Cleared, Exchange, Why as UnconfirmedReason};
@@ -94,11 +95,11 @@ pub use paths::is_url;
 pub use peer::Peer;
 pub use read_place::read_place;
 pub use report::{Ending, Report, Status, Tell, serialize_path};
-pub use seeder_list::seeder_list_location;
+pub use seeder_list::{read_seeder_list, seeder_list_location};
 pub use stall::Stall;
 pub use state::{
-    amended_manifest, move_records, peer_key, proofs, remember_withdrawal, settle_identity,
-    share_identity,
+    amended_manifest, move_records, peer_key, proofs, remember_withdrawal, retire_state,
+    settle_identity, share_identity,
 };
 pub use statements::{
     Asker, read_statements, read_with_servers, servers_location, statement_location,

@@ -2,7 +2,6 @@
 
 use std::sync::mpsc::channel;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
 use patchswarm_net::Network;
 use patchswarm_protocol::{Machine, Node, Now, Settings};
@@ -13,10 +12,6 @@ use crate::opened::Build;
 use crate::report::Reports;
 use crate::start;
 use crate::{Code, Controls, Ending, Error, Options, Part, Report, host, report_failure};
-
-/// How long the end waits for a name lookup, or a whole program's end for a sync. Nothing rests on
-/// their finishing, since a peer may be killed at any instant anyway.
-const STRAGGLERS_MAX: Duration = Duration::from_secs(1);
 
 /// Bits a second. A seeder that is limited to less runs its network on the peer's own thread.
 const ONE_THREAD_BELOW: u64 = 1_000_000_000;
@@ -57,7 +52,7 @@ impl Peer {
                 None => {
                     let runtime = runtime_for(&options).map_err(Error::System)?;
                     let ending = runtime.block_on(run(options));
-                    runtime.shutdown_timeout(STRAGGLERS_MAX);
+                    runtime.shutdown_timeout(host::STRAGGLERS_MAX);
                     ending
                 }
             };

@@ -5,7 +5,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use patchswarm_mirror::{Miss, Wanted};
+use patchswarm_mirror::{FetchError, Miss, Wanted};
 use patchswarm_trust::{Manifest, SeederList};
 use tokio::time::sleep;
 
@@ -39,12 +39,11 @@ pub(crate) fn with_list(
     controls: &Controls,
     load: impl FnOnce() -> Result<Manifest, Error>,
 ) -> Result<Manifest, Error> {
-    let location = seeder_list_location(beside);
-    let (manifest, bytes) = match as_url(&location) {
-        // A pipe would never answer.
-        None => (load(), location.is_file().then(|| files::read_small(&location)).transpose()),
-        Some(url) => std::thread::scope(|scope| {
-            let fetching = std::thread::Builder::new().spawn_scoped(scope, || fetch(url, controls));
+    let read = || read_seeder_list(beside, controls);
+    let (manifest, bytes) = match as_url(beside) {
+        None => (load(), read()),
+        Some(_) => std::thread::scope(|scope| {
+            let fetching = std::thread::Builder::new().spawn_scoped(scope, read);
             (load(), fetching.map_err(Error::System).and_then(crate::workers::join))
         }),
     };
@@ -62,6 +61,16 @@ pub(crate) fn with_list(
         .unwrap_or(manifest))
 }
 
+/// The file of the list `beside` this manifest or channel, unchecked. `None` only if there is none.
+pub fn read_seeder_list(beside: &Path, controls: &Controls) -> Result<Option<Vec<u8>>, Error> {
+    let location = seeder_list_location(beside);
+    match as_url(&location) {
+        // A pipe would never answer.
+        None => location.is_file().then(|| files::read_small(&location)).transpose(),
+        Some(url) => fetch(url, controls),
+    }
+}
+
 fn fetch(url: &str, controls: &Controls) -> Result<Option<Vec<u8>>, Error> {
     on_the_web(url, controls, &drop, async |client, throttle| {
         let silence = async {
@@ -71,7 +80,7 @@ fn fetch(url: &str, controls: &Controls) -> Result<Option<Vec<u8>>, Error> {
             }
         };
         tokio::select! {
-            () = silence => Ok(None),
+            () = silence => Err(failure_at(url)(FetchError::Stalled)),
             fetched = client.get_fresh(url, &LIST, throttle) => match fetched {
                 Ok(file) => Ok(Some(file.bytes)),
                 Err(reason) if reason.miss() == Miss::NoAnswer => Err(failure_at(url)(reason)),

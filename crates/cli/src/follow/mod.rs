@@ -3,21 +3,22 @@
 //! Each channel is read on a thread of its own, and each release is [served](serving) on one, so that
 //! none holds up another.
 
+mod fetching;
+mod kept;
 mod port;
 mod serving;
 mod store;
+mod watching;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use patchswarm_monitor::Monitor;
 use patchswarm_protocol::Role;
-use patchswarm_runtime::{
-    Controls, Error, LoadedChannel, files, is_url, load_channel, unix_ms, without_password,
-};
+use patchswarm_runtime::{Archive, Controls, Error, LoadedChannel, files, retire_state, unix_ms};
 use patchswarm_trust::{Identity, Listed, PatchId};
 use serde_json::json;
 
@@ -28,18 +29,14 @@ use crate::args::{OriginArgs, SeedArgs};
 use crate::failure::Failure;
 use crate::orders::Steering;
 use crate::outlet::EVENTS;
+use crate::records::{INNER, with_kept_statements};
 use crate::screen::{Screen, Voice};
 
 /// How soon an order or a changed channel is acted on.
 const TICK: Duration = Duration::from_millis(50);
 
-/// Between looks at a channel. Seeders are many, so they ask a web server less often.
+/// Between looks at a channel, and between tries at deleting.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-const SEEDERS_ASK_EVERY: Duration = Duration::from_secs(10);
-
-/// An origin fetches a live release's manifest again once in so many key intervals, and after a failure so soon.
-const MANIFESTS_ROUND: u32 = 12;
-const MANIFESTS_RETRY: Duration = Duration::from_secs(5);
 
 /// What all the threads share.
 struct Follower<'a> {
@@ -48,13 +45,16 @@ struct Follower<'a> {
     origin: Option<(Identity, u64)>,
     voice: Voice,
     store: Store,
+    /// The state folder, and any that the server would have without `--follow`.
+    state: PathBuf,
+    former_states: Vec<PathBuf>,
+    archive: Archive,
     /// What signals and orders steer.
     controls: Controls,
     /// The latest of each that has been read, by its place on the command line.
     channels: Mutex<BTreeMap<usize, LoadedChannel>>,
-    /// The releases of whose withdrawal an origin goes on telling once no channel lists them. A player
-    /// may still be given an earlier channel, which says yes until it expires.
-    withdrawn: Mutex<BTreeSet<PatchId>>,
+    /// The places of those that have been read in this run. A kept copy may be out of date.
+    read: Mutex<BTreeSet<usize>>,
     /// Why players cannot load that live release, for each channel by its place.
     unloadable: Mutex<BTreeMap<usize, (PatchId, String)>>,
     port: Mutex<Port>,
@@ -72,14 +72,19 @@ pub(crate) fn run(
     let role = if origin.is_some() { Role::Origin } else { Role::Seeder };
     crate::serve::tune_process(role);
     args.peer.ticket.as_deref().map(files::read_ticket).transpose()?;
+    let former_states = Vec::from_iter(origin.map(OriginArgs::state_beside_key));
     let origin = origin.map(OriginArgs::key_and_relay_limit).transpose()?;
-    let store = Store::open(args.store.as_deref().expect("--follow needs it"))?;
+    let root = args.store.as_deref().expect("--follow needs it");
+    let state = args.peer.state.clone().unwrap_or_else(|| root.join("state"));
     let follower = Follower {
         args,
         origin,
         voice,
-        withdrawn: store.withdrawn().into(),
-        store,
+        store: Store::open(root, &args.follow, args.peer.publisher)?,
+        archive: Archive::open([&state, root]),
+        state,
+        former_states,
+        read: Mutex::default(),
         controls: Steering::start(&args.peer)?.controls(),
         channels: Mutex::default(),
         unloadable: Mutex::default(),
@@ -87,6 +92,7 @@ pub(crate) fn run(
         monitor: Monitor::new(role),
         failure: Mutex::default(),
     };
+    follower.recall();
     let site = args.peer.http.serve(&follower.monitor, None, 0)?;
     site.iter().for_each(|site| Screen::of_process(voice).show_http(site.address()));
     thread::scope(|scope| {
@@ -103,76 +109,26 @@ pub(crate) fn run(
 }
 
 impl Follower<'_> {
-    /// Keeps reading one channel. It begins with the kept copy, so a restart needs no web server, and
-    /// takes no older channel.
-    fn watch(&self, place: usize, location: &Path) {
-        let (pinned, shown) =
-            (self.args.peer.publisher, without_password(&location.to_string_lossy()));
-        let kept =
-            self.store.channel(location).filter(|it| pinned.is_none_or(|key| it.has_key(key)));
-        let (mut held, mut told) = (kept.clone(), None);
-        let kept = kept.map(|channel| LoadedChannel {
-            channel,
-            location: location.into(),
-            found_at: None,
-        });
-        lock(&self.channels).extend(kept.map(|it| (place, it)));
-        self.monitor.note_channel((place, &shown), held.clone(), None);
-        while !self.controls.is_stopped() {
-            let trouble = match load_channel(location, pinned, &self.controls) {
-                Err(Error::Stopped) => return,
-                Err(error @ Error::UnpinnedUrl(_)) => return self.fail(error.into()),
-                Err(error) => Some(error.to_string()),
-                Ok(loaded) if held.as_ref().is_some_and(|it| !loaded.channel.follows(it)) => {
-                    Some("it is older than the one that was seen, or another's".into())
-                }
-                Ok(loaded) => {
-                    let is_news = held.as_ref().is_none_or(|it| loaded.channel.outranks(it));
-                    let channel = held.take().filter(|_| !is_news).unwrap_or(loaded.channel);
-                    let kept =
-                        if is_news { self.store.keep_channel(location, &channel) } else { Ok(()) };
-                    let expired = channel.has_expired(unix_ms()).then(|| "it has expired".into());
-                    let unloadable = lock(&self.unloadable).get(&place).cloned();
-                    let unloadable = unloadable.filter(|it| it.0 == channel.live().patch);
-                    held = Some(channel.clone());
-                    lock(&self.channels).insert(place, LoadedChannel { channel, ..loaded });
-                    expired.or(kept.err().map(|it| it.to_string())).or(unloadable.map(|it| it.1))
-                }
-            };
-            self.monitor.note_channel((place, &shown), held.clone(), trouble.clone());
-            if let Some(message) = trouble.as_ref().filter(|_| trouble != told) {
-                tracing::warn!(channel = shown, reason = message, "cannot follow the channel");
-                self.tell(
-                    json!({ "event": "channel_failed", "channel": shown, "message": message }),
-                );
-            }
-            told = trouble;
-            let is_one_of_many = self.origin.is_none() && is_url(location);
-            sleep(if is_one_of_many { SEEDERS_ASK_EVERY } else { LOOK_EVERY }, &self.controls);
+    /// Takes up what the store has, before any call is answered.
+    fn recall(&self) {
+        for (place, location) in self.args.follow.iter().enumerate() {
+            self.store.channels.at_start(location).into_iter().for_each(|it| self.hold(place, it));
+        }
+        // What cannot be read is reported by its release, if that is still to be served.
+        let releases = self.store.releases().unwrap_or_default();
+        for manifest in releases.into_iter().filter_map(|it| self.store.manifest(it)) {
+            with_kept_statements(&manifest, self.states(), &self.archive).ok();
         }
     }
 
-    /// Loads it as a player does. One that cannot has no origin's address, and so reports no failure.
-    fn watch_live_manifest(&self, place: usize) {
-        while !self.controls.is_stopped() {
-            let (channel, mut pause) = (lock(&self.channels).get(&place).cloned(), MANIFESTS_RETRY);
-            // Until we have the release, fetching it shows what is wrong.
-            if let Some(by) = channel.filter(|it| self.store.is_whole(it.channel.live().patch)) {
-                let live = by.channel.live();
-                match by.load(live, &self.controls) {
-                    Err(Error::Stopped) => return,
-                    Err(error) => {
-                        let why = format!("players cannot load its live release: {error}");
-                        lock(&self.unloadable).insert(place, (live.patch, why));
-                    }
-                    Ok(manifest) => {
-                        lock(&self.unloadable).remove(&place);
-                        pause = manifest.terms().key_interval * MANIFESTS_ROUND;
-                    }
-                }
-            }
-            sleep(pause, &self.controls);
-        }
+    fn states(&self) -> (&Path, &[PathBuf]) {
+        (&self.state, &self.former_states)
+    }
+
+    fn hold(&self, place: usize, loaded: LoadedChannel) {
+        let mut channels = lock(&self.channels);
+        channels.insert(place, loaded);
+        self.archive.set_channels(channels.values().map(|it| it.channel.clone()).collect());
     }
 
     /// Starts and stops releases as the channels say, until it is stopped itself and all have ended.
@@ -180,33 +136,31 @@ impl Follower<'_> {
         let mut running = BTreeMap::<PatchId, (Arc<Serving>, ScopedJoinHandle<()>)>::new();
         let (mut started, mut is_tidy, mut tried_at) = (BTreeSet::new(), false, Instant::now());
         while !(self.controls.is_stopped() && running.is_empty()) {
-            let mut listed = self.listed();
-            let mut remembered = lock(&self.withdrawn).clone();
-            remembered.retain(|it| !listed.contains_key(it));
-            listed.extend(remembered.iter().map(|&it| (it, false)));
+            // Asked first, since a channel may be read at any moment.
+            let (knows_all, listed) = (self.knows_all(), self.listed());
             running.retain(|_, (_, thread)| !thread.is_finished());
             for (patch, (serving, _)) in &running {
                 serving.steer(self, listed.contains_key(patch));
             }
             // Live releases come first, and earlier ones then find most of their objects here.
             let is_busy = running.values().any(|(serving, _)| serving.is_on_its_first_fetch());
-            let is_due = |(patch, is_live): &(&PatchId, &bool)| {
+            let is_due = |(patch, live_on): &(&PatchId, &Option<usize>)| {
                 !running.contains_key(patch)
-                    && (**is_live || !is_busy || self.store.is_whole(**patch))
+                    && (live_on.is_some() || !is_busy || self.store.is_whole(**patch))
             };
-            let next = listed.iter().filter(is_due).max_by_key(|(_, is_live)| **is_live);
+            let next = listed.iter().filter(is_due).min_by_key(|it| it.1.unwrap_or(usize::MAX));
             if let Some((&patch, _)) = next.filter(|_| !self.controls.is_stopped()) {
                 let serving = Arc::new(Serving::new(patch, &self.controls));
                 let own = serving.clone();
-                started.extend((!remembered.contains(&patch)).then_some(patch));
+                started.insert(patch);
                 running.extend(
                     self.spawn(scope, move || own.run(self)).map(|it| (patch, (serving, it))),
                 );
             }
             let wanted = BTreeSet::from_iter(listed.keys().chain(running.keys()).copied());
-            let wanted = &wanted - &remembered;
-            if !(is_tidy && started.is_subset(&wanted)) && tried_at.elapsed() >= LOOK_EVERY {
-                (is_tidy, tried_at) = (self.keep_only(&wanted, &remembered), Instant::now());
+            let has_leftovers = !(is_tidy && started.is_subset(&wanted));
+            if knows_all && has_leftovers && tried_at.elapsed() >= LOOK_EVERY {
+                (is_tidy, tried_at) = (self.keep_only(&wanted), Instant::now());
                 for patch in started.extract_if(.., |it| is_tidy && !wanted.contains(it)) {
                     tracing::info!(%patch, "no channel lists this release any more");
                     self.tell(json!({ "event": "dropped", "patch": patch }));
@@ -216,33 +170,33 @@ impl Follower<'_> {
         }
     }
 
-    /// Deletes all else, unless it is too early to tell: a channel that has never been read may list anything.
-    fn keep_only(&self, wanted: &BTreeSet<PatchId>, remembered: &BTreeSet<PatchId>) -> bool {
-        let knows_all = lock(&self.channels).len() == self.args.follow.len();
-        let give_up = |error| {
-            tracing::warn!(%error, "old releases stay on the disk");
-            true
-        };
-        knows_all && self.store.keep_only(wanted, remembered).unwrap_or_else(give_up)
+    /// Whether anything may be deleted. A channel that has not been read in this run may list anything.
+    fn knows_all(&self) -> bool {
+        lock(&self.read).len() == self.args.follow.len()
+            && !lock(&self.channels).is_empty()
+            && !self.store.channels.has_unknown()
     }
 
-    fn remember_withdrawal(&self, patch: PatchId) {
-        let mut withdrawn = lock(&self.withdrawn);
-        match self.store.mark_as_withdrawn(patch) {
-            Ok(()) => *withdrawn = self.store.withdrawn(),
-            Err(error) => {
-                tracing::warn!(%error, "after a restart, this withdrawal may no longer be told");
-                withdrawn.insert(patch);
+    /// Deletes all else, unless it is too early to tell.
+    fn keep_only(&self, wanted: &BTreeSet<PatchId>) -> bool {
+        let give_up = |error: &Error| tracing::warn!(%error, "an old release stays on the disk");
+        let names = Vec::from_iter(wanted.iter().map(|it| format!("{it:.16}")));
+        let states = files::children(&self.state.join(INNER)).inspect_err(give_up);
+        for state in states.iter().flatten().filter(|it| it.is_dir()) {
+            if !names.iter().any(|it| state.ends_with(it)) {
+                retire_state(state).inspect_err(give_up).ok();
             }
         }
+        self.store.keep_only(wanted).inspect_err(give_up).unwrap_or(true)
     }
 
-    /// Each release to be served, and whether it is live on any channel.
-    fn listed(&self) -> BTreeMap<PatchId, bool> {
-        let mut listed = BTreeMap::new();
-        for LoadedChannel { channel, .. } in lock(&self.channels).values() {
+    /// Each release to be served, with the place of the first channel on which it is live.
+    fn listed(&self) -> BTreeMap<PatchId, Option<usize>> {
+        let mut listed = BTreeMap::<_, Option<usize>>::new();
+        for (&place, LoadedChannel { channel, .. }) in &*lock(&self.channels) {
             for release in channel.grant().releases.iter().filter(|it| it.is_served) {
-                *listed.entry(release.patch).or_default() |= release == channel.live();
+                let live_on = listed.entry(release.patch).or_default();
+                *live_on = live_on.or((release == channel.live()).then_some(place));
             }
         }
         listed

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use patchswarm_runtime::{Error, Host};
+use patchswarm_runtime::{Archive, Error, Host};
 use patchswarm_trust::{Manifest, PatchId};
 
 #[derive(Default)]
@@ -19,14 +19,26 @@ pub(super) struct Port {
 
 impl Port {
     /// The release holds what this returns for as long as it uses the port.
-    pub(super) fn join(&mut self, manifest: &Manifest) -> Result<Arc<Host>, Error> {
+    pub(super) fn join(
+        &mut self,
+        manifest: &Manifest,
+        archive: &Archive,
+    ) -> Result<Arc<Host>, Error> {
         self.host
             .take_if(|(host, _)| Arc::strong_count(host) == 1 && host.admit(manifest).is_err());
         let (host, _) = match &mut self.host {
             Some(open) => open,
-            none => none.insert((Host::lasting(manifest.clone())?.into(), manifest.id())),
+            none => none.insert((
+                Host::lasting(manifest.clone())?.with_archive(archive).into(),
+                manifest.id(),
+            )),
         };
         host.admit(manifest).map(|_| host.clone())
+    }
+
+    /// Fails if the port is open, and has other origins than this release.
+    pub(super) fn admit(&self, manifest: &Manifest) -> Result<(), Error> {
+        self.host.iter().try_for_each(|(host, _)| host.admit(manifest).map(drop))
     }
 
     /// For a release that has found that the port cannot be opened. Says whether any of the `listed`

@@ -1,21 +1,22 @@
 //! One release of a server that follows channels: it is fetched and served, and after any failure that
 //! begins again.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{
-    Controls, Error, Loaded, Options, Part, Peer, Report, amended_manifest, copy_patch, is_url,
+    Controls, Error, Loaded, Options, Part, Peer, Report, open_port, read_seeder_list,
     share_identity,
 };
-use patchswarm_trust::{Manifest, PatchId, Via, WebUrl};
-use patchswarm_update::Release;
+use patchswarm_trust::{Manifest, PatchId, SeederList, Via};
 
+use super::fetching::fetch;
+use super::kept::redirect;
 use super::{Follower, lock, sleep};
 use crate::failure::Failure;
-use crate::payloads::inner_state;
+use crate::records::{archive_withdrawal, inner_state, recall};
 use crate::screen::Screen;
 
 /// The pause after a failure doubles within these bounds.
@@ -64,12 +65,23 @@ impl Serving {
     pub(super) fn run(&self, follower: &Follower) {
         let (mut pause, mut is_first) = (PAUSES.0, true);
         while !self.controls.is_stopped() {
+            // The channel that is about to be read may list a release whose port is free.
+            let is_early = is_first && !follower.knows_all();
             let served = self.serve(follower, std::mem::take(&mut is_first));
             self.is_on_its_first_fetch.store(false, Ordering::Relaxed);
             match served {
                 Ok(()) | Err(Failure::Runtime(Error::Stopped)) => pause = PAUSES.0,
-                Err(failure @ Failure::Runtime(Error::Network(_))) if !self.give_way(follower) => {
+                Err(failure @ Failure::Runtime(Error::Network(_)))
+                    if !self.give_way(follower) && !is_early =>
+                {
                     return follower.fail(failure);
+                }
+                // An origin that has been added to the live release has no part in the earlier ones.
+                Err(Failure::Runtime(Error::NotAnOrigin(_) | Error::NoAddress))
+                    if follower.listed().get(&self.patch) == Some(&None) =>
+                {
+                    follower.monitor.forget(self.patch);
+                    pause = (pause * 2).min(PAUSES.1);
                 }
                 Err(failure) => {
                     let (patch, message) = (self.patch, failure.to_string());
@@ -93,116 +105,71 @@ impl Serving {
     }
 
     fn serve(&self, follower: &Follower, is_first: bool) -> Result<(), Failure> {
-        let Some((manifest, location)) = self.manifest(follower)? else { return Ok(()) };
-        let Follower { args, store, .. } = follower;
-        let top = args.peer.state.clone().or(args.store.as_ref().map(|it| it.join("state")));
-        let top = top.expect("--follow needs --store");
-        let state = inner_state(&top, &manifest);
-        let manifest = amended_manifest(&state, &manifest)?;
-        // Its state folder has been lost. With no channel to bound it, this peer would say yes for ever.
-        if manifest.channel().is_none() && manifest.withdrawal().is_none() {
-            return Ok(());
-        }
+        let Some((manifest, location)) = self.manifest(follower, is_first)? else { return Ok(()) };
+        let mut options = options(follower, manifest, &location)?;
         let host = {
+            // Only one release at a time can lock the top of the state folder.
             let mut port = lock(&follower.port);
+            recall(&mut options, follower.states(), &follower.archive)?;
             match &follower.origin {
-                Some((key, _)) if manifest.origin_index(&key.id()).is_none() => {
+                Some((key, _)) if options.manifest.origin_index(&key.id()).is_none() => {
+                    port.admit(&options.manifest)?;
                     return Err(Error::NotAnOrigin(key.id()).into());
                 }
                 Some(_) => {}
-                // Only one release at a time can lock the folder that has the identity.
-                None => share_identity(&top, &state, &manifest)?,
+                None => share_identity(&follower.state, &options.state, &options.manifest)?,
             }
-            port.join(&manifest)?
+            port.join(&options.manifest, &follower.archive)?
         };
-        let repair =
-            manifest.withdrawal().is_none() && !self.fetch(follower, &manifest, is_first)?;
-        let path = store.patch(&manifest);
-        let (part, relay_limit) = match follower.origin.clone() {
-            Some((key, limit)) => (Part::Origin { key: key.into(), path, repair }, limit),
-            None => (Part::Seeder { path, repair }, Options::RELAY_LIMIT),
-        };
-        self.is_on_its_first_fetch.fetch_and(repair, Ordering::Relaxed);
-        let options =
-            args.peer.options_for(&location, Loaded { manifest, found_at: None }, part, top)?;
-        let surveys = args.peer.http.wants_surveys(follower.monitor.role());
-        let options =
-            Options { state, relay_limit, surveys, host: Some((*host).clone()), ..options };
+        options.host = Some((*host).clone());
+        open_port(&options)?;
+        let mut is_whole = true;
+        if options.manifest.withdrawal().is_none() {
+            if follower.store.is_marked_as_withdrawn(self.patch) {
+                return Err(Failure::WithdrawalLost);
+            }
+            is_whole = fetch(follower, &options.manifest, is_first, &self.controls)?;
+            options.manifest = self.with_seeders(follower, options.manifest, &location);
+        }
+        if let Part::Origin { repair, .. } | Part::Seeder { repair, .. } = &mut options.part {
+            *repair = !is_whole;
+        }
+        self.is_on_its_first_fetch.fetch_and(!is_whole, Ordering::Relaxed);
         let peer = Peer::start(options.clone())?;
         *lock(&self.peer) = Some((peer.controls().clone(), location));
         self.watch(peer, &options, follower)
     }
 
-    /// With the path or URL of its channel, or else its own. A kept manifest needs no web server, and the
-    /// peer looks for statements itself.
-    fn manifest(&self, follower: &Follower) -> Result<Option<(Manifest, PathBuf)>, Error> {
-        let kept = follower.store.manifest(self.patch);
-        let Some((by, listed)) = follower.channel_for(self.patch, None) else {
-            return Ok(kept.map(|it| (it, follower.store.manifest_path(self.patch))));
-        };
-        let manifest = match kept {
-            Some(kept) => kept.found_via(Via {
-                channel: by.channel.clone(),
-                location: by.location.clone(),
-                manifest_at: vec![by.place_of(&listed)],
+    /// With the path or URL of its channel. A kept manifest needs no web server, and the peer looks for
+    /// statements itself. After a failure, one of those may be what it lacks to start.
+    fn manifest(
+        &self,
+        follower: &Follower,
+        is_first: bool,
+    ) -> Result<Option<(Manifest, PathBuf)>, Error> {
+        let Some((by, listed)) = follower.channel_for(self.patch, None) else { return Ok(None) };
+        let (store, load) = (&follower.store, || by.load(&listed, &self.controls));
+        let manifest = match store.manifest(self.patch) {
+            Some(kept) => (!is_first).then(load).and_then(Result::ok).unwrap_or_else(|| {
+                let (channel, place) = (by.channel.clone(), by.place_of(&listed));
+                let found_at = redirect(&store.manifest_path(self.patch), &place);
+                let manifest_at = [place].into_iter().chain(found_at).collect();
+                kept.found_via(Via { channel, location: by.location.clone(), manifest_at })
             }),
-            None => {
-                let loaded = by.load(&listed, &self.controls)?;
-                follower.store.keep_manifest(&loaded).map(|()| loaded)?
-            }
+            None => load().and_then(|loaded| store.keep_manifest(&loaded).map(|()| loaded))?,
         };
         Ok(Some((manifest, by.location)))
     }
 
-    /// Copies the release from the studio's folders, and says whether it is whole now. A seeder gives
-    /// the swarm the first try, so that thousands do not all ask one web server.
-    fn fetch(
-        &self,
-        follower: &Follower,
-        manifest: &Manifest,
-        is_first: bool,
-    ) -> Result<bool, Error> {
-        let (store, from) = (&follower.store, self.sources(follower, manifest));
-        let prefers_the_swarm =
-            is_first && follower.origin.is_none() && from.first().is_some_and(|it| is_url(it));
-        if store.is_whole(self.patch) || prefers_the_swarm {
-            return Ok(store.is_whole(self.patch));
-        }
-        // After a failure, even those may be what is wrong.
-        let trusts = is_first && manifest.layout().has_objects();
-        let held = if trusts { store.objects_held()? } else { Default::default() };
-        let is_there =
-            |generation| manifest.object(generation).is_some_and(|it| held.contains(&it.hash));
-        match copy_patch(manifest, (&from, &store.patch(manifest)), &is_there, &self.controls) {
-            Ok(()) => store.mark(self.patch, true),
-            Err(error @ (Error::Stopped | Error::DiskFull { .. })) => return Err(error),
-            Err(error) => {
-                tracing::warn!(patch = %self.patch, %error, "asking the swarm for the rest")
-            }
-        }
-        Ok(store.is_whole(self.patch))
-    }
-
-    /// The release's own folder, the channels', those of all the other releases, which may be its bases, and
-    /// its mirrors.
-    fn sources(&self, follower: &Follower, manifest: &Manifest) -> Vec<PathBuf> {
-        let mut manifests = manifest.via().map_or(Vec::new(), |it| it.manifest_at.clone());
-        for by in lock(&follower.channels).values().filter(|_| manifest.layout().has_objects()) {
-            manifests.push(by.found_at.clone().unwrap_or(by.location.clone()));
-            let others = by.channel.grant().releases.iter().filter(|it| it.patch != self.patch);
-            manifests.extend(others.map(|it| by.place_of(it)));
-        }
-        let name = Release::patch_name(manifest);
-        let beside =
-            |place: &PathBuf| match place.to_str().filter(|_| is_url(place)).map(WebUrl::parse) {
-                Some(Ok(url)) => url.beside(name).to_string().into(),
-                _ => place.with_file_name(name),
-            };
-        manifests
-            .iter()
-            .map(beside)
-            .chain(manifest.terms().mirrors.iter().map(PathBuf::from))
-            .collect()
+    /// Gives it the list of its `own` channel, or else of any other, since a beta goes live as it runs.
+    fn with_seeders(&self, follower: &Follower, manifest: Manifest, own: &Path) -> Manifest {
+        let others = follower.args.follow.iter().map(PathBuf::as_path).filter(|it| *it != own);
+        let listed = [own].into_iter().chain(others).find_map(|location| {
+            let read = read_seeder_list(location, &self.controls);
+            let list = SeederList::from_bytes(&follower.store.channels.seeders(location, read)?);
+            list.and_then(|it| manifest.with_seeders(it)).ok()
+        });
+        listed.unwrap_or(manifest)
     }
 
     /// Shows the peer's reports until it ends, and ends it if its copy is stuck short of whole.
@@ -213,6 +180,13 @@ impl Serving {
         let (mut done_bytes, mut moved_at, mut is_withdrawn) = (0, Instant::now(), false);
         while let Some(report) = peer.next_report() {
             match &report {
+                // With nothing to repair, it has no `Matched` to report.
+                Report::Progress(at) if at.detail.verified_bytes == at.total_bytes => {
+                    moved_at = Instant::now();
+                    if self.is_on_its_first_fetch.swap(false, Ordering::Relaxed) {
+                        follower.store.mark(self.patch, true);
+                    }
+                }
                 Report::Progress(at) => {
                     let is_stuck = std::mem::replace(&mut done_bytes, at.done_bytes)
                         == at.done_bytes
@@ -233,9 +207,7 @@ impl Serving {
                 }
                 Report::Withdrawn { .. } => {
                     is_withdrawn = true;
-                    if follower.origin.is_some() {
-                        follower.remember_withdrawal(self.patch);
-                    }
+                    archive_withdrawal(options);
                     self.is_on_its_first_fetch.store(false, Ordering::Relaxed)
                 }
                 _ => {}
@@ -245,4 +217,18 @@ impl Serving {
         }
         Ok(peer.wait().map(drop)?)
     }
+}
+
+/// Those of a release whose copy is whole.
+fn options(follower: &Follower, manifest: Manifest, location: &Path) -> Result<Options, Error> {
+    let (peer, path) = (&follower.args.peer, follower.store.patch(&manifest));
+    let (part, relay_limit) = match follower.origin.clone() {
+        Some((key, limit)) => (Part::Origin { key: key.into(), path, repair: false }, limit),
+        None => (Part::Seeder { path, repair: false }, Options::RELAY_LIMIT),
+    };
+    let state = inner_state(&follower.state, &manifest);
+    let surveys = peer.http.wants_surveys(follower.monitor.role());
+    let options =
+        peer.options_for(location, Loaded { manifest, found_at: None }, part, state.clone())?;
+    Ok(Options { state, relay_limit, surveys, ..options })
 }

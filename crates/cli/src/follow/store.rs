@@ -3,20 +3,23 @@
 //! | path | holds |
 //! | --- | --- |
 //! | `objects/` | the objects of all the releases, each once |
-//! | `releases/PATCH/` | a manifest, marks once the release is whole or withdrawn, and the file of one that has no objects |
-//! | `channels/HASH` | the latest of each channel, by its path or URL |
+//! | `releases/PATCH/` | a manifest, a mark once the release is whole, and the file of one that has no objects |
+//! | `channels/HASH` | [the latest of each channel](super::kept) |
+//! | `withdrawn/` | a copy of the server's [archive](patchswarm_runtime::Archive) |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, PoisonError};
+use std::sync::Mutex;
 
 use patchswarm_runtime::Error;
-use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
-use patchswarm_trust::{Channel, Digest, Manifest, Object, PatchId};
+use patchswarm_runtime::files::{self, FileContext, Lock, Readers, children};
+use patchswarm_trust::{Digest, Manifest, Object, PatchId, PeerId};
 use patchswarm_update::Release;
 
+use super::kept::{KeptChannels, keep_redirect};
+use super::lock;
 use crate::failure::Failure;
 
 /// Shows that the folder is ours to delete from, and is locked while a server uses it.
@@ -24,20 +27,24 @@ const MARK: &str = "patchswarm-store";
 const RELEASES: &str = "releases";
 const CHANNELS: &str = "channels";
 const WHOLE: &str = "whole";
-const WITHDRAWN: &str = "withdrawn";
 
-/// So many of the latest withdrawals outlast their releases. Each takes a peer.
-const WITHDRAWALS_MAX: usize = 16;
+/// Only read: an empty file by which earlier programs marked a release.
+const WITHDRAWN: &str = "withdrawn";
 
 pub(super) struct Store {
     root: PathBuf,
+    pub(super) channels: KeptChannels,
     /// Manifests that could not be written. Only they can say what may be deleted to make room.
     unwritten: Mutex<BTreeMap<PatchId, Manifest>>,
     _lock: Lock,
 }
 
 impl Store {
-    pub(super) fn open(root: &Path) -> Result<Self, Failure> {
+    pub(super) fn open(
+        root: &Path,
+        followed: &[PathBuf],
+        pinned: Option<PeerId>,
+    ) -> Result<Self, Failure> {
         let has = |name: &&str| root.join(name).symlink_metadata().is_ok();
         if !has(&MARK) && [Release::OBJECTS, RELEASES, CHANNELS].iter().any(has) {
             return Err(Failure::NotAStore(root.into()));
@@ -45,18 +52,9 @@ impl Store {
         files::create_folder(root)?;
         let lock = Lock::take(root.join(MARK))?.ok_or_else(|| Failure::StoreInUse(root.into()))?;
         files::sync_folder(root).to("sync", root)?;
-        [Release::OBJECTS, CHANNELS]
-            .iter()
-            .try_for_each(|it| files::create_folder(root.join(it)))?;
-        Ok(Self { root: root.into(), unwritten: Mutex::default(), _lock: lock })
-    }
-
-    pub(super) fn channel(&self, location: &Path) -> Option<Channel> {
-        Channel::from_bytes(&files::read_small(&self.channel_path(location)).ok()?).ok()
-    }
-
-    pub(super) fn keep_channel(&self, location: &Path, channel: &Channel) -> Result<(), Error> {
-        files::write_durably(self.channel_path(location), &channel.to_bytes(), Readers::Anyone)
+        files::create_folder(root.join(Release::OBJECTS))?;
+        let channels = KeptChannels::open(root.join(CHANNELS), followed, pinned)?;
+        Ok(Self { root: root.into(), channels, unwritten: Mutex::default(), _lock: lock })
     }
 
     pub(super) fn manifest(&self, patch: PatchId) -> Option<Manifest> {
@@ -67,31 +65,22 @@ impl Store {
         self.release(patch).join(Release::MANIFEST)
     }
 
-    pub(super) fn mark_as_withdrawn(&self, patch: PatchId) -> Result<(), Error> {
-        let path = self.release(patch).join(WITHDRAWN);
-        if path.exists() { Ok(()) } else { files::write_durably(path, &[], Readers::Anyone) }
-    }
-
-    /// The releases that were last marked so.
-    pub(super) fn withdrawn(&self) -> BTreeSet<PatchId> {
-        let marked_at = |it| self.release(it).join(WITHDRAWN).metadata()?.modified();
-        let releases = self.releases().unwrap_or_default().into_iter();
-        let marked = BTreeSet::from_iter(releases.filter_map(|it| Some((marked_at(it).ok()?, it))));
-        marked.into_iter().rev().take(WITHDRAWALS_MAX).map(|(_, patch)| patch).collect()
+    /// Whether it is, or may be, marked so.
+    pub(super) fn is_marked_as_withdrawn(&self, patch: PatchId) -> bool {
+        let mark = self.release(patch).join(WITHDRAWN);
+        !matches!(files::if_present(mark.metadata()), Ok(None))
     }
 
     pub(super) fn keep_manifest(&self, manifest: &Manifest) -> Result<(), Error> {
-        let folder = self.release(manifest.id());
+        let path = self.manifest_path(manifest.id());
         let write = |()| {
-            files::write_durably(
-                folder.join(Release::MANIFEST),
-                &manifest.to_bytes(),
-                Readers::Anyone,
-            )
+            if let Some([place, found @ ..]) = manifest.via().map(|it| &it.manifest_at[..]) {
+                keep_redirect(&path, place, found.first().map(PathBuf::as_path))?;
+            }
+            files::write_durably(&path, &manifest.to_bytes(), Readers::Anyone)
         };
-        files::create_folder(&folder).and_then(write).inspect_err(|_| {
-            let mut unwritten = self.unwritten.lock().unwrap_or_else(PoisonError::into_inner);
-            unwritten.insert(manifest.id(), manifest.clone());
+        files::create_folder(self.release(manifest.id())).and_then(write).inspect_err(|_| {
+            lock(&self.unwritten).insert(manifest.id(), manifest.clone());
         })
     }
 
@@ -122,15 +111,10 @@ impl Store {
     }
 
     /// Deletes all that these releases do not use. Returns false, and deletes nothing, while one of their
-    /// manifests has yet to come: it may be a hotfix of a release that is going. Of those that
-    /// are `remembered`, the manifest and the mark of the withdrawal stay.
-    pub(super) fn keep_only(
-        &self,
-        wanted: &BTreeSet<PatchId>,
-        remembered: &BTreeSet<PatchId>,
-    ) -> Result<bool, Error> {
+    /// manifests has yet to come: it may be a hotfix of a release that is going.
+    pub(super) fn keep_only(&self, wanted: &BTreeSet<PatchId>) -> Result<bool, Error> {
         let (objects, mut used) = (self.root.join(Release::OBJECTS), BTreeSet::new());
-        let mut unwritten = self.unwritten.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut unwritten = lock(&self.unwritten);
         unwritten.retain(|patch, _| wanted.contains(patch));
         for &patch in wanted {
             let manifest = self.manifest(patch).or_else(|| unwritten.get(&patch).cloned());
@@ -139,12 +123,7 @@ impl Store {
         }
         for patch in self.releases()?.into_iter().filter(|it| !wanted.contains(it)) {
             let folder = self.release(patch);
-            if !remembered.contains(&patch) {
-                fs::remove_dir_all(&folder).to("delete", &folder)?;
-            }
-            for path in [WHOLE, Release::PAYLOADS].map(|name| folder.join(name)) {
-                files::if_present(fs::remove_file(&path)).to("delete", &path)?;
-            }
+            fs::remove_dir_all(&folder).to("delete", &folder)?;
         }
         // A draft has its object's name, and an extension. What has any other name is not ours.
         let is_unused = |path: &&PathBuf| {
@@ -160,7 +139,7 @@ impl Store {
         Ok(true)
     }
 
-    fn releases(&self) -> Result<Vec<PatchId>, Error> {
+    pub(super) fn releases(&self) -> Result<Vec<PatchId>, Error> {
         let folders = children(&self.root.join(RELEASES))?;
         Ok(folders.iter().filter_map(|it| it.file_name()?.to_str()?.parse().ok()).collect())
     }
@@ -168,20 +147,9 @@ impl Store {
     fn release(&self, patch: PatchId) -> PathBuf {
         self.root.join(RELEASES).join(patch.to_string())
     }
-
-    fn channel_path(&self, location: &Path) -> PathBuf {
-        self.root
-            .join(CHANNELS)
-            .join(Digest::of(location.as_os_str().as_encoded_bytes()).to_string())
-    }
 }
 
 /// Others, such as `lost+found`, may not even be readable.
 fn is_a_prefix(folder: &Path) -> bool {
     folder.file_name().is_some_and(|it| it.len() == 2)
-}
-
-fn children(folder: &Path) -> Result<Vec<PathBuf>, Error> {
-    let entries = files::if_present(fs::read_dir(folder)).to("read", folder)?;
-    entries.into_iter().flatten().map(|it| Ok(it.to("read", folder)?.path())).collect()
 }

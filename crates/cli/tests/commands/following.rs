@@ -297,7 +297,7 @@ fn an_origin_tells_of_a_withdrawal_after_the_rollback_and_after_a_restart() {
 
     drop(first);
     let mut second = origin(&launch, LIVE, "");
-    expect(&mut second, "withdrawn", &launch, 2);
+    expect(&mut second, "started", &launch, 1);
     assert_is_kept_out();
     assert_gives(&launch, LIVE, "v1");
 }

@@ -83,7 +83,7 @@ fn an_origin_that_is_frozen_or_serves_the_next_release_says_no_yes() {
         launch.command(&format!("{line} --json --listen 127.0.0.1:{}", launch.port)),
     );
     next.expect("started");
-    assert_eq!(waits(update(&launch, "--ask-for 1s")), "no_answer");
+    assert_eq!(waits(update(&launch, "--ask-for 1s")), "not_served");
     assert_holds(&launch, "game", "v1");
 }
 
@@ -401,6 +401,7 @@ fn an_origin_whose_kept_copies_are_all_damaged_says_no_yes() {
     let mut origin = origin_apart(&launch, 0, launch.port);
     launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
     origin.terminate().expect_success();
+    fs::remove_dir_all(launch.path("server-0/state/withdrawn")).unwrap();
     for folder in ["server-0", "server-0/public", "server-0/state"] {
         let files = fs::read_dir(launch.path(folder)).unwrap().map(|it| it.unwrap().path());
         let is_copy = |it: &std::ffi::OsStr| {

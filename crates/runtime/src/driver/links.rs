@@ -10,7 +10,7 @@ use patchswarm_net::{self as net, Config, Events, Network, RelayService};
 use patchswarm_protocol::statements::former_place;
 use patchswarm_protocol::wire::{self, Address, Lane, Message};
 use patchswarm_protocol::{Event, Input, LinkId, Role, Settings};
-use patchswarm_trust::{Manifest, PeerId};
+use patchswarm_trust::{Identity, Manifest, PeerId};
 use tokio::task::JoinSet;
 
 use super::addresses::{Dials, default_listen, look_up};
@@ -19,7 +19,7 @@ use super::frames::Frames;
 use super::seeders::{homes, is_seeder};
 use super::{BATCH_MAX, joined};
 use crate::workers::cores;
-use crate::{Error, Host, Options, host, places};
+use crate::{Error, Host, Options, Part, host, places};
 
 /// In the order of [`net::Lane::ALL`].
 const LANES: [Lane; 3] = [Lane::Control, Lane::Evidence, Lane::Bulk];
@@ -36,6 +36,8 @@ const SOURCE_UPLINK: u64 = 25_000_000;
 /// home line's speed the first stamps would wait for the crowd's introductions.
 const UPLINK_PER_CONTACT: u64 = 8_000;
 
+type Banned = Arc<RwLock<BTreeSet<PeerId>>>;
+
 pub(super) struct Links {
     network: Network,
     host: Option<Host>,
@@ -48,7 +50,7 @@ pub(super) struct Links {
     /// How each origin has been dialled.
     origin_dials: BTreeMap<PeerId, Dials>,
     /// Origins and seeders only.
-    banned_from_relay: Option<Arc<RwLock<BTreeSet<PeerId>>>>,
+    banned_from_relay: Option<Banned>,
     /// Origins only.
     backlog: Option<Backlog>,
     frames: Frames,
@@ -71,28 +73,11 @@ enum Action {
 impl Links {
     pub(super) async fn bind(options: &Options, settings: &Settings) -> Result<Self, Error> {
         let manifest = options.manifest.clone();
-        let leading = options.host.as_ref().map_or(&manifest, Host::leading_manifest);
-        let origins = &leading.terms().origins;
         let is_origin = settings.role == Role::Origin;
-        let listed =
-            origins.iter().find(|origin| is_origin && origin.key == settings.identity.id());
-        let banned = options.host.as_ref().map(Host::banned_from_relay).unwrap_or_default();
-        let banned_from_relay =
-            (settings.role != Role::Player).then_some(banned).inspect(|banned| {
-                banned.write().unwrap_or_else(PoisonError::into_inner).extend(&settings.convicted);
-            });
-        let config = Config {
-            listen: options.listen.unwrap_or_else(|| default_listen(listed, origins)),
-            up_limit: options.limits.up,
-            down_limit: options.limits.down,
-            links_max: connections_max(settings.role),
-            fills_wide_links: settings.role != Role::Player,
-            relays: origins.iter().map(|origin| origin.address.clone()).collect(),
-            serve_relay: banned_from_relay
-                .clone()
-                .map(|banned| relay_service(is_origin, banned, options.relay_limit)),
-            ..base_config(&manifest, settings.identity.to_bytes())
-        };
+        let (config, banned_from_relay) = config_of(options, &settings.identity);
+        if let Some(banned) = &banned_from_relay {
+            banned.write().unwrap_or_else(PoisonError::into_inner).extend(&settings.convicted);
+        }
         let (network, events) = host::bind(config, options.host.as_ref()).await?;
         if settings.role != Role::Player {
             network.assume_uplink(SOURCE_UPLINK);
@@ -365,6 +350,39 @@ fn connections_max(role: Role) -> usize {
     }
 }
 
+/// Opens the port of an origin's [lasting](Host::lasting) host ahead of its peer, so that callers get an
+/// answer while the patch is still being copied. Blocks.
+pub fn open_port(options: &Options) -> Result<(), Error> {
+    if let (Some(host), Part::Origin { key, .. }) = (&options.host, &options.part)
+        // One that has no address must not settle on any free port.
+        && (options.listen.is_some() || options.manifest.terms().origins.iter().any(|it| it.key == key.id()))
+    {
+        host.runtime().block_on(host::bind(config_of(options, key).0, Some(host)))?.0.leave();
+    }
+    Ok(())
+}
+
+/// With those whom a server keeps from its relay.
+fn config_of(options: &Options, identity: &Identity) -> (Config, Option<Banned>) {
+    let leading = options.host.as_ref().map_or(&options.manifest, Host::leading_manifest);
+    let (origins, role) = (&leading.terms().origins, options.part.role());
+    let is_origin = role == Role::Origin;
+    let listed = origins.iter().find(|origin| is_origin && origin.key == identity.id());
+    let banned = options.host.as_ref().map(Host::banned_from_relay).unwrap_or_default();
+    let banned = (role != Role::Player).then_some(banned);
+    let config = Config {
+        listen: options.listen.unwrap_or_else(|| default_listen(listed, origins)),
+        up_limit: options.limits.up,
+        down_limit: options.limits.down,
+        links_max: connections_max(role),
+        fills_wide_links: role != Role::Player,
+        relays: origins.iter().map(|origin| origin.address.clone()).collect(),
+        serve_relay: banned.clone().map(|it| relay_service(is_origin, it, options.relay_limit)),
+        ..base_config(&options.manifest, identity.to_bytes())
+    };
+    (config, banned)
+}
+
 /// For a player of this patch, with no limits.
 pub(super) fn base_config(manifest: &Manifest, secret: [u8; 32]) -> Config {
     let origins = &manifest.terms().origins;
@@ -383,11 +401,7 @@ pub(super) fn base_config(manifest: &Manifest, secret: [u8; 32]) -> Config {
     }
 }
 
-fn relay_service(
-    is_origin: bool,
-    banned: Arc<RwLock<BTreeSet<PeerId>>>,
-    client_limit: u64,
-) -> RelayService {
+fn relay_service(is_origin: bool, banned: Banned, client_limit: u64) -> RelayService {
     let allow =
         move |key| !banned.read().unwrap_or_else(PoisonError::into_inner).contains(&PeerId(key));
     RelayService { is_origin, client_limit, allow: Arc::new(allow) }

@@ -51,6 +51,7 @@ pub use farewell::report_failure;
 use keeper::Keeper;
 use leaving::Leaving;
 use links::Links;
+pub use links::open_port;
 use mirrors::Mirrors;
 use saving::{Finished, Saving};
 use stalls::{Situation, Stalls};

@@ -21,6 +21,30 @@ pub fn move_records(from: &Path, to: &Path, manifest: &Manifest) -> Result<(), E
     move_files(&from.join("evidence"), &to.join("evidence"), manifest.id())
 }
 
+/// For the state folder of a release that is no longer served. The release may come back, so its
+/// statements, culprits and proofs stay. The folder goes if it has none.
+pub fn retire_state(state: &Path) -> Result<(), Error> {
+    /// The first words of the names of what a peer makes again, and of its journals.
+    const PASSING: [&str; 7] =
+        ["repair", "labels", "resume", "file", "paths", "identity", "ticket"];
+    const JOURNALS: [&str; 2] = ["culprits", "proofs"];
+    let held = lock(state.into())?;
+    for path in files::children(state)?.iter().filter(|it| it.is_file()) {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let word = name.split(['.', '-']).next().unwrap_or_default();
+        let is_blank = || files::read_small(path).is_ok_and(|it| it.iter().all(|&byte| byte == 0));
+        if PASSING.contains(&word) || (JOURNALS.contains(&word) && is_blank()) {
+            fs::remove_file(path).to("delete", path)?;
+        }
+    }
+    drop(held);
+    fs::remove_dir(state.join("evidence")).ok();
+    if let [lock] = &files::children(state)?[..] {
+        fs::remove_file(lock).and_then(|()| fs::remove_dir(state)).to("delete", state)?;
+    }
+    Ok(())
+}
+
 fn move_files(from: &Place, to: &Place, patch: PatchId) -> Result<(), Error> {
     if !from.try_exists().to("read", from)? {
         return Ok(());

@@ -1,0 +1,109 @@
+//! Answers the calls to an origin for any patch that has no peer there.
+//!
+//! Silence would leave a player to believe a stale file, and the publisher unable to withdraw a release
+//! that the origin has dropped. So each caller gets the withdrawal or else the channels, and then a no.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use patchswarm_net::{self as net, Event, Events, Network};
+use patchswarm_protocol::wire::{Lane, Message};
+use patchswarm_trust::{PatchId, Statement};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use crate::Archive;
+use crate::workers::joined;
+
+/// A caller sends its statements at once, so this is for a slow line.
+const CALL_MAX: Duration = Duration::from_secs(2);
+
+struct Desk {
+    network: Network,
+    archive: Archive,
+    /// The links that have yet to speak, with the swarm that each has asked for.
+    silent: BTreeMap<u64, (Vec<u8>, PatchId)>,
+    deadlines: VecDeque<(Instant, u64)>,
+    /// At most one for each link. It ends in that, its swarm, and whether the withdrawal is on the disk.
+    keeping: JoinSet<(u64, Vec<u8>, bool)>,
+}
+
+/// From now on the port takes those calls. They are answered while the result is polled. `config` is that
+/// of any one patch.
+pub(crate) fn open(
+    port: &Network,
+    config: &net::Config,
+    archive: Archive,
+) -> impl Future<Output = ()> + use<> {
+    let protocol = &config.alpn[..config.alpn.len() - size_of::<PatchId>()];
+    let (network, events) = port.join_for_others(protocol.into(), config.frame_max);
+    let (silent, deadlines, keeping) = Default::default();
+    Desk { network, archive, silent, deadlines, keeping }.run(events)
+}
+
+impl Desk {
+    async fn run(mut self, mut events: Events) {
+        loop {
+            let due = self.deadlines.front().map(|it| it.0);
+            tokio::select! {
+                event = events.recv() => match event {
+                    Some(Event::Linked { link, .. }) => self.greet(link),
+                    Some(Event::Frame { link, lane: net::Lane::Control, bytes }) => self.hear(link, &bytes),
+                    Some(_) => {}
+                    None => return,
+                },
+                Some(kept) = self.keeping.join_next() => self.confirm(joined(kept)),
+                () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {
+                    if let Some((_, link)) = self.deadlines.pop_front()
+                        && self.silent.remove(&link).is_some()
+                    {
+                        self.network.close(link);
+                    }
+                }
+            }
+        }
+    }
+
+    fn greet(&mut self, link: u64) {
+        let alpn = self.network.alpn_of(link).unwrap_or_default();
+        let Some(patch) = alpn.last_chunk().copied().map(PatchId) else {
+            return self.network.close(link);
+        };
+        let news = match self.archive.withdrawal(patch) {
+            Some(withdrawal) => vec![Message::Statement(withdrawal.into())],
+            None => self.archive.channels().iter().filter_map(Message::channel).collect(),
+        };
+        news.iter().chain([&Message::NotServed]).for_each(|it| self.send(link, it));
+        self.silent.insert(link, (alpn, patch));
+        self.deadlines.push_back((Instant::now() + CALL_MAX, link));
+    }
+
+    /// A withdrawal comes before anything else, so only a link's first message counts.
+    fn hear(&mut self, link: u64, frame: &[u8]) {
+        let Some((alpn, patch)) = self.silent.remove(&link) else { return };
+        let Ok(Message::Statement(statement)) = Message::decode(Lane::Control, frame) else {
+            return self.network.close(link);
+        };
+        let archive = self.archive.clone();
+        self.keeping.spawn_blocking(move || (link, alpn, keep(&archive, patch, &statement)));
+    }
+
+    fn confirm(&self, (link, alpn, is_kept): (u64, Vec<u8>, bool)) {
+        // A peer that has started meanwhile may not have seen it. The caller will reach that one next.
+        if is_kept && !self.network.has_swarm(&alpn) {
+            self.send(link, &Message::Receipt);
+        }
+        self.network.close(link);
+    }
+
+    fn send(&self, link: u64, message: &Message) {
+        self.network.send(link, net::Lane::Control, message.encode());
+    }
+}
+
+fn keep(archive: &Archive, patch: PatchId, statement: &Statement) -> bool {
+    archive.take(patch, statement).unwrap_or_else(|error| {
+        tracing::warn!(%patch, %error, "the publisher's withdrawal is not saved");
+        false
+    })
+}
