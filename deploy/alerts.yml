@@ -8,11 +8,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer, or its /health says what is wrong"
       - alert: LaunchProblem
-        # The kinds that are left out have alerts of their own. Every origin reports the same problem.
-        expr: max by (kind) (patchswarm_launch_problems{kind!~"this_origin|clocks_refused"}) > 0
+        # The kind that is left out has an alert of its own. Every origin reports the same problem.
+        expr: max by (kind) (patchswarm_launch_problems{kind!="clocks_refused"}) > 0
         for: 2m
         annotations:
           summary: "{{ $labels.kind }}: any origin's dashboard has the details"
+      - alert: SeederProblem
+        # An origin's are among the launch's problems. A copy is incomplete during every fetch.
+        expr: >-
+          patchswarm_health_troubles{name=~"release_ended|channel_failed|stuck|no_keys"}
+          unless on (instance) patchswarm_launch_problems
+        for: 2m
+        annotations:
+          summary: "{{ $labels.instance }} warns of {{ $labels.name }}; its log has the details"
       - alert: NoOriginDisclosesKeys
         expr: absent(rate(patchswarm_keys_disclosed_total[1m]) > 0)
         for: 30s
@@ -31,6 +39,8 @@ groups:
           summary: More than a tenth of the players say that their clocks are refused
       - alert: DiskRots
         # Not an increase: rot that is found at a start is counted before the first scrape.
-        expr: patchswarm_generations_damaged_total > 0
+        expr: >-
+          patchswarm_generations_damaged_total > 0
+          or on (instance) patchswarm_health_troubles{name="disk_has_rotted"}
         annotations:
           summary: "{{ $labels.instance }} has had to repair its copy of the patch"

@@ -24,7 +24,7 @@ Most faults lay where a new feature met an older one.
 - [A stale channel takes back what another has installed](bugs/a-stale-channel-undoes-another.md).
 - `unlock` of the manifest in `--out` does not reach a copy that `promote --copy` has made. An origin that then loses its disk, with no peer left to tell it, has no key. The command now says to run it on the channel too.
 - `unlock` cannot know of a withdrawal that reached no origin and lies in neither the manifest's folder nor the publisher key's.
-- The verdict is `fine` while every channel's release is sealed, since that is what a new game's pre-load looks like. The release's row says `sealed`.
+- The verdict is `fine` while every channel's release is sealed, since that is what a new game's pre-load looks like. The release's row says `sealed`. [Mended since](bugs/the-dashboard-is-fine-while-every-release-is-sealed.md).
 - An early `unlock` did not end the deadline, which is [mended since](bugs/an-early-unlock-does-not-end-the-deadline.md). A player with 2 days left had 2 of 33 MB after 26 s, and finished within a second of `amend --deadline none`.
 - `--force` releases a sealed base's files, with a warning. An open release `--from` the sealed build names its files, and lists them as `drops`.
 - `promote --copy` did not replace a rotten object of the right length, which is [mended since](bugs/promote-keeps-a-damaged-object.md).

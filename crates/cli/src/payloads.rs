@@ -9,7 +9,7 @@ use patchswarm_runtime::{
 use patchswarm_update::Release;
 
 use crate::records::{
-    former_state, has_a_patchs_name, inner_state, recall, with_kept_statements, with_notes,
+    former_state, has_a_patchs_name, inner_state, recall, recall_notes, with_kept_statements,
 };
 
 /// A server is given a release's public folder, or else the patch in it.
@@ -72,26 +72,44 @@ pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Option
         (Vec::from_iter(given.iter().filter_map(former_state)), Archive::open([&*top]));
     let mut all = Vec::<Options>::new();
     for mut options in given {
-        let kept = with_kept_statements(&options.manifest, (&top, &former), &archive)?;
-        options.manifest = with_notes(&options, kept)?;
+        options.manifest = with_kept_statements(&options.manifest, (&top, &former), &archive)?;
+        recall_notes(&mut options)?;
         match all.iter_mut().find(|it| it.manifest.id() == options.manifest.id()) {
             None => all.push(options),
             // It is served once, but a statement may lie in either place, now or later.
             Some(same) => {
                 same.manifest = same.manifest.amended_by_any(options.manifest.statements());
                 same.also_at.extend(options.location.into_iter().chain(options.found_at));
+                same.also_at.extend(options.also_at);
             }
         }
     }
     // The first comes last, once the others have left its folder.
     all.iter_mut().rev().try_for_each(|it| recall(it, (&top, &former), &archive))?;
     share_objects(&all)?;
+    mark_the_replaced(&mut all);
     if all.len() > 1 || matches!(all[0].part, Part::Origin { .. }) {
         let host = Host::new(all.iter().map(|it| it.manifest.clone()).collect())?;
         let host = host.with_archive(&archive);
         all.iter_mut().for_each(|it| it.host = Some(host.clone()));
     }
     Ok(all)
+}
+
+/// Those for which the server has a later release of the same game, which players can install.
+fn mark_the_replaced(all: &mut [Options]) {
+    let rank = |it: &Options| {
+        let release = Release::maybe_sealed(it.manifest.clone(), None).ok()?;
+        let is_open = !release.is_sealed() && it.manifest.withdrawal().is_none();
+        is_open.then(|| (release.index().product.clone(), release.index().number))
+    };
+    let ranks = Vec::from_iter(all.iter().filter(|_| all.len() > 1).map(rank));
+    for (options, own) in all.iter_mut().zip(&ranks) {
+        let is_later = |(product, number): &(_, _)| {
+            own.as_ref().is_some_and(|it| it.0 == *product && it.1 < *number)
+        };
+        options.is_replaced = ranks.iter().flatten().any(is_later);
+    }
 }
 
 /// A hotfix's folder lacks its base's objects. It gets a hard link to each that another of these releases

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use patchswarm_protocol::statements::{Answer, Meaning, Place};
 use patchswarm_runtime::files::{self, Readers};
 use patchswarm_runtime::{
-    Archive, Error, Host, Manifest, Options, Part, amended_manifest, is_url, move_records,
+    Archive, Error, Host, Manifest, NOTE, Options, Part, amended_manifest, is_url, move_records,
     read_with_servers, statement_location,
 };
 use patchswarm_trust::{Statement, StatementError};
@@ -51,25 +51,19 @@ pub(crate) fn keep_withdrawal(archive: &Archive, manifest: &Manifest) {
     }
 }
 
-/// The manifest under the statements that lie with the files that the operator has named. Unless those
-/// hold a withdrawal, one that cannot be read is an error, since it may be one.
-pub(crate) fn with_notes(options: &Options, mut manifest: Manifest) -> Result<Manifest, Error> {
-    let mut unknown = Ok(());
-    for path in withdrawal_notes(options) {
-        match read_with_servers(path.clone()) {
-            Ok(none) if none.is_empty() => {}
-            Ok(found) => {
-                manifest = manifest.amended_by_any(&found);
-                unknown = Err(Error::Statement { path, reason: StatementError::Signature });
-            }
-            Err(error) => unknown = Err(error),
-        }
+/// Gives the manifest the statements that lie with the files that the operator has named. The peer goes
+/// on reading the notes, and so says no yes while one cannot be read.
+pub(crate) fn recall_notes(options: &mut Options) -> Result<(), Error> {
+    let (notes, written) = (withdrawal_notes(options), as_written(options));
+    for path in notes.iter().chain(&written) {
+        let found = read_with_servers(path.clone()).unwrap_or_default();
+        options.manifest = options.manifest.amended_by_any(&found);
     }
-    for path in as_written(options) {
-        manifest = manifest.amended_by_any(&read_with_servers(path.clone()).unwrap_or_default());
-        unknown = unknown.and(refuse_damaged(path, options));
+    options.also_at.extend(notes);
+    match options.manifest.withdrawal() {
+        None => written.into_iter().try_for_each(|it| refuse_damaged(it, options)),
+        Some(_) => Ok(()),
     }
-    if manifest.withdrawal().is_some() { Ok(manifest) } else { unknown.map(|()| manifest) }
 }
 
 pub(crate) fn has_a_patchs_name(path: &Path) -> bool {
@@ -107,7 +101,7 @@ fn withdrawal_notes(options: &Options) -> Vec<PathBuf> {
     let (Part::Origin { path, .. } | Part::Seeder { path, .. }) = &options.part else {
         return Vec::new();
     };
-    let name = format!("{:.16}.withdrawn", options.manifest.id());
+    let name = format!("{:.16}.{NOTE}", options.manifest.id());
     let is_release = options.manifest.index().is_some() && has_a_patchs_name(path);
     let served = if is_release { path.with_file_name(".") } else { path.clone() };
     let Ok(served) = served.canonicalize() else { return Vec::new() };

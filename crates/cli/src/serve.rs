@@ -5,9 +5,7 @@ use std::thread;
 
 use patchswarm_monitor::Monitor;
 use patchswarm_protocol::Role;
-use patchswarm_runtime::{
-    Controls, Ending, Error, Options, Part, Peer, Report, cancel_download,
-};
+use patchswarm_runtime::{Controls, Ending, Error, Options, Part, Peer, Report, cancel_download};
 
 use crate::args::PeerArgs;
 use crate::failure::Failure;
@@ -68,7 +66,11 @@ pub(crate) fn run(
                         if is_shared && (has_started || (place > 0 && is_of_its_copy(&error))) =>
                     {
                         screen.show_ended(&error);
-                        monitor.note_failure(options.manifest.id(), &error.to_string());
+                        monitor.note_failure(
+                            options.manifest.id(),
+                            error.code(),
+                            &error.to_string(),
+                        );
                         Some(error.into())
                     }
                     Err(error) => {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use patchswarm_protocol::{Census, Role};
-use patchswarm_runtime::{Options, Report, Status};
+use patchswarm_runtime::{Options, Report, Status, Totals};
 use patchswarm_trust::{Manifest, PeerId, Terms};
 use patchswarm_update::Release;
 
@@ -15,6 +15,9 @@ use crate::servers::{Servers, State};
 
 /// So many key intervals, and the second or two that a report takes.
 const PATIENCE: (u32, Duration) = (3, Duration::from_secs(2));
+
+/// A copy that has not grown for so many key intervals is stuck.
+const STUCK_INTERVALS: u32 = 12;
 
 /// The newest proofs of an open patch take the places of older ones. This is well over what its disk holds.
 const OPEN_EXPULSIONS_MAX: usize = 100_000;
@@ -33,7 +36,15 @@ pub(crate) struct Board {
     pub(crate) peer: Option<PeerId>,
     /// The latest, and when it came.
     pub(crate) status: Option<(Status, Instant)>,
-    /// Since the latest status, an update has been at work that may go on with no peer, and so with none.
+    /// What the release's earlier peers have counted.
+    earlier: Totals,
+    /// While the copy is not whole: the most bytes that it has had, and since when.
+    lacking: Option<(u64, Instant)>,
+    /// Whether the manifest chooses an origin's port, and the one that it has.
+    port: (bool, Option<u16>),
+    /// Since when an origin has confirmed nothing.
+    pub(crate) unsure_since: Option<Instant>,
+    /// Since the latest status, there has been work that may go on with no peer, and so with no status.
     pub(crate) is_at_other_work: bool,
     /// When the count of disclosed keys last rose.
     disclosed_at: Option<Instant>,
@@ -68,6 +79,10 @@ impl Board {
             started_at: now,
             peer: None,
             status: None,
+            earlier: Totals::default(),
+            lacking: None,
+            port: (options.listen.is_none(), None),
+            unsure_since: None,
             is_at_other_work: false,
             disclosed_at: None,
             saved: false,
@@ -84,8 +99,10 @@ impl Board {
 
     pub(crate) fn observe(&mut self, report: &Report, now: Instant) {
         match report {
-            Report::Started { peer, .. } => {
-                self.peer = Some(*peer);
+            Report::Started { peer, listen, .. } => {
+                (self.peer, self.port.1) = (Some(*peer), Some(listen.port()));
+                self.earlier = self.totals();
+                self.status.iter_mut().for_each(|(status, _)| status.totals = Totals::default());
                 self.recall_expulsions();
                 if let Ok(amended) =
                     patchswarm_runtime::amended_manifest(&self.state, &self.manifest)
@@ -98,6 +115,9 @@ impl Board {
                 if status.totals.keys_disclosed > before {
                     self.disclosed_at = Some(now);
                 }
+                let most = self.lacking.filter(|it| it.0 >= status.done_bytes);
+                let is_lacking = status.detail.verified_bytes < status.total_bytes;
+                self.lacking = is_lacking.then_some(most.unwrap_or((status.done_bytes, now)));
                 (self.status, self.is_at_other_work) = (Some((*status, now)), false);
             }
             Report::Unconfirmed { .. } => self.is_at_other_work = true,
@@ -113,6 +133,7 @@ impl Board {
             }
             Report::Surroundings(found) => {
                 self.servers.hear(&found.origins, now);
+                self.unsure_since = self.unsure_since.or(Some(now)).filter(|_| found.withholds_yes);
                 self.failures.clone_from(&found.failures);
             }
             // No later report comes, and there are no neighbours any more.
@@ -127,6 +148,28 @@ impl Board {
             Report::TurnedAway { .. } => self.turned_away = true,
             _ => {}
         }
+    }
+
+    /// For a release whose peer starts again.
+    pub(crate) fn go_on_from(&mut self, before: &Self) {
+        (self.earlier, self.lacking) = (before.totals(), before.lacking);
+    }
+
+    /// Of all the release's peers so far.
+    pub(crate) fn totals(&self) -> Totals {
+        self.earlier + self.status.map_or_else(Totals::default, |(it, _)| it.totals)
+    }
+
+    pub(crate) fn is_stuck(&self, now: Instant) -> bool {
+        let time = self.manifest.terms().key_interval * STUCK_INTERVALS;
+        self.role != Role::Player && self.lacking.is_some_and(|(_, since)| now - since > time)
+    }
+
+    /// Whether players are sent to another port than this origin's. With `--listen`, one may be forwarded.
+    pub(crate) fn is_on_the_wrong_port(&self) -> bool {
+        let listed = self.own_place().and_then(|it| self.servers.origins.get(usize::from(it)));
+        let listed = listed.and_then(|it| it.address.rsplit_once(':')?.1.parse::<u16>().ok());
+        self.port.0 && listed.zip(self.port.1).is_some_and(|(listed, own)| listed != own)
     }
 
     /// Seconds since an origin last disclosed a key, or since any other peer last got one.
@@ -217,5 +260,23 @@ impl Board {
         let manifest = Manifest::publish(&[0][..], layout, terms, &key).unwrap();
         let part = patchswarm_runtime::Part::Seeder { path: "game".into(), repair: true };
         Self { role, ..Self::new(&Options::new(manifest, part, "state".into()), now) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_peers_of_one_release_are_counted_together() {
+        let (now, role) = (Instant::now(), Role::Player);
+        let mut board = Board::example(role, now);
+        for received_bytes in [700, 20] {
+            let (peer, listen) = (PeerId([1; 32]), ([127, 0, 0, 1], 1).into());
+            board.observe(&Report::Started { peer, role, listen }, now);
+            let totals = Totals { received_bytes, ..Totals::default() };
+            board.observe(&Report::Progress(Status { totals, ..Status::default() }), now);
+        }
+        assert_eq!(board.totals().received_bytes, 720);
     }
 }

@@ -6,6 +6,7 @@
 use std::time::{Duration, Instant};
 
 use patchswarm_protocol::Role;
+use patchswarm_runtime::Code;
 use serde::Serialize;
 
 use crate::board::Board;
@@ -22,31 +23,52 @@ pub(crate) struct Health {
 }
 
 impl Health {
-    /// That of one release, if any has begun, with warnings about the rest of the process.
-    pub(crate) fn of_process(launch: &Launch, board: Option<&Board>, now: Instant) -> Self {
+    /// That of the `shown` release, if any has begun, and what is wrong with any other.
+    pub(crate) fn of_process(launch: &Launch, shown: Option<&Board>, now: Instant) -> Self {
         let starting = || Self { healthy: false, failures: vec!["starting"], warnings: Vec::new() };
-        let mut health = board.map_or_else(starting, |it| Self::of(it, now));
-        health.warnings.extend(those_that_hold([
+        let mut health = shown.map_or_else(starting, |it| Self::in_launch(launch, it, now));
+        // A server that goes from one release to the next has started long ago.
+        health.failures.retain(|&it| it != "starting" || launch.main.is_none());
+        for other in launch.boards.values().filter(|it| !it.withdrawn) {
+            let Self { failures, warnings, .. } = Self::in_launch(launch, other, now);
+            add_troubles(&mut health.failures, failures);
+            add_troubles(&mut health.warnings, warnings);
+        }
+        // A manifest that the web does not give is no fault of ours.
+        let mut own =
+            launch.ended.iter().filter(|(_, it)| !matches!(it.0, Code::Network | Code::Manifest));
+        let lacks_the_live = own.any(|(&it, _)| !launch.live_on(it).is_empty());
+        health.failures.extend(lacks_the_live.then_some("live_release_ended"));
+        let of_all = those_that_hold([
             (!launch.ended.is_empty(), "release_ended"),
             (launch.channels.values().any(|it| it.trouble.is_some()), "channel_failed"),
-        ]));
+            (launch.totals().generations_damaged > 0, "disk_has_rotted"),
+        ]);
+        add_troubles(&mut health.warnings, of_all);
+        Self { healthy: health.failures.is_empty(), ..health }
+    }
+
+    /// An earlier release may name a port that the studio has left since.
+    pub(crate) fn in_launch(launch: &Launch, board: &Board, now: Instant) -> Self {
+        let mut health = Self::of(board, now);
+        health.warnings.retain(|&it| it != "wrong_port" || launch.is_live(board.manifest.id()));
         health
     }
 
     /// All but what is normal before a launch.
     pub(crate) fn troubles(self) -> impl Iterator<Item = &'static str> {
-        let all = self.failures.into_iter().chain(self.warnings);
-        all.filter(|it| !["starting", "no_neighbours"].contains(it))
+        self.failures.into_iter().chain(self.warnings).filter(is_trouble)
     }
 
-    pub(crate) fn of(board: &Board, now: Instant) -> Self {
+    fn of(board: &Board, now: Instant) -> Self {
         // It must stay up to tell callers so, and a supervisor should not restart it for its silence.
         if board.withdrawn {
             return Self { healthy: true, failures: Vec::new(), warnings: vec!["withdrawn"] };
         }
         let Some((status, heard_at)) = &board.status else {
             let failures = those_that_hold([(!board.is_at_other_work, "starting")]);
-            return Self { healthy: failures.is_empty(), failures, warnings: Vec::new() };
+            let warnings = those_that_hold([(board.is_stuck(now), "stuck")]);
+            return Self { healthy: failures.is_empty(), failures, warnings };
         };
         let (detail, is_origin) = (&status.detail, board.role == Role::Origin);
         let key_age_s = board.key_age_s(now).unwrap_or((now - board.started_at).as_secs_f64());
@@ -62,10 +84,22 @@ impl Health {
             (keyless && !is_origin, "no_keys"),
             (board.role != Role::Player && !board.is_whole(), "incomplete"),
             (board.doubted_ms.is_some(), "clock_doubted"),
-            (status.totals.generations_damaged > 0, "disk_has_rotted"),
+            (board.totals().generations_damaged > 0, "disk_has_rotted"),
+            (board.is_stuck(now), "stuck"),
+            (board.unsure_since.is_some_and(|it| now - it > board.patience()), "no_yes"),
+            (board.is_on_the_wrong_port(), "wrong_port"),
         ]);
         Self { healthy: failures.is_empty(), failures, warnings }
     }
+}
+
+fn is_trouble(name: &&str) -> bool {
+    !["starting", "no_neighbours"].contains(name)
+}
+
+fn add_troubles(names: &mut Vec<&'static str>, mut more: Vec<&'static str>) {
+    more.retain(|it| is_trouble(it) && !names.contains(it));
+    names.append(&mut more);
 }
 
 fn those_that_hold(checks: impl IntoIterator<Item = (bool, &'static str)>) -> Vec<&'static str> {

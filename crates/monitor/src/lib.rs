@@ -21,7 +21,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::time::Instant;
 
 use patchswarm_protocol::Role;
-use patchswarm_runtime::{Options, Report, without_password};
+use patchswarm_runtime::{Code, Options, Report, without_password};
 use patchswarm_trust::{Channel, PatchId};
 
 use board::Board;
@@ -56,7 +56,7 @@ impl Monitor {
         Ok(Site { _server: Server::start(listener, self.0.clone(), patch)?, address })
     }
 
-    /// A peer with these options is starting, and counts from nothing. An origin's dashboard has
+    /// A peer with these options is starting. An origin's dashboard has
     /// figures for the whole swarm only if [`Options::surveys`] is set.
     pub fn watch(&self, options: &Options) {
         let board = Board::new(options, Instant::now());
@@ -70,24 +70,25 @@ impl Monitor {
             launch.ended.remove(&patch);
         }
         launch.boards.entry(patch).and_modify(|it| it.observe(report, Instant::now()));
+        launch.choose_main();
     }
 
-    /// An update is checking or changing the game's files, for which it needs no peer.
+    /// An update is checking or changing the game's files, or a server copies a release. Neither needs a peer.
     pub fn note_other_work(&self, patch: PatchId) {
         self.0.lock().boards.entry(patch).and_modify(|it| it.is_at_other_work = true);
     }
 
     /// This release should be served, and is not.
-    pub fn note_failure(&self, patch: PatchId, message: &str) {
+    pub fn note_failure(&self, patch: PatchId, code: Code, message: &str) {
         let mut launch = self.0.lock();
-        launch.boards.remove(&patch);
-        launch.ended.insert(patch, without_password(message));
+        launch.remove(patch);
+        launch.ended.insert(patch, (code, without_password(message)));
     }
 
     /// This release is no longer to be served.
     pub fn forget(&self, patch: PatchId) {
         let mut launch = self.0.lock();
-        launch.boards.remove(&patch);
+        launch.remove(patch);
         launch.ended.remove(&patch);
     }
 
@@ -98,7 +99,10 @@ impl Monitor {
         channel: Option<Channel>,
         trouble: Option<String>,
     ) {
-        self.0.lock().follow(place, Followed { location: location.into(), channel, trouble });
+        self.0.lock().follow(
+            place,
+            Followed { location: location.into(), channel, trouble, live_since: Instant::now() },
+        );
     }
 }
 

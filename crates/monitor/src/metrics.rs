@@ -3,7 +3,8 @@
 use std::time::Instant;
 
 use patchswarm_protocol::Role;
-use patchswarm_runtime::Status;
+use patchswarm_runtime::{Status, Totals};
+use patchswarm_trust::PatchId;
 use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, Result, TextEncoder};
 use serde_json::json;
 
@@ -16,17 +17,24 @@ use crate::problems;
 /// Filled anew for each scrape, so that the peer keeps no metrics that nobody reads.
 struct Sheet(Registry);
 
-/// The figures of one release, if any has begun, and at an origin the problems of them all.
-pub(crate) fn render(launch: &Launch, board: Option<&Board>, now: Instant) -> Result<String> {
+/// The figures of one release, if any has begun, and the problems of them all. Unless a `patch` is asked
+/// for, the counters are those of the whole process.
+pub(crate) fn render(launch: &Launch, patch: Option<PatchId>, now: Instant) -> Result<String> {
+    let board = launch.board(patch);
     let sheet = Sheet(Registry::new_custom(Some("patchswarm".into()), None)?);
     let health = Health::of_process(launch, board, now);
     sheet.flag("healthy", "Whether /health passes.", health.healthy)?;
+    sheet.troubles(health)?;
+    sheet.totals(
+        board
+            .filter(|it| Some(it.manifest.id()) == patch)
+            .map_or_else(|| launch.totals(), Board::totals),
+    )?;
     if let Some(board) = board {
         sheet.peer(board, now)?;
     }
     if let Some((status, _)) = board.and_then(|it| it.status.as_ref()) {
         sheet.holdings(status)?;
-        sheet.totals(status)?;
     }
     if let Some(swarm) = board.and_then(|it| it.swarm.as_ref()) {
         sheet.swarm(swarm)?;
@@ -84,8 +92,14 @@ impl Sheet {
         self.flag("clock_refused", "Whether this peer's clock is refused.", at.refused)
     }
 
-    fn totals(&self, status: &Status) -> Result<()> {
-        let it = &status.totals;
+    fn troubles(&self, health: Health) -> Result<()> {
+        let help = "The failures and warnings of /health, but for those of any start.";
+        let gauges = GaugeVec::new(Opts::new("health_troubles", help), &["name"])?;
+        health.troubles().for_each(|name| gauges.with_label_values(&[name]).set(1.0));
+        self.0.register(Box::new(gauges))
+    }
+
+    fn totals(&self, it: Totals) -> Result<()> {
         for (name, help, value) in [
             ("sent_bytes", "Of all messages, above the transport.", it.sent_bytes),
             ("received_bytes", "Of all messages, above the transport.", it.received_bytes),

@@ -11,19 +11,23 @@ use patchswarm_trust::{Manifest, PatchId};
 use tokio::time::timeout;
 
 use crate::launch::Shared;
+use crate::servers::State;
 
 const LOOK_TIME_MAX: Duration = Duration::from_secs(30);
 
-/// Starts the looks that are due, for the live releases and the one that is `shown`.
+/// Starts the looks that are due, for the live releases and the one that is `shown`. A mirror that has
+/// failed is looked at for any release, or it would never be seen to work again.
 pub(crate) fn look_at_mirrors(shared: &Shared, shown: Option<PatchId>, client: &LazyClient) {
     let mut launch = shared.lock();
     let is_wanted =
         |it: &PatchId| launch.role == Role::Origin && (launch.is_live(*it) || Some(*it) == shown);
     let wanted = Vec::from_iter(launch.boards.keys().copied().filter(is_wanted));
-    let boards = launch.boards.values_mut().filter(|it| wanted.contains(&it.manifest.id()));
-    for board in boards.filter(|it| !it.withdrawn) {
+    for board in launch.boards.values_mut().filter(|it| !it.withdrawn) {
+        let is_wanted = wanted.contains(&board.manifest.id());
         let generations = board.manifest.layout().generations();
-        for mirror in &mut board.servers.mirrors {
+        for mirror in
+            board.servers.mirrors.iter_mut().filter(|it| is_wanted || it.state() == State::Down)
+        {
             if let Some(generation) = mirror.begin_look(generations, Instant::now()) {
                 let what = (board.manifest.clone(), mirror.url.clone(), generation);
                 tokio::spawn(look(shared.clone(), client.clone(), what));

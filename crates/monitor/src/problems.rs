@@ -2,7 +2,7 @@
 //!
 //! [`Health`] is for a supervisor, and is about this process alone.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{Code, unix_ms, without_password};
 use serde::Serialize;
@@ -21,6 +21,9 @@ const PLAYERS_MIN: u64 = 3;
 
 /// A channel's renewal is overdue once less than one part in this many of its lifetime is left.
 const LIFETIME_PARTS: u64 = 4;
+
+/// Nobody can install a live release that the origins are still copying. That is no problem for so long.
+const FETCH_MAX: Duration = Duration::from_secs(60);
 
 /// The exit codes that a failed player may give: each with a name for programs, and one for people.
 const CAUSES: [(Code, &str, &str); 8] = [
@@ -41,6 +44,10 @@ pub(crate) enum Kind {
     ChannelFailed,
     ReleaseEnded,
     LiveIsWithdrawn,
+    LiveIsSealed,
+    LiveNotServed,
+    NoYes,
+    WrongPort,
     ThisOrigin,
     PlayersFailing,
     PlayersStalled,
@@ -79,18 +86,19 @@ pub(crate) fn causes(board: &Board) -> Vec<Cause> {
 /// One that several releases share is listed once.
 pub(crate) fn find(launch: &Launch, now: Instant) -> Vec<Problem> {
     let mut found = Vec::from_iter(launch.channels.values().filter_map(of_channel));
-    for (patch, why) in &launch.ended {
+    for (patch, (_, why)) in &launch.ended {
         found.push((Kind::ReleaseEnded, format!("Release {patch:.12} is not served here: {why}.")));
     }
     for (&patch, board) in &launch.boards {
         if !board.withdrawn {
-            found.extend([of_servers(board, now), of_players(board, now)].concat());
+            found.extend([of_servers(launch, board, now), of_players(board, now)].concat());
         } else if !launch.live_on(patch).is_empty() || launch.boards.values().all(|it| it.withdrawn)
         {
             let text = format!("{} is withdrawn, and nothing has taken its place.", board.title());
             found.push((Kind::LiveIsWithdrawn, text));
         }
     }
+    found.extend(of_live_releases(launch, now));
     found.sort();
     found.dedup();
     found.into_iter().map(|(kind, text)| Problem { kind, text }).collect()
@@ -109,7 +117,25 @@ pub(crate) fn is_unsure(launch: &Launch, now: Instant) -> bool {
         || launch.boards.iter().any(|(&id, it)| launch.is_live(id) && !it.withdrawn && is_open(it))
 }
 
-fn of_channel(Followed { location, channel, trouble }: &Followed) -> Option<(Kind, String)> {
+fn of_live_releases(launch: &Launch, now: Instant) -> Vec<(Kind, String)> {
+    let (mut found, mut are_sealed) = (Vec::new(), Vec::new());
+    for (channel, live) in launch.channels.values().filter_map(|it| Some((it, it.live()?))) {
+        let board = launch.boards.get(&live);
+        are_sealed.push(board.and_then(|it| it.release.as_ref()).is_some_and(|it| it.is_sealed()));
+        let is_late = now - channel.live_since > FETCH_MAX && !launch.ended.contains_key(&live);
+        if board.map_or(is_late, |it| !it.withdrawn && it.is_stuck(now)) {
+            let text = format!("This origin still lacks the live release of {}.", channel.location);
+            found.push((Kind::LiveNotServed, text));
+        }
+    }
+    if are_sealed.contains(&true) && !are_sealed.contains(&false) {
+        let text = "Every channel's release is sealed, so nobody can install the game.";
+        found.push((Kind::LiveIsSealed, text.into()));
+    }
+    found
+}
+
+fn of_channel(Followed { location, channel, trouble, .. }: &Followed) -> Option<(Kind, String)> {
     if let Some(why) = trouble {
         return Some((Kind::ChannelFailed, format!("Cannot follow {location}: {why}.")));
     }
@@ -119,11 +145,17 @@ fn of_channel(Followed { location, channel, trouble }: &Followed) -> Option<(Kin
     (left_ms < channel.grant().valid_ms / LIFETIME_PARTS).then_some((Kind::ChannelExpiring, text))
 }
 
-fn of_servers(board: &Board, now: Instant) -> Vec<(Kind, String)> {
+fn of_servers(launch: &Launch, board: &Board, now: Instant) -> Vec<(Kind, String)> {
     let mut found = Vec::new();
-    for name in Health::of(board, now).troubles() {
-        let text = format!("{} on this origin: {}.", board.title(), name.replace('_', " "));
-        found.push((Kind::ThisOrigin, text));
+    for name in Health::in_launch(launch, board, now).troubles() {
+        let (kind, what) = match name {
+            "no_yes" => {
+                (Kind::NoYes, "no yes, for a bad statement or channel, or until `vouch`".into())
+            }
+            "wrong_port" => (Kind::WrongPort, "players call another port, so restart it".into()),
+            _ => (Kind::ThisOrigin, name.replace('_', " ")),
+        };
+        found.push((kind, format!("{} on this origin: {what}.", board.title())));
     }
     for (origin, state) in board.servers.origins.iter().zip(board.origin_states(now)) {
         let text = format!("The origin at {} is down, or lacks a release.", origin.address);

@@ -71,7 +71,7 @@ pub(crate) fn respond(request: &Request<Incoming>, routes: &Routes) -> Response 
     }
     let found = match path {
         "/health" => Some(health(Health::of_process(&launch, board, now))),
-        "/metrics" => Some(match metrics::render(&launch, board, now) {
+        "/metrics" => Some(match metrics::render(&launch, patch, now) {
             Ok(text) => reply(StatusCode::OK, prometheus::TEXT_FORMAT, text),
             Err(error) => reply(StatusCode::INTERNAL_SERVER_ERROR, TEXT, error.to_string()),
         }),

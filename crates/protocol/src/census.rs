@@ -50,6 +50,8 @@ pub struct Surroundings {
     pub origins: BTreeSet<u8>,
     /// How many players have [lately](crate::FAILURE_LIFE) failed with each exit code, and not called since.
     pub failures: BTreeMap<u8, u32>,
+    /// Whether its stamps confirm no release.
+    pub withholds_yes: bool,
 }
 
 /// The bytes that a peer has ever received.

@@ -5,11 +5,12 @@ use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{LazyLock, Mutex, PoisonError};
 
 use patchswarm_mirror::{Client, Mirror, Throttle, without_password};
 use patchswarm_trust::Manifest;
 
+use crate::controls::Wishes;
 use crate::files::{self, FileContext, Readers};
 use crate::paths::as_url;
 use crate::web::on_the_web;
@@ -21,6 +22,9 @@ const LANES: usize = 8;
 /// Two releases may share an object, and so its draft's name.
 static WRITING: Mutex<()> = Mutex::new(());
 
+/// All the lanes of all the releases keep to one limit.
+static THROTTLE: LazyLock<Throttle> = LazyLock::new(Throttle::default);
+
 /// Makes the patch at `to` whole, with each generation from any of the paths and URLs `from` that has it.
 /// Those for which `is_there` says so are not looked at. It stops at the first that none has.
 pub fn copy_patch(
@@ -30,20 +34,26 @@ pub fn copy_patch(
     controls: &Controls,
 ) -> Result<(), Error> {
     let (next, count) = (AtomicU32::new(0), manifest.layout().generations());
-    let copy = async |client: &Client, throttle: &Throttle| {
+    let copy = async |client: &Client, _: &Throttle| {
         let mut sources = Vec::from_iter(from.iter().map(|it| (it, as_url(it).map(Mirror::new))));
         let taken = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&it| it < count);
         for generation in std::iter::from_fn(taken) {
             if controls.is_stopped() {
                 return Err(Error::Stopped);
             } else if !is_there(generation) && read(manifest, to, generation).is_err() {
-                let bytes = find(manifest, generation, &mut sources, (client, throttle)).await?;
+                let bytes = loop {
+                    until(controls, false).await;
+                    tokio::select! {
+                        bytes = find(manifest, generation, &mut sources, client) => break bytes?,
+                        () = until(controls, true) => {}
+                    }
+                };
                 write(manifest, to, generation, &bytes)?;
             }
         }
         Ok(())
     };
-    // Each lane keeps to the whole of a limit.
+    // Under a low limit, many requests would each seem to have stalled.
     let lanes = if controls.wishes().limits.down.is_some() { 1 } else { LANES };
     let first_url = from.iter().find_map(|it| as_url(it)).unwrap_or_default();
     let lane = || {
@@ -58,19 +68,29 @@ pub fn copy_patch(
     })
 }
 
+/// Waits until the copy `is_paused`, or is not, and heeds new limits meanwhile.
+async fn until(controls: &Controls, is_paused: bool) {
+    let has_come = |wishes: &Wishes| {
+        THROTTLE.set_limit(wishes.limits.down);
+        THROTTLE.uplink.set_limit(wishes.limits.up);
+        wishes.paused == is_paused
+    };
+    controls.watch().wait_for(has_come).await.ok();
+}
+
 /// The source that has it goes to the front, since it is likely to have the next too.
 async fn find(
     manifest: &Manifest,
     generation: u32,
     sources: &mut [(&PathBuf, Option<Mirror>)],
-    (client, throttle): (&Client, &Throttle),
+    client: &Client,
 ) -> Result<Vec<u8>, Error> {
     let mut first_error = None;
     for at in 0..sources.len() {
         let found = match &sources[at] {
             (path, None) => read(manifest, path, generation),
             (url, Some(mirror)) => {
-                match client.generation(manifest, mirror, generation, throttle).await {
+                match client.generation(manifest, mirror, generation, &THROTTLE).await {
                     Ok(verified) => Ok(verified.bytes().to_vec()),
                     Err(reason) => {
                         Err(Error::Fetch { url: without_password(&url.to_string_lossy()), reason })

@@ -102,7 +102,7 @@ pub use state::{
     settle_identity, share_identity,
 };
 pub use statements::{
-    Asker, read_statements, read_with_servers, servers_location, statement_location,
+    Asker, NOTE, read_statements, read_with_servers, servers_location, statement_location,
     withdrawal_location,
 };
 pub use totals::Totals;

@@ -46,3 +46,22 @@ impl Totals {
         }
     }
 }
+
+impl std::ops::Add for Totals {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            sent_bytes: self.sent_bytes + other.sent_bytes,
+            received_bytes: self.received_bytes + other.received_bytes,
+            mirror_bytes: self.mirror_bytes + other.mirror_bytes,
+            blocks_passed: self.blocks_passed + other.blocks_passed,
+            blocks_redundant: self.blocks_redundant + other.blocks_redundant,
+            blocks_failed: self.blocks_failed + other.blocks_failed,
+            links_opened: self.links_opened + other.links_opened,
+            links_cut: self.links_cut + other.links_cut,
+            keys_disclosed: self.keys_disclosed + other.keys_disclosed,
+            generations_damaged: self.generations_damaged + other.generations_damaged,
+        }
+    }
+}

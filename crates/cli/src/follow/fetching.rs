@@ -17,6 +17,9 @@ pub(super) fn fetch(
     controls: &Controls,
 ) -> Result<bool, Error> {
     let (store, from) = (&follower.store, sources(follower, manifest));
+    if manifest.layout().has_objects() && !manifest.objects().all(|it| store.has_file_for(&it)) {
+        store.mark(manifest.id(), false);
+    }
     let prefers_the_swarm =
         is_first && follower.origin.is_none() && from.first().is_some_and(|it| is_url(it));
     if store.is_whole(manifest.id()) || prefers_the_swarm {
@@ -25,8 +28,11 @@ pub(super) fn fetch(
     // After a failure, even those may be what is wrong.
     let trusts = is_first && manifest.layout().has_objects();
     let held = if trusts { store.objects_held()? } else { Default::default() };
-    let is_there =
-        |generation| manifest.object(generation).is_some_and(|it| held.contains(&it.hash));
+    let is_there = |generation| {
+        manifest
+            .object(generation)
+            .is_some_and(|it| held.contains(&it.hash) && store.has_file_for(&it))
+    };
     match copy_patch(manifest, (&from, &store.patch(manifest)), &is_there, controls) {
         Ok(()) => store.mark(manifest.id(), true),
         Err(error @ (Error::Stopped | Error::DiskFull { .. })) => return Err(error),

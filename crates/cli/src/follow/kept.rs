@@ -154,11 +154,16 @@ pub(super) fn keep_redirect(copy: &Path, location: &Path, to: Option<&Path>) -> 
     write_if_changed(&with_suffix(copy, FOUND), note.as_deref(), Readers::OwnerOnly)
 }
 
-fn write_if_changed(path: &Path, bytes: Option<&[u8]>, readers: Readers) -> Result<(), Error> {
+pub(super) fn write_if_changed(
+    path: &Path,
+    bytes: Option<&[u8]>,
+    readers: Readers,
+) -> Result<(), Error> {
     match bytes {
-        _ if files::read_small(path).ok().as_deref() == bytes => Ok(()),
+        Some(bytes) if files::read_small(path).is_ok_and(|it| it == bytes) => Ok(()),
         Some(bytes) => files::write_durably(path, bytes, readers),
-        None => fs::remove_file(path).to("delete", path),
+        None if path.exists() => fs::remove_file(path).to("delete", path),
+        None => Ok(()),
     }
 }
 

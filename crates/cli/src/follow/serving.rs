@@ -86,7 +86,7 @@ impl Serving {
                 Err(failure) => {
                     let (patch, message) = (self.patch, failure.to_string());
                     tracing::error!(%patch, reason = message, "not served; trying again");
-                    follower.monitor.note_failure(patch, &message);
+                    follower.monitor.note_failure(patch, failure.code(), &message);
                     follower.tell(
                         serde_json::json!({ "event": "ended", "message": message, "patch": patch }),
                     );
@@ -215,6 +215,8 @@ impl Serving {
             follower.monitor.observe(self.patch, &report);
             screen.show(&report);
         }
+        // Its next peer may start only after a long copy.
+        follower.monitor.note_other_work(self.patch);
         Ok(peer.wait().map(drop)?)
     }
 }

@@ -13,12 +13,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use patchswarm_runtime::Error;
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers, children};
-use patchswarm_trust::{Digest, Manifest, Object, PatchId, PeerId};
+use patchswarm_runtime::{Error, read_statements, statement_location};
+use patchswarm_trust::{Digest, Manifest, Object, PatchId, PeerId, Statement};
 use patchswarm_update::Release;
 
-use super::kept::{KeptChannels, keep_redirect};
+use super::kept::{KeptChannels, keep_redirect, write_if_changed};
 use super::lock;
 use crate::failure::Failure;
 
@@ -57,8 +57,11 @@ impl Store {
         Ok(Self { root: root.into(), channels, unwritten: Mutex::default(), _lock: lock })
     }
 
+    /// Under the statements that came with it. What cannot be read is fetched again.
     pub(super) fn manifest(&self, patch: PatchId) -> Option<Manifest> {
-        files::read_manifest(&self.manifest_path(patch)).ok().filter(|it| it.id() == patch)
+        let path = self.manifest_path(patch);
+        let manifest = files::read_manifest(&path).ok().filter(|it| it.id() == patch)?;
+        Some(manifest.amended_by_any(&read_statements(statement_location(&path)).ok()?))
     }
 
     pub(super) fn manifest_path(&self, patch: PatchId) -> PathBuf {
@@ -77,6 +80,9 @@ impl Store {
             if let Some([place, found @ ..]) = manifest.via().map(|it| &it.manifest_at[..]) {
                 keep_redirect(&path, place, found.first().map(PathBuf::as_path))?;
             }
+            let statements =
+                manifest.statements().next().map(|_| Statement::to_file(manifest.statements()));
+            write_if_changed(&statement_location(&path), statements.as_deref(), Readers::Anyone)?;
             files::write_durably(&path, &manifest.to_bytes(), Readers::Anyone)
         };
         files::create_folder(self.release(manifest.id())).and_then(write).inspect_err(|_| {
@@ -96,7 +102,13 @@ impl Store {
         self.release(patch).join(WHOLE).exists()
     }
 
-    /// The mark only saves hashing before a start. A server hashes whatever it serves.
+    /// Whether there is a file of the object's length. A server hashes whatever it serves.
+    pub(super) fn has_file_for(&self, object: &Object) -> bool {
+        let found = self.root.join(Release::OBJECTS).join(object.path()).metadata();
+        found.is_ok_and(|it| it.len() == u64::from(object.len))
+    }
+
+    /// The mark only saves hashing before a start.
     pub(super) fn mark(&self, patch: PatchId, is_whole: bool) {
         let path = self.release(patch).join(WHOLE);
         if is_whole { fs::write(path, []) } else { fs::remove_file(path) }.ok();

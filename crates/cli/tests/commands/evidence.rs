@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use patchswarm_coding::Coefficients;
 use patchswarm_runtime::files;
-use patchswarm_trust::{Block, Identity, Proof, Ticket};
+use patchswarm_trust::{Block, Identity, Manifest, Proof, Ticket};
 
 use crate::harness::{Launch, MIB};
 use crate::orders::Steered;
@@ -19,13 +19,31 @@ pub(crate) fn convict(launch: &Launch) -> (String, String) {
     (culprit, path)
 }
 
+/// The same for a new key, and the release that was made in the folder `out`.
+pub(crate) fn convict_in_release(launch: &Launch, out: &str, state: &str) {
+    let manifest =
+        files::read_manifest(&launch.path(&format!("{out}/public/release.manifest"))).unwrap();
+    let bytes =
+        launch.read(&format!("{out}/public/objects/{}", manifest.object(0).unwrap().path()));
+    keep_proof_for((manifest, &bytes, out), launch, &Identity::generate(&mut rand::rng()), state);
+}
+
 fn keep_proof(launch: &Launch, cheat: &Identity, state: &str) -> String {
     let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
-    let payload = vec![0; manifest.layout().block_len()].into();
+    keep_proof_for((manifest, &launch.bytes, "pub"), launch, cheat, state)
+}
+
+fn keep_proof_for(
+    (manifest, bytes, out): (Manifest, &[u8], &str),
+    launch: &Launch,
+    cheat: &Identity,
+    state: &str,
+) -> String {
+    let payload = vec![0; manifest.layout().block_len_of(0)].into();
     let (block, header) = Block::sign(&manifest, cheat, 0, Coefficients::unit(0), payload);
-    let admission = files::read_key(&launch.path("pub/admission.key")).unwrap();
+    let admission = files::read_key(&launch.path(&format!("{out}/admission.key"))).unwrap();
     let header = header.with_ticket(Arc::new(Ticket::issue(&manifest, &cheat.id(), &admission)));
-    let conviction = Proof::build(&manifest, &header, &block.payload, &launch.bytes).unwrap();
+    let conviction = Proof::build(&manifest, &header, &block.payload, bytes).unwrap();
 
     let path = format!("{state}/evidence/{}.{:.16}.proof", cheat.id(), manifest.id());
     fs::create_dir_all(launch.path(state).join("evidence")).unwrap();

@@ -35,7 +35,7 @@ pub(crate) fn id(launch: &Launch, number: u8) -> String {
 }
 
 /// Waits until the server has had this event for this release.
-fn expect(server: &mut Process, event: &str, launch: &Launch, number: u8) {
+pub(crate) fn expect(server: &mut Process, event: &str, launch: &Launch, number: u8) {
     let id = id(launch, number);
     let is_it = |it: &serde_json::Value| it["event"] == event && it["patch"] == id;
     assert!(

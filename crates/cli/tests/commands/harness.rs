@@ -266,6 +266,10 @@ impl Process {
         format!("--peer {}@{}", field("peer"), field("listen"))
     }
 
+    pub(crate) fn id(&self) -> u32 {
+        self.child.id()
+    }
+
     pub(crate) fn count(&self, name: &str) -> usize {
         self.seen.iter().filter(|event| event["event"] == name).count()
     }

@@ -263,6 +263,8 @@ fn assert_health_warns_of_an_end(launch: &Launch) {
         let edited = Vec::from_iter(launch.read(&name).iter().map(|byte| !byte));
         File::options().write(true).open(launch.path(&name)).unwrap().write_all(&edited).unwrap();
     }
+    // Damage alone would be repaired.
+    fs::rename(launch.path("pub2/public/objects"), launch.path("away")).unwrap();
     let _player = update(launch, "pub2");
     site.wait_until(|site| {
         String::from_utf8_lossy(&site.request("GET", "/health").1).contains("release_ended")

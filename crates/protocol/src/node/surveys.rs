@@ -19,6 +19,7 @@ impl Node {
         self.surveys.asking.then(|| Surroundings {
             origins: self.routes.origins().into_iter().filter(is_heard).filter_map(place).collect(),
             failures: self.surveys.failures.counts(),
+            withholds_yes: self.statements.word().speaks_for == 0,
         })
     }
 

@@ -103,8 +103,11 @@ impl Driver {
                 self.news.push(Report::Matched);
                 Vec::new()
             }
-            Finished::Confirmed => {
-                self.news.push(Report::Matched);
+            Finished::Checked(damaged) => {
+                match damaged.is_empty() {
+                    true => self.news.push(Report::Matched),
+                    false => self.inputs.push(Input::SaveEnded { damaged }),
+                }
                 return Ok(());
             }
             Finished::ToFree(generations) => {

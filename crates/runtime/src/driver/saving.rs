@@ -28,7 +28,7 @@ pub(super) struct Saving {
     pub(super) awaits_clearance: bool,
     clearance: Option<Background<Option<Cleared>>>,
     save: Option<Background<Attempt>>,
-    first_check: Option<Background<bool>>,
+    first_check: Option<Background<Option<Vec<u32>>>>,
     source_tick: Option<Background<Vec<Generation>>>,
     place_check: Option<Background<()>>,
     /// Where the next tick goes on reading.
@@ -45,8 +45,8 @@ pub(super) enum Finished {
     MayOverwrite(Cleared),
     /// An origin's or a seeder's file is whole again.
     Repaired,
-    /// Its first check has passed.
-    Confirmed,
+    /// Its first check has ended, and found these rotten.
+    Checked(Vec<u32>),
     /// Its file has these after all.
     Readable(Vec<Generation>),
     Damaged(Vec<u32>),
@@ -142,20 +142,18 @@ impl Saving {
         }
         let selected = self.custody.patch().selected.as_ref();
         let finished = tokio::select! {
-            Some(generations) = async { Some(selected?.to_free().await) } => Some(Finished::ToFree(generations)),
-            readable = Background::result(&mut self.source_tick) => Some(Finished::Readable(readable?)),
-            checked = Background::result(&mut self.place_check) => Some(checked.map(|()| Finished::InPlace)?),
-            cleared = Background::result(&mut self.clearance) => cleared?.map(Finished::MayOverwrite),
-            attempt = Background::result(&mut self.save) => match attempt? {
-                Attempt::Saved(verified) => Some(Finished::Saved(verified)),
-                Attempt::Matched => Some(Finished::Repaired),
-                Attempt::Damaged(generations) => Some(Finished::Damaged(generations)),
-                Attempt::Abandoned => None,
-            },
-            matched = Background::result(&mut self.first_check) => {
-                matched?.then_some(Finished::Confirmed)
-            }
-        };
+                    Some(generations) = async { Some(selected?.to_free().await) } => Some(Finished::ToFree(generations)),
+                    readable = Background::result(&mut self.source_tick) => Some(Finished::Readable(readable?)),
+                    checked = Background::result(&mut self.place_check) => Some(checked.map(|()| Finished::InPlace)?),
+                    cleared = Background::result(&mut self.clearance) => cleared?.map(Finished::MayOverwrite),
+                    attempt = Background::result(&mut self.save) => match attempt? {
+                        Attempt::Saved(verified) => Some(Finished::Saved(verified)),
+                        Attempt::Matched => Some(Finished::Repaired),
+                        Attempt::Damaged(generations) => Some(Finished::Damaged(generations)),
+                        Attempt::Abandoned => None,
+                    },
+        rotten = Background::result(&mut self.first_check) => rotten?.map(Finished::Checked),
+                };
         Ok(finished.expect("work gives up only once its result can no longer be seen"))
     }
 

@@ -48,7 +48,9 @@ impl Careful {
             self.file.prepare_write(offset, old.len()).to("write", self.file.name())?;
             self.file.read(offset, &mut old).to("read", self.file.name())?;
             let found = Some(Digest::of(&old));
-            if found == copied || old == bytes {
+            if old == bytes && self.layout.has_objects() {
+                return Ok(());
+            } else if found == copied || old == bytes {
                 announce();
                 return write();
             }

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use patchswarm_trust::Manifest;
+use patchswarm_trust::{Manifest, PeerId};
 
 use super::aside::Aside;
 use super::file::PatchFile;
@@ -17,7 +17,12 @@ use crate::files::{self, Access, FileContext, Lock, Place};
 type Opened = Result<Arc<dyn Storage>, Error>;
 
 /// An origin's or a seeder's copy, read-only. If it is to be repaired, it may be missing.
-pub(super) fn source(path: &Path, manifest: &Manifest, repair: bool, aside: &Arc<Aside>) -> Opened {
+pub(super) fn source(
+    path: &Path,
+    (manifest, server): (&Manifest, PeerId),
+    repair: bool,
+    aside: &Arc<Aside>,
+) -> Opened {
     let create = repair && !exists(path)?;
     if manifest.listing().is_none() && !manifest.layout().has_objects() {
         if create {
@@ -31,10 +36,11 @@ pub(super) fn source(path: &Path, manifest: &Manifest, repair: bool, aside: &Arc
         files::create_folder(path)?;
     }
     let root = Place::root(path).to("read", path)?;
+    let number = u64::from_le_bytes(std::array::from_fn(|at| server.0[at] ^ manifest.id().0[at]));
     let all = || (0..manifest.layout().generations()).collect();
     Ok(match manifest.listing() {
         Some(listing) => Arc::new(PatchFolder::read_only(root, listing, None, aside)?),
-        None => Arc::new(ObjectFolder::read_only(root, Owner::Source, manifest, all())?),
+        None => Arc::new(ObjectFolder::read_only(root, Owner::Source(number), manifest, all())?),
     })
 }
 

@@ -3,6 +3,7 @@
 //!
 //! Rot leaves a file's fingerprint alone, and an edit does not. Our own writes change it too, so a
 //! [`Claim`] is on record during each batch of them, and the new fingerprint straight after.
+//! Objects need none of that: nobody edits one, and each is replaced in one step.
 //! What the copy cannot take yet is served from the spool.
 
 use std::cell::Cell;
@@ -40,7 +41,7 @@ pub(super) struct Repair {
     pub(super) spool: Spool,
     careful: Careful,
     mapped: Mapped,
-    manifest: Manifest,
+    pub(super) manifest: Manifest,
     path: PathBuf,
     /// The user has asked for whatever is there to be overwritten. That holds for this run only,
     /// so nothing goes on record.
@@ -102,6 +103,10 @@ impl Repair {
     pub(super) fn read_from_copy(&self, generation: u32) -> Option<Generation> {
         let layout = self.manifest.layout();
         let mut bytes = vec![0; layout.file_len(generation)];
+        if layout.has_objects() {
+            // Another release, or another server, may have replaced the file that we hold open.
+            self.file.prepare_write(layout.offset(generation), bytes.len()).ok()?;
+        }
         self.file.read(layout.offset(generation), &mut bytes).ok()?;
         Generation::check(&self.manifest, generation, bytes)
     }
@@ -196,14 +201,20 @@ impl Repair {
         if self.forced {
             return Ok(write(&|| {})?);
         }
+        let allow_writes = || {
+            let ranges = ranges_of(self.manifest.layout(), generations);
+            self.file.check_writable(&self.path, &ranges, true)?;
+            self.file.allow_writes(&self.path)
+        };
+        if self.manifest.layout().has_objects() {
+            return Ok(allow_writes().and_then(|()| write(&|| {}))?);
+        }
         let turn = self.shared.turn_to_write()?.ok_or(Hitch::NotOurTurn)?;
         let before = self.file.version()?;
         if !self.is_vouched_for(&before, &turn) {
             return Err(Hitch::Fatal(Error::Mismatch(self.path.clone())));
         }
-        let ranges = ranges_of(self.manifest.layout(), generations);
-        self.file.check_writable(&self.path, &ranges, true)?;
-        self.file.allow_writes(&self.path)?;
+        allow_writes()?;
 
         let claim = Cell::new(self.claim(&before, &turn).map_err(Hitch::Passing)?);
         // A claim that has run out costs nothing unless a kill follows, so a failure stops no write.

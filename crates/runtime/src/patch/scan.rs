@@ -62,21 +62,28 @@ impl Patch {
         }))
     }
 
-    /// Whether the whole file matches, found without getting in the way of serving it.
+    /// The first generations that do not match, up to `most`, found without getting in the way of serving.
     /// `None` if it gave up.
-    pub(super) fn matches_at_leisure(&self, give_up: GiveUp) -> Result<Option<bool>, Error> {
-        let hash = || -> io::Result<Option<bool>> {
+    pub(super) fn scan_at_leisure(
+        &self,
+        give_up: GiveUp,
+        most: usize,
+    ) -> Result<Option<Vec<u32>>, Error> {
+        let hash = || -> io::Result<Option<Vec<u32>>> {
             platform::lower_thread_priority(LEISURE);
-            let mut scratch = Scratch::default();
+            let (mut scratch, mut damaged) = (Scratch::default(), Vec::new());
             for generation in 0..self.layout.generations() {
                 if give_up() {
                     return Ok(None);
                 }
                 if !self.store.is_intact(generation, &mut scratch)? {
-                    return Ok(Some(false));
+                    damaged.push(generation);
+                }
+                if damaged.len() >= most {
+                    break;
                 }
             }
-            Ok(Some(true))
+            Ok(Some(damaged))
         };
         // A thread of its own, since the lower priority is for good.
         thread::scope(|scope| {

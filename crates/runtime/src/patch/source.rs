@@ -1,5 +1,6 @@
 //! An origin's or a seeder's file. Somebody gave us its path, and may have given the wrong one,
 //! so it is written to only if it has rotted since it was seen to be the patch, or if we were told to.
+//! An object's name fixes its contents, so in a folder of those any mismatch is rot.
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -64,7 +65,7 @@ impl Source {
         // A withdrawn source stays only to say so. It serves no block, and its file may be gone.
         let file = match is_withdrawn {
             true => Arc::new(PatchFile::read_only(state.lock_file(), None)?),
-            false => open::source(path, manifest, forced, &aside)?,
+            false => open::source(path, (manifest, identity.id()), forced, &aside)?,
         };
         let keeping = (!forced).then(|| aside.clone());
         let repair = Repair::new(file.clone(), keeping, manifest, path.into(), state.clone());
@@ -94,11 +95,13 @@ impl Source {
         let is_unfinished = self.take_over_unfinished_repair(&found)?;
         let (fits, verdict) = (found.fits(size), self.repair.is_ours()?);
         let is_ours = verdict.unwrap_or(true);
-        if !(fits || self.forced || is_ours) {
+        let has_objects = self.patch.layout.has_objects();
+        let may_mend = is_ours || self.forced || has_objects;
+        if has_objects && !(fits || is_ours || self.forced) {
+            self.ensure_objects_were_given(&found)?;
+        }
+        if !(fits || may_mend) {
             return Err(match found.misfit {
-                Some(path) if self.patch.layout.has_objects() && !path.exists() => {
-                    Error::NoObject(path)
-                }
                 Some(path) => Error::Mismatch(path),
                 None => Error::WrongSize { path: path.clone(), actual: found.len, expected: size },
             });
@@ -106,10 +109,10 @@ impl Source {
         if is_unfinished || (self.forced && !is_ours) {
             file.forget_cached(path)?;
         }
-        let is_whole = if size <= SMALL_MAX || (is_unfinished && !is_ours && !self.forced) {
+        let is_whole = if size <= SMALL_MAX || (is_unfinished && !may_mend) {
             let Some(damaged) = self.patch.scan(give_up, || Ok(()))? else { return Ok(None) };
             let is_whole = fits && damaged.is_empty();
-            if !(is_whole || is_ours || self.forced) {
+            if !(is_whole || may_mend) {
                 return Err(Error::Mismatch(path.clone()));
             }
             if is_whole && !is_unfinished {
@@ -141,6 +144,15 @@ impl Source {
         Ok(Some(Stored::Unknown))
     }
 
+    /// An object that is missing counts as rot only among others that have been served. Otherwise the
+    /// folder is a hotfix's without its base, or has been emptied on purpose.
+    fn ensure_objects_were_given(&self, found: &Version) -> Result<(), Error> {
+        let was_served = self.state.ownership_of(&self.path).is_some() && found.len > 0;
+        let mut paths = self.repair.manifest.objects().map(|it| self.path.join(it.path()));
+        let missing = paths.find(|it| !was_served && !it.exists());
+        missing.map_or(Ok(()), |path| Err(Error::NoObject(path)))
+    }
+
     /// Says whether there was one.
     fn take_over_unfinished_repair(&self, found: &Version) -> Result<bool, Error> {
         let layout = &self.patch.layout;
@@ -165,23 +177,27 @@ impl Source {
         self.unconfirmed
     }
 
-    /// Hashes a file that is being served on trust. Returns false if it gave up.
-    pub(crate) fn confirm(&self, give_up: GiveUp) -> Result<bool, Error> {
+    /// Hashes a file that is being served on trust. Returns the objects that have rotted, or `None` if it gave up.
+    pub(crate) fn confirm(&self, give_up: GiveUp) -> Result<Option<Vec<u32>>, Error> {
         // Taken first, so that an edit during the hash is not claimed as ours.
         let ownership = Ownership::Left(self.patch.file.version()?.fingerprint);
-        match self.patch.matches_at_leisure(give_up)? {
-            Some(true) => {
-                self.state.note_ownership(&self.path, ownership);
-                Ok(true)
-            }
-            Some(false) => Err(Error::Mismatch(self.path.clone())),
-            None => Ok(false),
+        let has_objects = self.patch.layout.has_objects();
+        let most = if has_objects { usize::MAX } else { 1 };
+        let Some(damaged) = self.patch.scan_at_leisure(give_up, most)? else { return Ok(None) };
+        if damaged.is_empty() {
+            self.state.note_ownership(&self.path, ownership);
+        } else if !has_objects {
+            return Err(Error::Mismatch(self.path.clone()));
         }
+        Ok(Some(damaged))
     }
 
     /// To be called on damage. It is an error if that may be somebody's edit.
     pub(crate) fn allow_repair(&self) -> Result<(), Error> {
-        if !self.forced {
+        if !self.forced && self.patch.layout.has_objects() {
+            // Unless the whole release has been deleted.
+            return self.patch.file.ensure_at(&self.path);
+        } else if !self.forced {
             return match self.repair.is_ours()? {
                 Some(false) => Err(Error::Mismatch(self.path.clone())),
                 Some(true) | None => Ok(()),

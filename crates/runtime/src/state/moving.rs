@@ -25,8 +25,8 @@ pub fn move_records(from: &Path, to: &Path, manifest: &Manifest) -> Result<(), E
 /// statements, culprits and proofs stay. The folder goes if it has none.
 pub fn retire_state(state: &Path) -> Result<(), Error> {
     /// The first words of the names of what a peer makes again, and of its journals.
-    const PASSING: [&str; 7] =
-        ["repair", "labels", "resume", "file", "paths", "identity", "ticket"];
+    const PASSING: [&str; 8] =
+        ["repair", "labels", "resume", "file", "paths", "identity", "ticket", "room"];
     const JOURNALS: [&str; 2] = ["culprits", "proofs"];
     let held = lock(state.into())?;
     for path in files::children(state)?.iter().filter(|it| it.is_file()) {

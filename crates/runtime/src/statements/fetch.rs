@@ -26,8 +26,14 @@ type Found = Result<(Answer, PathBuf), Error>;
 
 /// Where the publisher's statement belongs: beside a manifest, or beside the patch on a mirror.
 pub fn statement_location(beside: &Path) -> PathBuf {
-    with_suffix(beside, ".statement")
+    match beside.extension().is_some_and(|it| it == NOTE) && as_url(beside).is_none() {
+        true => beside.into(),
+        false => with_suffix(beside, ".statement"),
+    }
 }
+
+/// The extension of a server's note of a withdrawal. Such a file lies beside nothing, and is read itself.
+pub const NOTE: &str = "withdrawn";
 
 /// Where the last list of servers is kept once a withdrawal has taken its place in the `statement`'s
 /// file. A program of version 1 takes a file that holds both for none.

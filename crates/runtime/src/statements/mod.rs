@@ -12,11 +12,12 @@ use patchswarm_trust::Channel;
 
 pub use asker::Asker;
 pub(crate) use asker::Question;
+pub use fetch::{
+    NOTE, read_statements, read_with_servers, servers_location, statement_location,
+    withdrawal_location,
+};
 pub(crate) use fetch::{
     damage_at, damage_to, fetch, fetch_channel, place_of, read_beside, read_file, with_suffix,
-};
-pub use fetch::{
-    read_statements, read_with_servers, servers_location, statement_location, withdrawal_location,
 };
 pub(crate) use lookups::Lookups;
 

@@ -2,6 +2,7 @@
 //! lie beside ours, and are never touched.
 
 mod download;
+mod replacing;
 mod storage;
 
 use std::fs::File;
@@ -43,8 +44,8 @@ pub(super) struct ObjectFolder {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Owner {
-    /// It writes only verified generations, and does so in place.
-    Source,
+    /// It writes only verified generations, and [replaces](replacing) their files. No other server has its number.
+    Source(u64),
     /// It writes coded blocks, and so never under an object's own name, which a server may be reading.
     Player,
 }
@@ -140,7 +141,7 @@ impl ObjectFolder {
         if let Some(file) = self.open_files().get(generation as usize, writable) {
             return Ok(file);
         }
-        if writable && self.owner == Owner::Player {
+        if writable {
             *name = Name::Partial;
         }
         let place = self.place(generation, *name);
@@ -148,26 +149,30 @@ impl ObjectFolder {
             (true, _) => self.open_to_write(&place, generation)?,
             (false, Owner::Player) => place.open(Access::Read)?,
             // A studio may link to an earlier release's objects. What is read is hashed before it counts.
-            (false, Owner::Source) if place.metadata()?.is_file() => {
+            (false, Owner::Source(_)) if place.metadata()?.is_file() => {
                 files::patiently(|| File::open(&*place))?
             }
-            (false, Owner::Source) => return Err(io::ErrorKind::NotFound.into()),
+            (false, Owner::Source(_)) => return Err(io::ErrorKind::NotFound.into()),
         });
         let _displaced = self.open_files().insert(generation as usize, file.clone(), writable);
         Ok(file)
     }
 
+    fn make_folder_for(&self, place: &Place) -> io::Result<()> {
+        match self.root.find(files::folder_of(place)).make_folder() {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     fn open_to_write(&self, place: &Place, generation: u32) -> io::Result<File> {
         let file = match files::open_own(place.clone()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                match self.root.find(files::folder_of(place)).make_folder() {
-                    Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
-                    _ => files::open_own(place.clone()),
-                }
+                self.make_folder_for(place).and_then(|()| files::open_own(place.clone()))
             }
             opened => opened,
         }?;
-        if self.owner == Owner::Player && file.metadata()?.len() == 0 {
+        if file.metadata()?.len() == 0 {
             // Or the blocks of the many objects that grow at once would lie mixed on the disk.
             platform::allocate(&file, self.len_of(generation))?;
         }
@@ -196,7 +201,12 @@ impl Disk for ObjectFolder {
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let (generation, in_file) = self.find(offset)?;
-        platform::write_all_at(&*self.file(generation, true)?, bytes, in_file)?;
+        match self.owner {
+            Owner::Source(server) => self.replace(generation, bytes, server)?,
+            Owner::Player => {
+                platform::write_all_at(&*self.file(generation, true)?, bytes, in_file)?
+            }
+        }
         self.written(generation);
         self.bad_sectors.written(offset, bytes.len());
         Ok(())

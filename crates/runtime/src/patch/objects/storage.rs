@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
+use patchswarm_protocol::store::Disk;
+
 use super::{Name, ObjectFolder, Owner};
 use crate::files::{self, Access, FileContext, Place};
 use crate::patch::aside::{Aside, Span};
@@ -23,7 +25,7 @@ impl ObjectFolder {
         self.wanted().try_for_each(|generation| {
             let place = self.current(generation);
             let found = match self.owner {
-                Owner::Source => place.metadata(),
+                Owner::Source(_) => place.metadata(),
                 Owner::Player => place.symlink_metadata(),
             };
             let found = files::if_present(found).to("read", &place)?;
@@ -68,11 +70,12 @@ impl Storage for ObjectFolder {
         Ok(())
     }
 
-    /// A file with other names is replaced by a copy before it is written.
+    /// A file that its owner has made read-only is not replaced either. What a link leads to stays as it is.
     fn check_writable(&self, _: &Path, ranges: &[Range<u64>], _: bool) -> Result<(), Error> {
         let generation = |range: &Range<u64>| self.manifest.layout().generation_at(range.start);
         let hit = BTreeSet::from_iter(ranges.iter().map(generation));
         self.each(|generation, place, found| match found {
+            Some(_) if place.is_symlink() => Ok(()),
             Some(found) if hit.contains(&generation) || found.len() != self.len_of(generation) => {
                 storage::check_writable(place)
             }
@@ -82,14 +85,34 @@ impl Storage for ObjectFolder {
 
     /// A file that we hold open for reading may have been replaced.
     fn prepare_write(&self, offset: u64, _len: usize) -> io::Result<()> {
-        self.file(self.find(offset)?.0, true).map(drop)
+        let generation = self.find(offset)?.0;
+        match self.owner {
+            Owner::Source(_) => self.close(generation),
+            Owner::Player => _ = self.file(generation, true)?,
+        }
+        Ok(())
     }
 
     fn copy_range(&self, _: u64, offset: u64, bytes: &[u8], aside: &Aside) -> Result<(), Error> {
         let (generation, in_file) = self.find(offset).to("read", &self.root)?;
         let start = offset - in_file;
         let file = Span { disk: self, range: start..start + self.len_of(generation) };
-        aside.keep(&self.short_name(generation), file, in_file, bytes)
+        let place = self.current(generation);
+        if self.owner == Owner::Player {
+            return aside.keep(&self.short_name(generation), file, in_file, bytes);
+        }
+        // A server replaces the whole file.
+        let Some(old) = files::if_present(self.file(generation, false)).to("read", &place)? else {
+            return Ok(());
+        };
+        aside.keep(&self.short_name(generation), file, in_file, bytes)?;
+        storage::copy_tail(
+            &place,
+            &old,
+            &self.short_name(generation),
+            self.len_of(generation),
+            aside,
+        )
     }
 
     fn copy_tails(&self, _size: u64, aside: &Aside) -> Result<(), Error> {
@@ -156,16 +179,27 @@ impl Storage for ObjectFolder {
         self.each(|generation, place, found| {
             let len = self.len_of(generation);
             // An object of zeros matches before it has a file.
-            if found.is_none_or(|found| found.len() != len) {
+            if found.is_some_and(|found| found.len() == len) {
+                return Ok(());
+            }
+            if let Owner::Source(server) = self.owner {
+                let mut bytes = vec![0; len as usize];
+                self.read(self.manifest.layout().offset(generation), &mut bytes)
+                    .to("read", place)?;
+                // Otherwise the hash that follows finds it damaged.
+                if self.manifest.matches(generation, &bytes) {
+                    self.replace(generation, &bytes, server).to("write", place)?;
+                }
+            } else {
                 let file = self.open_to_write(place, generation);
                 file.and_then(|file| file.set_len(len)).to("write", place)?;
-                self.written(generation);
             }
+            self.written(generation);
             Ok(())
         })
     }
 
-    /// A finished object keeps its time, by which a server knows that nobody has edited it.
+    /// A finished object keeps its time, by which a server knows that it need not hash it first.
     fn finish_writing(&self, time: SystemTime) -> io::Result<()> {
         // Windows may move a file's time when its last handle closes.
         self.open_files().close_all();

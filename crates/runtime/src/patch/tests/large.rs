@@ -12,7 +12,7 @@ fn killed_in_a_write(len: u64) -> (Home, Published) {
     let (home, patch) = (Home::new(), Published::file(noise(len as usize)));
     fs::write(home.path(GAME), &patch.bytes).unwrap();
     let (source, _) = home.serve(&patch, "state", false).unwrap();
-    assert!(source.confirm(NEVER).unwrap());
+    assert_eq!(source.confirm(NEVER).unwrap(), Some(Vec::new()));
     home.edit(GAME, 1500, b"some rot", true);
     home.edit(GAME, len - 100, b"more rot", true);
     let found = source.patch.file.version().unwrap();

@@ -1,0 +1,183 @@
+//! What a server still knows of withdrawals and culprits after restarts, other options and old disks.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::channels::{self, LIVE, add_release, promote, studio};
+use crate::evidence::convict_in_release;
+use crate::following::{expect, id, origin};
+use crate::harness::{Launch, Process};
+use crate::only_a_yes::waits;
+use crate::web::{reply, scripted};
+
+/// Copies that release's manifest alone, so that no statement is found beside it.
+fn bare_manifest(launch: &Launch, number: u8, folder: &str) -> String {
+    fs::create_dir_all(launch.path(folder)).unwrap();
+    let path = format!("{folder}/{number}.manifest");
+    launch.copy(&format!("r{number}/public/release.manifest"), &path);
+    path
+}
+
+/// Only the origins hear of it.
+fn withdraw(launch: &Launch, number: u8, key: &str) {
+    let manifest = bare_manifest(launch, number, "office");
+    launch.copy(key, "office/key");
+    launch.succeed(&format!("withdraw {manifest} --publisher-key office/key"));
+}
+
+fn update(launch: &Launch, number: u8, options: &str) -> Process {
+    fs::remove_dir_all(launch.path("player")).ok();
+    let manifest = bare_manifest(launch, number, "player");
+    launch.start(&format!("update {manifest} --install player/game {options}"))
+}
+
+#[track_caller]
+fn assert_is_told(launch: &Launch, number: u8) {
+    update(launch, number, "").expect_failure(11, "withdrawn");
+}
+
+fn following(launch: &Launch, live: u8, options: &str) -> Process {
+    let mut origin = origin(launch, LIVE, options);
+    expect(&mut origin, "started", launch, live);
+    origin
+}
+
+#[test]
+fn an_origin_that_begins_to_follow_keeps_its_withdrawals() {
+    for state in ["--state state", ""] {
+        let launch = studio("--open");
+        promote(&launch, 1, "");
+        launch.copy("r1/public", "server/public");
+        let first = channels::origin(&launch, "server/public", state);
+        withdraw(&launch, 1, "r1/publisher.key");
+        drop(first);
+        let _second = following(&launch, 1, state);
+        assert_is_told(&launch, 1);
+    }
+}
+
+#[test]
+fn a_culprit_outlasts_the_change_to_following_and_the_dropping_of_its_release() {
+    let launch = studio("");
+    convict_in_release(&launch, "r1", "state");
+    promote(&launch, 1, "");
+    let mut origin = following(&launch, 1, "--state state");
+    assert_eq!(origin.expect("progress")["expelled"], 1);
+    promote(&launch, 2, "--earlier 0");
+    expect(&mut origin, "dropped", &launch, 1);
+    promote(&launch, 1, "--earlier 0");
+    expect(&mut origin, "dropped", &launch, 2);
+    assert_eq!(origin.expect("progress")["expelled"], 1);
+    assert_eq!(fs::read_dir(launch.path("state/also")).unwrap().count(), 1);
+}
+
+#[test]
+fn either_the_state_folder_or_the_store_is_enough_to_know_of_a_withdrawal() {
+    for lost in ["state", "store"] {
+        let launch = studio("--open");
+        promote(&launch, 1, "");
+        let mut first = following(&launch, 1, "--state state");
+        withdraw(&launch, 1, "r1/publisher.key");
+        first.terminate().expect_success();
+        fs::remove_dir_all(launch.path(lost)).unwrap();
+        let _second = following(&launch, 1, "--state state");
+        assert_is_told(&launch, 1);
+    }
+}
+
+#[test]
+fn a_new_keys_withdrawal_is_told_after_a_restart_under_the_first_keys_pin() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    launch.succeed("identity --state new");
+    add_release(&launch, 4, "--open --keys r1 --publisher-key new/identity.key");
+    let by_new_key = |number: u8, options: &str| {
+        let line = format!("promote r{number}/public/release.manifest --channel {LIVE}");
+        launch.succeed(&format!("{line} --publisher-key new/identity.key {options}"));
+    };
+    by_new_key(4, "--previous-key r1/publisher.key");
+    let mut first = following(&launch, 4, "");
+    withdraw(&launch, 4, "new/identity.key");
+    by_new_key(1, "--earlier 0");
+    expect(&mut first, "dropped", &launch, 4);
+    drop(first);
+    let _second = following(&launch, 1, "");
+    assert_is_told(&launch, 4);
+}
+
+#[test]
+fn an_origin_takes_the_withdrawal_of_a_release_that_it_has_dropped_or_never_had() {
+    let launch = studio("--open");
+    promote(&launch, 2, "");
+    let mut first = following(&launch, 2, "");
+    promote(&launch, 1, "--earlier 0");
+    expect(&mut first, "dropped", &launch, 2);
+    [2, 3].into_iter().for_each(|number| withdraw(&launch, number, "r1/publisher.key"));
+    drop(first);
+    let _second = channels::origin(&launch, "r1/public", "--state store/state");
+    [2, 3].into_iter().for_each(|number| assert_is_told(&launch, number));
+}
+
+/// As after a kill between the receipt and the copy.
+#[test]
+fn a_withdrawal_that_only_a_releases_own_state_has_outlasts_the_release() {
+    let launch = studio("--open");
+    promote(&launch, 2, "");
+    let first = following(&launch, 2, "");
+    withdraw(&launch, 2, "r1/publisher.key");
+    drop(first);
+    for copy in ["store/withdrawn", "store/state/withdrawn"] {
+        fs::remove_dir_all(launch.path(copy)).ok();
+    }
+    fs::remove_file(launch.path(&format!("store/releases/{}/withdrawn", id(&launch, 2)))).ok();
+    promote(&launch, 1, "--earlier 0");
+    fs::remove_dir_all(launch.path("store/channels")).unwrap();
+    let _second = following(&launch, 1, "");
+    assert_is_told(&launch, 2);
+}
+
+#[test]
+fn a_restarted_origin_tells_of_withdrawals_while_it_copies_its_only_release() {
+    let launch = studio("--open");
+    let (root, hangs) = (launch.path(""), Arc::new(AtomicBool::new(false)));
+    let is_hanging = hangs.clone();
+    let site = scripted(move |path, caller| match fs::read(root.join(&path[1..])) {
+        Ok(_) if path.contains("objects") && is_hanging.load(Ordering::SeqCst) => {
+            std::io::copy(caller, &mut std::io::sink()).ok();
+        }
+        Ok(bytes) => reply(caller, 200, &bytes),
+        Err(_) => reply(caller, 404, b""),
+    });
+    promote(&launch, 1, "");
+    let mut first = origin(&launch, &format!("{site}/{LIVE}"), "");
+    expect(&mut first, "started", &launch, 1);
+    withdraw(&launch, 3, "r1/publisher.key");
+    drop(first);
+    fs::remove_dir_all(launch.path("store/objects")).unwrap();
+    hangs.store(true, Ordering::SeqCst);
+    let mut second = origin(&launch, &format!("{site}/{LIVE}"), "");
+    assert_is_told(&launch, 3);
+    second.terminate().expect_success();
+}
+
+#[test]
+fn an_origin_says_no_yes_while_its_note_of_a_withdrawal_cannot_be_read() {
+    let launch = studio("--open");
+    let mut first = channels::origin(&launch, "r1/public", "--state first");
+    withdraw(&launch, 1, "r1/publisher.key");
+    first.terminate().expect_success();
+    let notes = ["r1", "r1/public"].map(|it| format!("{it}/{:.16}.withdrawn", id(&launch, 1)));
+    let sound = launch.read(&notes[0]);
+    // Not even root can read a folder as a file.
+    for note in &notes {
+        fs::remove_file(launch.path(note))
+            .and_then(|()| fs::create_dir(launch.path(note)))
+            .unwrap();
+    }
+    let mut second = channels::origin(&launch, "r1/public", "--state second");
+    assert_eq!(waits(update(&launch, 1, "--ask-for 1s")), "origin_unsure");
+    fs::remove_dir(launch.path(&notes[0])).unwrap();
+    channels::replace(&launch, &notes[0], &sound);
+    second.expect("withdrawn");
+}

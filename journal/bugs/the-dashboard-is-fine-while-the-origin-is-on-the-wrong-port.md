@@ -1,0 +1,15 @@
+# The dashboard is fine while the origin is on the wrong port
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent test of the servers.
+
+**How it showed.** A new release named another port. Nobody installed, and the verdict was `fine`.
+
+**Cause.** An origin took its own address to be up.
+
+**Fix.** An origin with no `--listen` compares its port with that of each live release, and reports `wrong_port`.
+
+**Test.** `an_origin_on_another_port_than_the_live_releases_says_so`.
+
+**Cost.** The move still needs a restart. With `--listen` a port may be forwarded, so nothing is compared.
