@@ -106,6 +106,11 @@ pub enum Error {
     )]
     ChannelExpired,
     #[error(
+        "version {0} is installed and can be played, but nobody has confirmed it since, so its later \
+         parts are still missing; their download is kept; update again later"
+    )]
+    PartsUnconfirmed(String),
+    #[error(
         "this rests on the publisher's key {old}, which has been handed over to {new}; use a channel \
          that the new key has signed"
     )]
@@ -221,7 +226,10 @@ impl Error {
             | Self::OtherChannel { .. }
             | Self::RetiredKey { .. }
             | Self::Older { .. } => Code::Manifest,
-            Self::ChannelExpired | Self::Superseded(_) | Self::Sealed(_) => Code::Unconfirmed,
+            Self::ChannelExpired
+            | Self::PartsUnconfirmed(_)
+            | Self::Superseded(_)
+            | Self::Sealed(_) => Code::Unconfirmed,
             Self::InTheWay(_)
             | Self::BehindLink { .. }
             | Self::HalfUpdated(_)

@@ -136,6 +136,11 @@ impl Release {
     /// The bytes that the swarm carries for the payload at this place, and for the deltas that lead on
     /// from it to the new build.
     pub fn chain_size(&self, place: usize) -> u64 {
+        self.chain(place).into_iter().map(|it| self.manifest.layout().file_len(it) as u64).sum()
+    }
+
+    /// The generations that hold those bytes.
+    pub(crate) fn chain(&self, place: usize) -> BTreeSet<u32> {
         let layout = self.manifest.layout();
         let generations = self.index.chain(place).flat_map(|it| it.generations(layout));
         let needs = self
@@ -143,8 +148,7 @@ impl Release {
             .and_then(|it| it.preloads.get(place))
             .into_iter()
             .flat_map(|it| &it.needs);
-        let generations = generations.chain(needs.flat_map(|it| &it.generations).copied());
-        BTreeSet::from_iter(generations).into_iter().map(|it| layout.file_len(it) as u64).sum()
+        generations.chain(needs.flat_map(|it| &it.generations).copied()).collect()
     }
 
     /// What the swarm knows of it.

@@ -16,6 +16,10 @@ use patchswarm_trust::{Channel, UnlockKey, Via};
 use crate::install::{Cleared, Download, News, POLL, Pace, Supply};
 use crate::{Error, Report};
 
+/// For so many key intervals nobody must have offered a block before another route is tried. That outlasts the
+/// repair of a server's copy, and the other route may be far larger.
+const STARVED_AFTER: u32 = 20;
+
 pub(crate) struct Swarm<'a> {
     options: runtime::Options,
     /// Whether the peer stays once the game is ready.
@@ -46,12 +50,22 @@ struct Heard {
     /// The channel that names another release.
     superseded: Arc<OnceLock<Channel>>,
     key: Arc<Mutex<Option<UnlockKey>>>,
+    /// Since when the peer has heard the origins' keys, and no block.
+    starving_since: Arc<Mutex<Option<Instant>>>,
+    key_interval: Duration,
 }
 
 impl Heard {
     fn note(&self, report: &runtime::Report) {
         match report {
             runtime::Report::Unconfirmed { reason, .. } => *self.unconfirmed() = Some(*reason),
+            runtime::Report::Progress(status) => {
+                let key_age = status.detail.key_age_ms.map(Duration::from_millis);
+                let is_starving = status.stalled == Some(runtime::Stall::NoBlocks)
+                    && key_age.is_some_and(|it| it < 3 * self.key_interval);
+                let mut since = self.starving_since();
+                *since = is_starving.then(|| since.unwrap_or_else(Instant::now));
+            }
             runtime::Report::Unlocked { key } => {
                 *self.key.lock().unwrap_or_else(PoisonError::into_inner) = Some(*key);
             }
@@ -60,6 +74,10 @@ impl Heard {
             }
             _ => {}
         }
+    }
+
+    fn starving_since(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.starving_since.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn unconfirmed(&self) -> MutexGuard<'_, Option<UnconfirmedReason>> {
@@ -81,7 +99,9 @@ struct Running {
 
 impl Swarm<'_> {
     pub(crate) fn new(options: runtime::Options, lingers: bool, pace: Pace) -> Self {
-        let (is_ready, received, mirror_reasons, heard) = Default::default();
+        let (is_ready, received, mirror_reasons) = Default::default();
+        let heard =
+            Heard { key_interval: options.manifest.terms().key_interval, ..Heard::default() };
         let ask_for = Duration::MAX;
         Self {
             options,
@@ -301,7 +321,9 @@ impl Supply for Swarm<'_> {
                 }
             }
         }
-        Ok(news)
+        let is_over =
+            |it: &mut Instant| is_idle && it.elapsed() > STARVED_AFTER * self.heard.key_interval;
+        Ok(News { is_starved: self.heard.starving_since().take_if(is_over).is_some(), ..news })
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

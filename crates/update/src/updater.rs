@@ -350,7 +350,7 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
         // The game is ready all the same, and the next run tries again.
         clear_away().inspect_err(|error| tracing::warn!("{error}")).ok();
     } else if pace.controls.is_cancelled() && updated.is_err() {
-        let is_cleared = clear_away()?;
+        let is_cleared = crate::install::clear_cancelled(&disk, release.manifest())?;
         if matches!(updated, Err(Error::Stopped)) {
             ensure_nothing_kept(&disk, is_cleared)?;
         }

@@ -1,11 +1,11 @@
-//! `update` after a lost record, a change of address in mid-rewrite, or beside another account's program.
+//! `update` after a lost record, address or delta, on a disk that only just fits, and beside other readers.
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::process::Command;
 
 use crate::channels::{LIVE, pin, promote};
-use crate::harness::Launch;
+use crate::harness::{Launch, MIB, Process};
 use crate::update_faults::{can_run, under, update};
 use crate::updates::{self, MANIFEST, assert_holds, released};
 use crate::web::{reply, scripted};
@@ -89,4 +89,78 @@ fn a_rollback_with_no_record_removes_what_the_later_release_added() {
     assert_eq!(verified.stdout, b"dropped  2.pak\n");
     launch.start(&format!("update {LIVE} --install game {}", pin(&launch))).expect_success();
     assert_holds(&launch, "game", "v1");
+}
+
+#[test]
+fn status_is_not_taken_for_the_running_game() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    let _origin = updates::origin(&launch, "");
+    let read = launch.path("game/dropped").canonicalize().unwrap();
+    let slow = format!(
+        "strace -f -o trace -P {} -e read -e inject=read:signal=STOP:when=1",
+        read.display()
+    );
+    let asking = launch.command(&format!("status {MANIFEST} --install game"));
+    let mut status = under(&Vec::from_iter(slow.split(' ')), &asking);
+    let stopped = loop {
+        let trace = fs::read_to_string(launch.path("trace")).unwrap_or_default();
+        match trace.lines().find(|it| it.contains("stopped by")) {
+            Some(line) => break line.split(' ').next().unwrap().to_owned(),
+            None => std::thread::sleep(std::time::Duration::from_millis(10)),
+        }
+    };
+    let mut player = Process::spawn(update(&launch, "--json"));
+    player.wait_until(|it| it["phase"] == "committing");
+    let has_waited = (0..3).all(|_| player.wait_until(|it| it["event"] == "progress").is_some());
+    assert!(
+        Command::new("sh")
+            .args(["-c", &format!("kill -CONT {stopped}")])
+            .status()
+            .unwrap()
+            .success()
+    );
+    status.expect_success();
+    player.expect_success();
+    assert!(has_waited);
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn an_update_whose_delta_nobody_has_takes_the_whole_build() {
+    let launch = released("--open");
+    let manifest = patchswarm_runtime::files::read_manifest(&launch.path(MANIFEST)).unwrap();
+    let release = patchswarm_update::Release::new(manifest.clone()).unwrap();
+    let delta = manifest.layout().generation_at(release.index().payloads[1].segments[0].offset);
+    let path = launch.path("pub2/public/objects").join(manifest.object(delta).unwrap().path());
+    let _origin = updates::origin(&launch, "");
+    let (mut object, time) =
+        (File::options().write(true).open(&path).unwrap(), path.metadata().unwrap().modified());
+    object.write_all(b"rot").and_then(|()| object.set_modified(time?)).unwrap();
+    let mut player = Process::spawn(update(&launch, "--json"));
+    assert_eq!(player.expect("planned")["from"], "v1");
+    player.expect("planned");
+    player.expect_success();
+    assert_holds(&launch, "game", "v2");
+}
+
+/// The peer's notes on so many small blocks take over a tenth of their size.
+#[test]
+fn a_disk_that_just_holds_the_game_and_its_download_does_not_run_full() {
+    if !can_run("unshare --map-root-user --mount mount -t tmpfs none /tmp") {
+        return;
+    }
+    let launch = Launch::new(16 * MIB, "");
+    ["v2", "game"].iter().for_each(|it| fs::create_dir(launch.path(it)).unwrap());
+    launch.write("v2/pak", &launch.bytes);
+    updates::release(&launch, "v2", "--out pub2 --open --block-size 2KiB");
+    let _origin = updates::origin(&launch, "");
+    let script = "mount -t tmpfs -o size=34m,mode=755 none game && \"$@\" && cp -a game copy";
+    let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"];
+    let mut player = under(&unshare, &update(&launch, "--json"));
+    player.expect_success();
+    assert_eq!(player.count("planned"), 1);
+    assert_holds(&launch, "copy", "v2");
 }

@@ -20,8 +20,8 @@ const CHECK_LEN: usize = 8;
 /// The coefficients and the check.
 const HINT_LEN: usize = GENERATION_BLOCKS + CHECK_LEN;
 
-/// A hint, and room for the longest [`Word`].
-pub(super) const LABEL_LEN: usize = 304;
+/// What a peer notes of each block: a hint, and room for the longest `Word`.
+pub const LABEL_LEN: usize = 304;
 
 /// Who answers for a block. Nothing convicts an origin, so its blocks have none.
 type Word = Option<(PeerId, Ticket, BatchSignature)>;

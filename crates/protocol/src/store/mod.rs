@@ -29,6 +29,7 @@ pub(crate) use backup::BackedUp;
 pub(crate) use check::{Checked, Finding, Trial};
 pub(crate) use job::{Done, Source, Task};
 pub use job::{Job, Outcome};
+pub use leftovers::LABEL_LEN;
 pub(crate) use leftovers::Leftover;
 pub(crate) use mix::{Inputs, Mixed, Order};
 pub(crate) use screen::Screening;

@@ -9,9 +9,10 @@ use super::disk::Disk;
 use super::download::{Download, Supply};
 use super::finding::Finding;
 use super::known::Presume;
+use super::measuring::Fitted;
 use super::pace::{Pace, Phase, Report};
-use super::room::Fitted;
-use super::{Job, Wishes};
+use super::reserved::Reserved;
+use super::{Job, Wishes, faults};
 use crate::format::{OWN_FOLDER, Outline};
 use crate::{Error, Release};
 
@@ -43,8 +44,8 @@ pub(crate) fn cost(
         let Preload { bytes, changed_bytes, .. } = job.plan_preload(outline, parts)?;
         return Ok((bytes, bytes + changed_bytes));
     }
-    let Fitted { plan, disk_bytes, .. } =
-        job.fit_if_possible(&job.survey_after(None, Presume::AllForAPlan)?)?;
+    let _looking = disk.look_on(pace);
+    let Fitted { plan, disk_bytes, .. } = job.fit_if_possible(&job.survey_for_a_plan()?)?;
     Ok((plan.download_bytes, disk_bytes))
 }
 
@@ -56,18 +57,58 @@ impl Job<'_> {
             return Err(Error::HalfUpdated(self.disk.root().into()));
         }
         self.admit_to_fetch(wishes, supply)?;
-        let presume = if wishes.quick { Presume::All } else { Presume::Nothing };
-        let fitted = self.make_room(&mut self.survey_after(None, presume)?)?;
-        self.tell_plan(&fitted);
-        if !fitted.plan.generations.is_empty() {
-            fitted.download.prepare(self.disk, self.release.manifest())?;
-            supply.start(&fitted.download, &Download::folder(self.disk))?;
-            self.pace.start(Phase::Downloading, 0);
-            while !supply.news(true)?.is_saved {
-                self.pace.go_on()?;
+        let presume = if wishes.quick && !faults::are_noted(self.disk)? {
+            Presume::All
+        } else {
+            Presume::Nothing
+        };
+        loop {
+            let mut survey = self.survey_after(None, presume)?;
+            // The update plans from the record, and must know of any rot that this download is to mend.
+            self.take_stock(&survey)?;
+            let fitted = self.make_room(&mut survey)?;
+            self.tell_plan(&fitted);
+            let parts = self.release.whole().parts_in(&self.release.index().build);
+            self.reserve(&fitted.download, &parts, wishes)?;
+            if fitted.plan.generations.is_empty() || self.fetch_all(&fitted, supply)? {
+                return self.sync_stage();
             }
         }
-        Ok(())
+    }
+
+    /// Returns false if another plan is needed.
+    fn fetch_all(
+        &mut self,
+        Fitted { plan, download, .. }: &Fitted,
+        supply: &mut dyn Supply,
+    ) -> Result<bool, Error> {
+        download.prepare(self.disk, self.release.manifest())?;
+        supply.start(download, &Download::folder(self.disk))?;
+        self.pace.start(Phase::Downloading, 0);
+        let mut to_come = plan.generations.clone();
+        loop {
+            let news = supply.news(true)?;
+            news.decoded.iter().for_each(|it| _ = to_come.remove(it));
+            if news.is_saved {
+                return Ok(true);
+            } else if news.is_starved && self.go_round(&Vec::from_iter(to_come.clone())) {
+                supply.end();
+                return Download::unselect(self.disk).map(|()| false);
+            }
+            self.pace.go_on()?;
+        }
+    }
+
+    fn reserve(
+        &self,
+        download: &Download,
+        parts: &BTreeSet<u8>,
+        wishes: &Wishes,
+    ) -> Result<(), Error> {
+        let releases = (self.release, self.record.state.version().map(|it| it.release));
+        Download::after_reserving(self.disk, || {
+            Reserved::add(self.disk, releases, &download.objects, (parts, wishes.parts.as_ref()))
+        })
     }
 
     /// Begins to fetch these parts, if the release is sealed. The game is not even read.
@@ -84,8 +125,10 @@ impl Job<'_> {
         }
         self.admit_to_fetch(wishes, supply)?;
         let Preload { download, bytes, changed_bytes } = self.plan_preload(outline, parts)?;
-        download.reserve(self.disk)?;
-        self.check_room_for(bytes)?;
+        self.reserve(&download, parts, wishes)?;
+        // An unfinished object has its room already.
+        let to_come = download.size().saturating_sub(download.bytes_of_its_own(self.disk)?);
+        self.check_room_for(to_come, download.size())?;
         let from = self.record.state.version().filter(|_| download.payload > 0);
         (self.pace.tell)(Report::Planned {
             from: from.map(|it| it.name.clone()),

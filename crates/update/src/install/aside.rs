@@ -14,7 +14,7 @@ use patchswarm_trust::folded;
 use super::Job;
 use super::disk::{Disk, SET_ASIDE, UNJUDGED};
 use super::found;
-use super::pace::Report;
+use super::pace::{Pace, Report};
 use super::reading::{children, is_folder, is_present};
 use crate::Error;
 use crate::format::Entry;
@@ -53,8 +53,12 @@ impl Disk {
     }
 
     /// Those of these files that are in use for longer than a moment.
-    pub(super) fn lasting_users(&self, paths: &BTreeSet<PathBuf>) -> Result<Users, Error> {
-        let mut users = (self.find_users)(paths)?;
+    pub(super) fn lasting_users(
+        &self,
+        paths: &BTreeSet<PathBuf>,
+        pace: &Pace,
+    ) -> Result<Users, Error> {
+        let mut users = self.users(paths, pace)?;
         for wait in WAITS {
             if users.is_empty() {
                 break;
@@ -76,7 +80,8 @@ impl Job<'_> {
         let (folders, files) = walk(&top)?;
         self.note_taking(files.iter().map(|(path, _)| path), &folders)?;
         // Whoever has a file open may yet write to it. Nobody else will, now that it has moved.
-        let users = disk.lasting_users(&files.iter().map(|(_, file)| file.clone()).collect())?;
+        let users =
+            disk.lasting_users(&files.iter().map(|(_, file)| file.clone()).collect(), self.pace)?;
         let versions = self.versions_at(files.iter().map(|(path, _)| path));
         let mut kept = Vec::new();
         for (path, file) in files {

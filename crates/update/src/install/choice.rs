@@ -11,6 +11,7 @@ use super::Job;
 use super::disk::Disk;
 use super::notes::Note;
 use super::record::Record;
+use super::reserved::Reserved;
 use super::state::{Held, Start, State};
 use crate::{Error, Parts, Release};
 
@@ -50,10 +51,21 @@ impl Choice {
         Release::maybe_sealed(manifest.clone(), key)
     }
 
+    /// The parts that are `asked` for, or else those that were fetched for this release, or else the remembered ones.
+    pub(crate) fn parts(
+        &self,
+        disk: Option<&Disk>,
+        release: &Release,
+        asked: Option<&Parts>,
+    ) -> Result<BTreeSet<u8>, Error> {
+        let fetched = disk.map(Reserved::read).transpose()?.and_then(|it| it.parts_for(release));
+        self.numbers(disk, release, asked.or(fetched.as_ref()))
+    }
+
     /// The parts that are `asked` for, or else the remembered ones. A remembered name may be missing, as
     /// after a rollback. But if all are, only a step back may take every part from the game,
     /// since refusing that would leave a bad release installed.
-    pub(crate) fn parts(
+    pub(super) fn numbers(
         &self,
         disk: Option<&Disk>,
         release: &Release,
@@ -92,14 +104,21 @@ impl Choice {
 impl Job<'_> {
     /// For a release that has been admitted.
     pub(super) fn keep_choice(&self, asked: Option<&Parts>) -> Result<(), Error> {
+        // A fetch notes its parts under its own release.
+        if !self.applies {
+            return Ok(());
+        }
         let (before, release) = (Choice::read(self.disk)?, self.release);
+        let fetched = Reserved::read(self.disk)?.parts_for(release);
+        let (is_new, asked) =
+            (asked.is_some_and(|it| *it != before.parts), asked.or(fetched.as_ref()));
         let mut choice = Choice {
             parts: asked.unwrap_or(&before.parts).clone(),
             is_lost: false,
             ..before.clone()
         };
         let (state, whole) = (&self.record.state, release.whole());
-        if self.applies && (release.key().is_some() || !whole.parts.is_empty()) {
+        if release.key().is_some() || !whole.parts.is_empty() {
             choice.releases.retain(|&id, _| is_on_record(state, id));
             let paths = BTreeMap::from_iter(whole.part_of.iter().map(|(path, part)| (part, path)));
             let parts = release.numbers(&choice.parts);
@@ -107,10 +126,11 @@ impl Job<'_> {
             let noted = Noted { key: release.key(), wanted };
             choice.releases.insert(release.manifest().id(), noted);
         }
-        match choice == before && before == Choice::default() {
-            true => Ok(()),
-            false => self.disk.keep_twice(COPIES, &(FORMAT, choice)),
+        let parts = release.numbers(&choice.parts);
+        if choice != before || before != Choice::default() {
+            self.disk.keep_twice(COPIES, &(FORMAT, choice))?;
         }
+        Reserved::make_way_for(self.disk, release, (&parts, is_new))
     }
 }
 

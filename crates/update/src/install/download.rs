@@ -84,6 +84,8 @@ pub(crate) struct News {
     pub(crate) decoded: Vec<u32>,
     /// All of it is verified and synced, each object under its own name.
     pub(crate) is_saved: bool,
+    /// For a long while nobody has offered any of the rest, though the origins are heard.
+    pub(crate) is_starved: bool,
 }
 
 impl Download {
@@ -138,15 +140,15 @@ impl Download {
         self.objects.iter().map(|object| u64::from(object.len)).sum()
     }
 
-    /// The disk that a download has taken. It is used again, or else freed before the next.
-    pub(super) fn bytes_held(disk: &Disk) -> Result<u64, Error> {
-        unreserved(disk)?.iter().map(|path| reading::bytes_held(path)).sum()
-    }
-
-    /// That, and what a pre-load has brought of this one.
+    /// The disk that earlier downloads have taken, which is used again or freed, and what a pre-load has brought
+    /// of this one.
     pub(super) fn bytes_here(&self, disk: &Disk) -> Result<u64, Error> {
         let others = &reserved(disk)? - &names(disk, self.objects.iter().copied());
         files_held(disk)?.difference(&others).map(|path| reading::bytes_held(path)).sum()
+    }
+
+    pub(super) fn bytes_of_its_own(&self, disk: &Disk) -> Result<u64, Error> {
+        names(disk, self.objects.iter().copied()).iter().map(|path| reading::bytes_held(path)).sum()
     }
 
     /// Whether each object lies under its own name.
@@ -188,34 +190,15 @@ impl Download {
         if reading::is_present(&disk.own(NOTE))? {
             return Ok(());
         }
-        Self::delete_unfinished(&unreserved(disk)?, disk, manifest, pace).map(drop)
-    }
-
-    /// The same for a pre-load's, once the disk has turned out to be short. Says whether there were any.
-    pub(super) fn drop_unfinished_preload(
-        disk: &Disk,
-        manifest: &Manifest,
-        pace: &Pace,
-    ) -> Result<bool, Error> {
-        Self::delete_unfinished(&(&files_held(disk)? & &reserved(disk)?), disk, manifest, pace)
-    }
-
-    fn delete_unfinished(
-        found: &BTreeSet<PathBuf>,
-        disk: &Disk,
-        manifest: &Manifest,
-        pace: &Pace,
-    ) -> Result<bool, Error> {
+        let found = unreserved(disk)?;
         if found.is_empty() {
-            return Ok(false);
+            return Ok(());
         }
         let held = Self::generations_held(disk, manifest, pace)?;
         let lacking =
             (0..).zip(manifest.objects()).filter(|(it, _)| held.binary_search(it).is_err());
         let partial = lacking.map(|(_, object)| with_suffix(&Self::path_of(disk, object), PARTIAL));
-        partial
-            .filter(|it| found.contains(it))
-            .try_fold(false, |_, it| disk.remove_own(&it).map(|()| true))
+        partial.filter(|it| found.contains(it)).try_for_each(|it| disk.remove_own(&it))
     }
 
     /// Whether offsets into it can be worked out.
@@ -247,13 +230,39 @@ impl Download {
         if self.held_max.is_some() { disk.forget(NOTE) } else { disk.keep(NOTE, self) }
     }
 
-    /// Makes way for this pre-load, which takes the place of any other. An update's download stays.
-    pub(super) fn reserve(&self, disk: &Disk) -> Result<(), Error> {
-        let earlier =
-            &(&files_held(disk)? & &reserved(disk)?) - &names(disk, self.objects.iter().copied());
-        earlier.iter().try_for_each(|path| disk.remove_own(path))?;
-        disk.make_own_folder(&disk.own(FOLDER))?;
-        Reserved::keep(disk, &self.objects)
+    /// Deletes what is no longer a pre-load's once `reserve` has run. An update's download stays.
+    pub(super) fn after_reserving(
+        disk: &Disk,
+        reserve: impl FnOnce() -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let earlier = &files_held(disk)? & &reserved(disk)?;
+        reserve()?;
+        earlier.difference(&reserved(disk)?).try_for_each(|path| disk.remove_own(path))?;
+        disk.make_own_folder(&disk.own(FOLDER))
+    }
+
+    /// Deletes these of a release's objects, even if they are reserved. Says whether any was here.
+    pub(super) fn free(
+        disk: &Disk,
+        manifest: &Manifest,
+        generations: impl IntoIterator<Item = u32>,
+    ) -> Result<bool, Error> {
+        let mut had_any = false;
+        for path in names(disk, generations.into_iter().filter_map(|it| manifest.object(it))) {
+            if reading::is_present(&path)? {
+                // The next run must not fetch them again.
+                if !std::mem::replace(&mut had_any, true) && reading::is_present(&disk.own(NOTE))? {
+                    disk.forget(NOTE)?;
+                }
+                disk.remove_own(&path)?;
+            }
+        }
+        Ok(had_any)
+    }
+
+    /// So that the next plan does not resume it.
+    pub(super) fn unselect(disk: &Disk) -> Result<(), Error> {
+        disk.forget(NOTE)
     }
 
     pub(super) fn delete_all_else(&self, disk: &Disk) -> Result<(), Error> {
@@ -335,7 +344,7 @@ fn delete(disk: &Disk, objects: BTreeSet<PathBuf>) -> Result<(), Error> {
 
 /// The paths that a pre-load's objects can have.
 fn reserved(disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {
-    Ok(names(disk, Reserved::read(disk)?.objects.into_iter()))
+    Reserved::read(disk)?.objects().map_or_else(|| files_held(disk), |it| Ok(names(disk, it)))
 }
 
 fn unreserved(disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {

@@ -36,6 +36,11 @@ impl<'a> Readers<'a> {
         readers
     }
 
+    /// Whether its steps wait for no others, and nothing reads it after them.
+    pub(super) fn may_go_first(&self, generation: u32) -> bool {
+        !self.kept.contains(&generation) && !self.late.contains(&generation)
+    }
+
     /// Returns the generations that nothing will read again.
     pub(super) fn end(&mut self, step: &Step) -> Vec<u32> {
         let generations = step.body.iter().flat_map(|body| body.generations(self.layout));
@@ -52,6 +57,11 @@ impl<'a> Readers<'a> {
     pub(super) fn least_bytes(&self) -> Option<u64> {
         let objects = self.kept.union(&self.late).count() as u64 + WINDOW_MIN;
         self.layout.has_objects().then(|| objects * self.largest())
+    }
+
+    /// The part of that without which the download is only slower.
+    pub(super) fn dispensable_bytes(&self) -> u64 {
+        WINDOW_MIN / 2 * self.largest()
     }
 
     /// How many objects it may hold in this much.

@@ -20,6 +20,7 @@ mod aside;
 mod changes;
 mod channels;
 mod choice;
+mod clearing;
 mod commit;
 mod condition;
 mod deadline;
@@ -41,9 +42,11 @@ mod later_releases;
 mod linked;
 mod litter;
 mod mapping;
+mod measuring;
 mod migration;
 mod notes;
 mod obstacles;
+mod onlookers;
 mod pace;
 mod packed;
 mod pin;
@@ -59,6 +62,7 @@ mod rewrite;
 mod room;
 mod schedule;
 mod search;
+mod short_disk;
 mod stages;
 mod staging;
 mod state;
@@ -87,6 +91,7 @@ use finding::Finding;
 pub(crate) use finishing::finish_mixed;
 pub(crate) use kept_manifest::kept_manifest;
 use known::{Known, Presume};
+use measuring::Fitted;
 pub(crate) use pace::{POLL, Pace};
 pub use pace::{Phase, Report};
 use patchswarm_runtime::Code;
@@ -94,8 +99,8 @@ use patchswarm_trust::{Manifest, PeerId};
 use pin::Pin;
 pub(crate) use pin::{pin_first, pinned_publisher};
 use record::Record;
-use room::Fitted;
 pub(crate) use stages::run;
+use staging::Staged;
 use state::{State, Version};
 use survey::Survey;
 use verified::Verified;
@@ -126,8 +131,12 @@ pub(crate) struct Job<'a> {
     fetched_from: Option<WebPlace>,
     /// Where the segments start that have not made what they should.
     failed: BTreeSet<u64>,
-    /// What the supply is fetching on a guess, before there is a plan.
-    guess: Option<Download>,
+    /// What the supply is fetching on a guess, before there is a plan, and the generations that were here before.
+    guess: Option<(Download, Vec<u32>)>,
+    /// Where the deltas' segments start that nobody has offered for a long while.
+    lost: BTreeSet<u64>,
+    /// Whether further stages follow, for which an earlier run may have staged files.
+    has_later_parts: bool,
 }
 
 #[derive(Clone, Default)]
@@ -151,7 +160,7 @@ enum Outcome {
     Made(Box<Survey>),
     /// A step came out wrong, or a file was not as the survey had it.
     Setback,
-    /// A pause kept a rewrite from beginning.
+    /// A pause kept a rewrite from beginning, or the download must go another way.
     Paused,
 }
 
@@ -175,6 +184,8 @@ impl<'a> Job<'a> {
             fetched_from: None,
             failed: BTreeSet::new(),
             guess: None,
+            lost: BTreeSet::new(),
+            has_later_parts: false,
         })
     }
 
@@ -229,7 +240,9 @@ impl<'a> Job<'a> {
             if let Some(verified) = verified {
                 if let Some(behind_links) = self.commit(verified, (&finding, presume), supply)? {
                     // Not left for after the lingering. If it fails, `clear_away` tries again.
-                    self.disk.remove_own(&self.disk.stage()).ok();
+                    if !self.has_later_parts {
+                        self.disk.remove_own(&self.disk.stage()).ok();
+                    }
                     self.disk.remove(&self.disk.own(deleted::NOTE)).ok();
                     has_faults.then(|| faults::forget(self.disk)).transpose()?;
                     return behind_links.refuse_any(self.disk);
@@ -306,16 +319,20 @@ impl<'a> Job<'a> {
         supply: &mut dyn Supply,
     ) -> Result<Outcome, Error> {
         self.tell_plan(&fitted);
-        let Fitted { plan, schedule, download, rewrite_bytes, .. } = fitted;
         let (disk, index) = (self.disk, self.release.index());
         disk.make_own_folder(&disk.stage())?;
-        self.pace
-            .controls
-            .leave_time_after_download(deadline::time_after_download(&plan, &survey, disk));
-        self.trim_staged(&plan, &survey)?;
-        if !self.stage(&plan, (&download, presume), supply)? {
+        let time = deadline::time_after_download(&fitted.plan, &survey, disk);
+        self.pace.controls.leave_time_after_download(time);
+        self.trim_staged(&fitted.plan, &survey)?;
+        if fitted.download.held_max.is_some() && !self.drain(&fitted, supply)? {
             return Ok(Outcome::Setback);
         }
+        match self.stage(&fitted, presume, supply)? {
+            Staged::All => {}
+            Staged::SomeWrong => return Ok(Outcome::Setback),
+            Staged::Starved => return Ok(Outcome::Paused),
+        }
+        let Fitted { plan, schedule, download, rewrite_bytes, .. } = fitted;
         self.mark_staged(&plan)?;
         if plan.in_place.is_empty() {
             return Ok(Outcome::Made(survey.into()));
@@ -354,6 +371,11 @@ impl<'a> Job<'a> {
         self.survey_after(None, Presume::Nothing)
     }
 
+    fn survey_for_a_plan(&self) -> Result<Survey, Error> {
+        let has_faults = faults::are_noted(self.disk)?;
+        self.survey_after(None, if has_faults { Presume::Nothing } else { Presume::AllForAPlan })
+    }
+
     fn survey_after(&self, last: Option<&Survey>, presume: Presume) -> Result<Survey, Error> {
         let builds = (&self.release.index().build, &self.known_builds()[..]);
         let record = if let State::Holds(held) = &self.record.state { Some(held) } else { None };
@@ -388,9 +410,18 @@ impl<'a> Job<'a> {
 /// Deletes the download and the stage, unless the game needs them to be whole again. Says
 /// whether it did. Another release's pre-load stays.
 pub(crate) fn clear_away(disk: &Disk, release: Option<&Manifest>) -> Result<bool, Error> {
+    clear(disk, release, false)
+}
+
+/// The same, and what was fetched ahead for other parts of this release goes too.
+pub(crate) fn clear_cancelled(disk: &Disk, release: &Manifest) -> Result<bool, Error> {
+    clear(disk, Some(release), true)
+}
+
+fn clear(disk: &Disk, release: Option<&Manifest>, is_cancelled: bool) -> Result<bool, Error> {
     let is_playable = Record::read(disk)?.is_none_or(|record| record.state.commit().is_none());
     if is_playable {
-        release.map(|it| reserved::Reserved::end_with(disk, it)).transpose()?;
+        release.map(|it| reserved::Reserved::end_with(disk, it, is_cancelled)).transpose()?;
         Download::discard(disk)?;
         disk.remove_own(&disk.stage())?;
         rewrite::Rewrite::clear_away(disk)?;

@@ -21,6 +21,16 @@ pub(super) enum Note<T> {
     Unknown,
 }
 
+impl<T> Note<T> {
+    pub(super) fn map<U>(self, change: impl FnOnce(T) -> U) -> Note<U> {
+        match self {
+            Self::Present(note) => Note::Present(change(note)),
+            Self::Absent => Note::Absent,
+            Self::Unknown => Note::Unknown,
+        }
+    }
+}
+
 impl Disk {
     /// Replaces one of the updater's notes. After a power cut it is the old one or the new one, and
     /// once this returns it is the new one.

@@ -103,7 +103,7 @@ impl Job<'_> {
         paths: impl Iterator<Item = &'p str>,
     ) -> Result<(), Error> {
         let paths = paths.map(|path| self.disk.listed(path)).collect();
-        match (self.disk.find_users)(&paths)?.pop_first() {
+        match self.disk.users(&paths, self.pace)?.pop_first() {
             Some((path, user)) => Err(Error::FileInUse { path, user }),
             None => Ok(()),
         }

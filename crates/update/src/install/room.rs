@@ -1,24 +1,19 @@
 //! Fits an update into the disk, by choosing which files to rewrite in place and how much of the download to hold.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use patchswarm_runtime::files::FileContext;
 
-use super::Job;
 use super::download::Download;
 use super::found::FoundFile;
-use super::freeing::Readers;
+use super::measuring::Fitted;
 use super::notes::note_len;
-use super::plan::Plan;
-use super::reading;
-use super::schedule::Schedule;
 use super::search::Find;
 use super::state::State;
 use super::survey::Survey;
+use super::{Job, reading};
 use crate::Error;
-use crate::format::{Build, Entry, Kind};
+use crate::format::{Build, Entry};
 use crate::platform::{Grain, Sight};
 
 const MIB: u64 = 1 << 20;
@@ -32,120 +27,28 @@ const NOTED_PER_PATH: u64 = 16;
 /// For the updater's own notes and folders.
 const SPARE_INODES: u64 = 32;
 
-/// What the peer's state folder takes at least, which is mostly the room that it keeps for culprits. And
-/// what it is left for notes on blocks and for proofs, if the download can do with less.
-const STATE_BYTES: (u64, u64) = (192 << 10, 64 * MIB);
+/// What the peer is left for copies of blocks and for proofs, if the download can do with less.
+const SLACK: u64 = 64 * MIB;
+
+/// Up to so many, each number of files to rewrite in place is tried. Beyond, it is doubled, since each try makes the
+/// whole plan again.
+const COUNTED_SINGLY: usize = 8;
 
 /// A file of this many pieces or bytes is not copied for the sake of changing a quarter of it or
 /// less, even if there is room.
 const LARGE_FILE_PIECES: usize = 512;
 const LARGE_FILE_BYTES: u64 = 256 * MIB;
 
-/// A plan that fits, and what it takes.
-pub(super) struct Fitted {
-    pub(super) plan: Plan,
-    pub(super) schedule: Schedule,
-    pub(super) download: Download,
-    pub(super) disk_bytes: u64,
-    /// What is taken only once the rewrite has begun, its journal included.
-    pub(super) rewrite_bytes: u64,
-    /// About the journal's length, which is not part of `disk_bytes`.
-    journal_bytes: u64,
-    /// New files, folders and links.
-    inodes: u64,
+/// What one way of carrying out a plan needs.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Need {
+    /// Of the disk that is free now, the updater's notes included.
+    free: u64,
+    /// Of the player's limit, which is on the download and the new files, with those of earlier runs.
+    allowed: u64,
 }
 
 impl Job<'_> {
-    /// What a pre-load has left unfinished is resumed if there is room for the whole download.
-    pub(super) fn make_room(&self, survey: &mut Survey) -> Result<Fitted, Error> {
-        let fitted = self.clear_and_fit(survey);
-        let is_short = match &fitted {
-            Ok(fitted) => fitted.download.held_max.is_some(),
-            Err(error) => matches!(error, Error::NoSpace { .. }),
-        };
-        let manifest = self.release.manifest();
-        if is_short
-            && self.applies
-            && Download::drop_unfinished_preload(self.disk, manifest, self.pace)?
-        {
-            return self.clear_and_fit(survey);
-        }
-        fitted
-    }
-
-    /// What was staged for another release is cleared out first. But while the game is half
-    /// updated, that may be the only copy of a pak, so then it goes only if nothing else will do.
-    fn clear_and_fit(&self, survey: &mut Survey) -> Result<Fitted, Error> {
-        let mut finds = self.search(survey)?;
-        if self.record.state.commit().is_some()
-            && let Some(fitted) = self.fit_if_room(survey, &finds)?
-        {
-            return Ok(fitted);
-        }
-        self.clear_stage(survey, &mut finds)?;
-        if let Some(fitted) = self.fit_with_spares(survey, &finds)? {
-            return Ok(fitted);
-        }
-        finds.retain(|find| !self.is_spare(find));
-        self.clear_stage(survey, &mut finds)?;
-        self.fit(survey, &finds)
-    }
-
-    fn fit_if_room(&self, survey: &Survey, finds: &[Find]) -> Result<Option<Fitted>, Error> {
-        match self.fit(survey, finds) {
-            Err(Error::NoSpace { .. } | Error::NoInodes { .. }) => Ok(None),
-            fitted => fitted.map(Some),
-        }
-    }
-
-    fn is_spare(&self, find: &Find) -> bool {
-        find.is_staged && self.release.index().build.find(&find.path).is_none()
-    }
-
-    /// Changes nothing unless there is [a spare](Find::as_a_spare) to be had, and room beside it.
-    fn fit_with_spares(
-        &self,
-        survey: &mut Survey,
-        finds: &[Find],
-    ) -> Result<Option<Fitted>, Error> {
-        let spare = |find: &Find| Some((find.path.clone(), find.as_a_spare(self.release.index())?));
-        let spares = BTreeMap::from_iter(finds.iter().filter_map(spare));
-        if spares.is_empty() && !finds.iter().any(|find| self.is_spare(find)) {
-            return Ok(None);
-        }
-        let (replaced, mut finds) = (BTreeSet::from_iter(spares.values()), finds.to_vec());
-        finds.retain(|find| !replaced.contains(&find.path));
-        for find in finds.iter_mut().filter(|find| find.is_staged) {
-            find.path = spares.get(&find.path).unwrap_or(&find.path).clone();
-        }
-        let taken =
-            Vec::from_iter(spares.keys().filter_map(|path| survey.staged.remove_entry(path)));
-        let Some(fitted) = self.fit_if_room(survey, &finds)? else {
-            survey.staged.extend(taken);
-            return Ok(None);
-        };
-        for (path, spare) in &spares {
-            self.disk.remove_own(&self.disk.staged(spare))?;
-            self.disk.rename(&self.disk.staged(path), &self.disk.staged(spare))?;
-        }
-        Ok(Some(fitted))
-    }
-
-    /// Deletes each staged file in which nothing of use was found.
-    fn clear_stage(&self, survey: &mut Survey, finds: &mut Vec<Find>) -> Result<(), Error> {
-        let build = &self.release.index().build;
-        finds.retain(|find| !find.chunks.is_empty());
-        let found = BTreeSet::from_iter(finds.iter().filter(|it| it.is_staged).map(|it| &it.path));
-        survey.staged.retain(|path, staged| {
-            let own = build.find(path).zip(staged.as_file());
-            found.contains(path) || own.is_some_and(|(entry, file)| agreeing(entry, file) > 0)
-        });
-        let useful = survey.staged.keys().chain(found).map(|path| self.disk.staged(path));
-        let (useful, staged) =
-            (BTreeSet::from_iter(useful), reading::children(&self.disk.stage())?);
-        staged.iter().filter(|it| !useful.contains(*it)).try_for_each(|it| self.disk.remove(it))
-    }
-
     /// The plan that fits, or else the one for a disk with room. The folder need not exist.
     pub(super) fn fit_if_possible(&self, survey: &Survey) -> Result<Fitted, Error> {
         let finds = self.search(survey)?;
@@ -154,10 +57,89 @@ impl Job<'_> {
         })
     }
 
+    /// The player's limit holds for all runs of an update together. Only if that cannot be, since another release
+    /// or a higher limit has left too much here, does it count from what is taken now.
+    pub(super) fn fit(&self, survey: &Survey, finds: &[Find]) -> Result<Fitted, Error> {
+        // The stage of a half updated game may hold that game's own paks.
+        if self.record.state.commit().is_some() {
+            return self.fit_beside(None, survey, finds);
+        }
+        let staged = reading::children(&self.disk.stage())?;
+        let staged = staged.iter().map(|it| reading::bytes_held(it)).sum::<Result<_, _>>()?;
+        match self.fit_beside(Some(staged), survey, finds) {
+            Err(error @ Error::NoSpace { .. }) if staged > 0 && self.disk_max < u64::MAX => {
+                self.fit_beside(None, survey, finds).or(Err(error))
+            }
+            fitted => fitted,
+        }
+    }
+
     /// Rewriting in place takes the game away for a while and cannot overlap the download, so as few
     /// files as possible go that way, the largest first.
-    fn fit(&self, survey: &Survey, finds: &[Find]) -> Result<Fitted, Error> {
-        let (room, notes, allowed) = (self.room()?, self.bytes_of_notes(), self.bytes_allowed()?);
+    fn fit_beside(
+        &self,
+        staged: Option<u64>,
+        survey: &Survey,
+        finds: &[Find],
+    ) -> Result<Fitted, Error> {
+        let (room, held, (always, optional)) =
+            (self.room()?, self.generations_held()?, self.rewritable(survey));
+        let notes = self.bytes_of_notes();
+        // Of a plan that takes `disk_bytes` more than now, and holds so many bytes of objects at its end.
+        let need_of = |fitted: &Fitted, disk_bytes, held_bytes| Need {
+            free: disk_bytes + fitted.noted_bytes + notes,
+            allowed: staged.map_or(disk_bytes, |it| it + fitted.made_bytes + held_bytes),
+        };
+        let shortfall =
+            |it: Need| it.free.saturating_sub(room).max(it.allowed.saturating_sub(self.disk_max));
+        let mut counts = counts_to_try(optional.len());
+        // The last resort, since what is deleted cannot be shared with other players.
+        let mut freeing = None;
+        let (mut needs, mut promising) = (Vec::new(), 0);
+        while let Some(&count) =
+            counts.range(promising..).next().or(counts.first().filter(|_| freeing.is_none()))
+        {
+            counts.remove(&count);
+            let in_place =
+                always.iter().copied().chain(optional[..count].iter().map(|it| it.0)).collect();
+            let fitted = self.measure((survey, finds), &in_place, &held)?;
+            let mut need = need_of(&fitted, fitted.disk_bytes, fitted.download.size());
+            let to_come =
+                fitted.download.generations.iter().filter(|it| held.binary_search(it).is_err());
+            need.free += to_come.count() as u64 * self.file_overhead();
+            let mut short = shortfall(need);
+            if short == 0 {
+                return self.check_inodes(fitted.inodes).map(|()| fitted);
+            }
+            needs.push(need);
+            if freeing.is_none()
+                && let Some(mut least) = self.least_of(&fitted, &held)?
+            {
+                let mut need = need_of(&fitted, least.disk_bytes, least.held_bytes);
+                need.free -= least.narrow(need.free.saturating_sub(room));
+                needs.push(need);
+                if shortfall(need) == 0 {
+                    let spare =
+                        (room - need.free).saturating_sub(SLACK).min(self.disk_max - need.allowed);
+                    freeing = Some(self.freeing(fitted, least, spare));
+                }
+            }
+            let is_short = |it: &&(&str, u64)| {
+                let was_short = short > 0;
+                short = short.saturating_sub(it.1);
+                was_short
+            };
+            promising = count + optional[count..].iter().take_while(is_short).count();
+        }
+        let least =
+            needs.into_iter().min_by_key(|&it| (shortfall(it), it)).expect("a plan was tried");
+        let fitted = freeing.ok_or_else(|| self.too_little(least, room))?;
+        self.check_inodes(fitted.inodes).map(|()| fitted)
+    }
+
+    /// The files that are rewritten in place in any case. And those that may be, the largest first, each with
+    /// about what that saves.
+    fn rewritable(&self, survey: &Survey) -> (Vec<&str>, Vec<(&str, u64)>) {
         let mut candidates: Vec<(&Entry, &FoundFile)> =
             (self.release.index().build.entries().iter())
                 .filter_map(|entry| Some((&**entry, survey.file(&entry.path)?)))
@@ -169,67 +151,23 @@ impl Job<'_> {
             (pieces >= LARGE_FILE_PIECES || entry.size() >= LARGE_FILE_BYTES)
                 && agreeing(entry, file) * 4 >= pieces * 3
         };
-        let mut in_place: BTreeSet<&str> =
-            candidates.extract_if(.., is_barely_changed).map(|(entry, _)| &*entry.path).collect();
-
-        let (held, mut least) = (self.generations_held()?, (u64::MAX, u64::MAX));
-        // The last resort, since what is deleted cannot be shared with other players.
-        let mut freeing = None;
-        loop {
-            let fitted = self.measure((survey, finds), &in_place, &held)?;
-            // The limit is on the download and the game's files. The disk must hold the notes too.
-            let state = if fitted.download.size() > 0 { STATE_BYTES.0 } else { 0 };
-            let notes = notes + fitted.journal_bytes + state;
-            let (needed, free) = match room.saturating_sub(notes) < allowed {
-                true => (fitted.disk_bytes + notes, room),
-                false => (fitted.disk_bytes, allowed),
-            };
-            if needed <= free {
-                return self.check_inodes(fitted.inodes).map(|()| fitted);
-            }
-            let (short, saving) = (needed - free, self.saving_by_freeing(&fitted)?);
-            least = least.min((fitted.disk_bytes - saving, notes));
-            if freeing.is_none() && short <= saving {
-                let with_slack = (fitted.disk_bytes + notes + STATE_BYTES.1).saturating_sub(room);
-                freeing = Some(self.freeing(fitted, with_slack.clamp(short, saving)));
-            }
-            if candidates.is_empty() {
-                let fitted = freeing.ok_or_else(|| self.too_little(least, room, allowed))?;
-                return self.check_inodes(fitted.inodes).map(|()| fitted);
-            }
-            // At least doubling their number, since each try makes the whole plan again.
-            let (mut short, twice) = (short, 2 * in_place.len());
-            while (short > 0 || in_place.len() < twice)
-                && let Some((entry, file)) = candidates.pop()
-            {
-                in_place.insert(&entry.path);
-                short = short.saturating_sub(entry.size().min(file.len));
-            }
-        }
-    }
-
-    /// The most that is saved by deleting objects as they are applied.
-    fn saving_by_freeing(&self, Fitted { plan, download, .. }: &Fitted) -> Result<u64, Error> {
-        let least = Readers::of(plan, self.release.manifest().layout()).least_bytes();
-        let Some(least) = least.filter(|_| self.applies) else { return Ok(0) };
-        Ok(download.size().saturating_sub(least.max(download.bytes_here(self.disk)?)))
-    }
-
-    /// Makes a plan take so many bytes less in that way.
-    fn freeing(&self, fitted: Fitted, bytes: u64) -> Fitted {
-        let (manifest, plan) = (self.release.manifest(), &fitted.plan);
-        let generations = plan.generations.iter().copied().collect();
-        let mut download = Download::new(manifest, plan.payload, generations);
-        download.held_max =
-            Readers::of(plan, manifest.layout()).objects_in(fitted.download.size() - bytes);
-        Fitted { download, disk_bytes: fitted.disk_bytes - bytes, ..fitted }
+        let always =
+            candidates.extract_if(.., is_barely_changed).map(|(it, _)| &*it.path).collect();
+        (
+            always,
+            candidates
+                .iter()
+                .rev()
+                .map(|(it, file)| (&*it.path, it.size().min(file.len)))
+                .collect(),
+        )
     }
 
     /// What has been staged since may make another payload look cheaper than the one that is here.
     fn generations_held(&self) -> Result<Vec<u32>, Error> {
-        match self.guess.is_none() {
-            true => Download::generations_held(self.disk, self.release.manifest(), self.pace),
-            false => Ok(Vec::new()),
+        match &self.guess {
+            None => Download::generations_held(self.disk, self.release.manifest(), self.pace),
+            Some((_, held_before)) => Ok(held_before.clone()),
         }
     }
 
@@ -239,12 +177,6 @@ impl Job<'_> {
 
     fn room(&self) -> Result<u64, Error> {
         Ok((self.disk.room)(self.disk.root()).to("read", self.disk.root())?)
-    }
-
-    /// What this run has fetched ahead is part of what it may take.
-    fn bytes_allowed(&self) -> Result<u64, Error> {
-        let taken = if self.guess.is_some() { Download::bytes_held(self.disk)? } else { 0 };
-        Ok(self.disk_max.saturating_sub(taken))
     }
 
     /// The record, its copy and their draft each list both builds, and each path once more. A game
@@ -262,8 +194,8 @@ impl Job<'_> {
             State::Unrecorded(_) => index.payloads.iter().map(|it| listed(&it.from)).max(),
             state => Some(state.builds().into_iter().map(listed).sum()),
         };
-        let kept = self.fetched_from.as_ref().map(|_| self.release.manifest().to_bytes().len());
-        3 * (old.unwrap_or(0) + listed(&index.build) + kept.unwrap_or(0) as u64)
+        let manifest = self.release.manifest().to_bytes().len() as u64;
+        3 * (old.unwrap_or(0) + listed(&index.build) + manifest)
     }
 
     /// Something else may have filled the disk during the download.
@@ -272,20 +204,20 @@ impl Job<'_> {
         if needed <= free { Ok(()) } else { Err(self.no_space(needed, free, false)) }
     }
 
-    pub(super) fn check_room_for(&self, bytes: u64) -> Result<(), Error> {
+    /// For a download of `size`, of which so many `bytes` are still to come.
+    pub(super) fn check_room_for(&self, bytes: u64, size: u64) -> Result<(), Error> {
         let room = self.room()?;
-        match bytes <= room.min(self.disk_max) {
+        match bytes <= room && size <= self.disk_max {
             true => Ok(()),
-            false => Err(self.too_little((bytes, 0), room, self.disk_max)),
+            false => Err(self.too_little(Need { free: bytes, allowed: size }, room)),
         }
     }
 
     /// Names whichever is short: the disk, or else the player's own limit.
-    fn too_little(&self, (bytes, notes): (u64, u64), room: u64, allowed: u64) -> Error {
-        match bytes + notes > room {
-            true => self.no_space(bytes + notes, room, false),
-            // What was fetched ahead has been counted against the limit.
-            false => self.no_space(bytes + (self.disk_max - allowed), self.disk_max, true),
+    fn too_little(&self, need: Need, room: u64) -> Error {
+        match need.free > room {
+            true => self.no_space(need.free, room, false),
+            false => self.no_space(need.allowed, self.disk_max, true),
         }
     }
 
@@ -297,7 +229,7 @@ impl Job<'_> {
     }
 
     /// A disk that does not answer is taken for a usual one.
-    fn grain(&self) -> Grain {
+    pub(super) fn grain(&self) -> Grain {
         (self.disk.grain)(&self.disk.own("")).unwrap_or_default()
     }
 
@@ -322,84 +254,18 @@ impl Job<'_> {
             versions.any(|version| version.size() == file.len && version.hashes() == file.pieces);
         is_ours && file.is_rewritable && self.disk.sight != Sight::Some && entry.size() > 0
     }
-
-    fn measure(
-        &self,
-        (survey, finds): (&Survey, &[Find]),
-        in_place: &BTreeSet<&str>,
-        held: &[u32],
-    ) -> Result<Fitted, Error> {
-        let (manifest, build) = (self.release.manifest(), &self.release.index().build);
-        let plan = Plan::new(self.release, (survey, finds), in_place, &self.failed, held);
-        let schedule = Schedule::new(&plan, build.piece_len());
-        // An earlier part's objects are still shared, and a later one's are still needed.
-        let shared = if self.release.whole().parts.is_empty() { &[] } else { held };
-        let download = Download::for_plan(self.disk, manifest, &plan, shared)?;
-        let growth =
-            |path: &&str| Some(build.find(path)?.size().saturating_sub(survey.file(path)?.len));
-        let is_new = |path: &String| !survey.staged.contains_key(path);
-        let new_files = plan.files.iter().filter(|file| file.is_staged && is_new(&file.path));
-        let (files, folders) =
-            (new_files.count() as u64, self.new_folders_and_links(survey) as u64);
-        let in_place_bytes = self.growth_by_writes(&plan, survey, false)?
-            + in_place.iter().filter_map(growth).sum::<u64>()
-            + schedule.stash_len()
-            + folders * self.file_overhead();
-        let disk_bytes = download.size().saturating_sub(download.bytes_here(self.disk)?)
-            + self.growth_by_writes(&plan, survey, true)?
-            + files * self.file_overhead()
-            + in_place_bytes;
-        let paks = in_place.iter().filter_map(|path| survey.file(path));
-        let journal_bytes = match in_place.is_empty() {
-            true => 0,
-            false => note_len(&(&plan.files, &schedule, Vec::from_iter(paks))),
-        };
-        let (rewrite_bytes, inodes) = (in_place_bytes + journal_bytes, files + folders);
-        Ok(Fitted { plan, schedule, download, disk_bytes, rewrite_bytes, journal_bytes, inodes })
-    }
-
-    /// The release's own, and the folders that old files keep while they are judged.
-    fn new_folders_and_links(&self, survey: &Survey) -> usize {
-        let build = &self.release.index().build;
-        let is_new = |it: &&Arc<Entry>| !matches!(it.kind, Kind::File { .. }) && !survey.has(it);
-        let taken = survey
-            .installed
-            .keys()
-            .filter(|path| build.find(path).is_none_or(|it| !survey.has(it)));
-        let folders = taken.flat_map(|path| path.match_indices('/').map(|(at, _)| &path[..at]));
-        build.entries().iter().filter(is_new).count() + folders.collect::<BTreeSet<_>>().len()
-    }
-
-    /// What the steps write, in the stage or else in place, less what they write over. A file that
-    /// is rewritten may have holes.
-    fn growth_by_writes(&self, plan: &Plan, survey: &Survey, in_stage: bool) -> Result<u64, Error> {
-        let mut written = BTreeMap::<u32, u64>::new();
-        for write in plan.steps.iter().flat_map(|step| &step.writes) {
-            *written.entry(write.to.file).or_default() += u64::from(write.to.len);
-        }
-        written.retain(|&number, _| plan.files[number as usize].is_staged == in_stage);
-        let mut growth = 0;
-        for (number, bytes) in written {
-            let file = &plan.files[number as usize];
-            let held = match survey.staged_file(&file.path) {
-                _ if !file.is_staged => self.bytes_owned(&self.disk.listed(&file.path))?,
-                Some(_) => self.bytes_owned(&self.disk.staged(&file.path))?,
-                None => 0,
-            };
-            growth += bytes.min(file.len.saturating_sub(held));
-        }
-        Ok(growth)
-    }
-
-    /// Writing to a block that a backup or a snapshot shares takes a new one, as writing to a hole does.
-    fn bytes_owned(&self, path: &Path) -> Result<u64, Error> {
-        let file = reading::open(path).to("read", path)?;
-        let shared = file.map_or(0, |file| (self.disk.bytes_shared)(&file));
-        Ok(reading::bytes_held(path)?.saturating_sub(shared))
-    }
 }
 
 /// How many of the file's pieces are the entry's, in the same place.
 pub(super) fn agreeing(entry: &Entry, file: &FoundFile) -> usize {
     entry.hashes().iter().zip(&file.pieces).filter(|(a, b)| a == b).count()
+}
+
+/// How many files may be rewritten in place. These are the same for any room, so that more of it never makes an
+/// update fail.
+fn counts_to_try(most: usize) -> BTreeSet<usize> {
+    let next = |&it: &usize| {
+        (it < most).then(|| if it < COUNTED_SINGLY { it + 1 } else { most.min(2 * it) })
+    };
+    std::iter::successors(Some(0), next).collect()
 }

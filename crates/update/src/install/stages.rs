@@ -5,12 +5,14 @@
 
 use std::collections::BTreeSet;
 
+use patchswarm_runtime::{self as runtime, Code};
+
 use super::choice::Choice;
 use super::disk::Disk;
-use super::download::{Download, Supply};
+use super::download::Supply;
+use super::finding::Finding;
 use super::pace::{Pace, Report};
-use super::reading::is_present;
-use super::state::State;
+use super::reading::{is_present, metadata};
 use super::{Job, Wishes, finish_mixed};
 use crate::format::Kind;
 use crate::{Error, Release};
@@ -27,50 +29,95 @@ pub(crate) fn run(
     let replace = wishes.replace || Job::new(disk, release, pace)?.is_where_the_mix_began();
     let wishes = &Wishes { replace, ..wishes.clone() };
     finish_mixed(disk, pace, Some(release.manifest().id()))?;
-    let (whole, mut job) = (release.whole(), Job::new(disk, release, pace)?);
     let chosen = Choice::read(disk)?.parts(Some(disk), release, wishes.parts.as_ref())?;
-    if whole.parts.is_empty() {
-        return job.run(wishes, supply);
+    let mut stages = Stages { disk, release, pace, wishes, chosen, supply, game_bytes: None };
+    match release.whole().parts.is_empty() {
+        true => stages.with_room(&BTreeSet::new(), |mut job, supply| job.run(wishes, supply)),
+        false => stages.run(),
     }
-    let (begun, limit) = (job.begun_parts(), wishes.disk_max.saturating_add(job.bytes_taken()?));
-    let chosen_bytes = release.with_parts(&chosen).index().build.size();
-    let mut stage = |parts: &BTreeSet<u8>, is_played: bool| {
-        let some = release.with_parts(parts);
+}
+
+struct Stages<'a> {
+    disk: &'a Disk,
+    release: &'a Release,
+    pace: &'a Pace,
+    wishes: &'a Wishes,
+    chosen: BTreeSet<u8>,
+    supply: &'a mut dyn Supply,
+    /// What the game took before the first stage. The player's limit on more disk holds for all stages together.
+    game_bytes: Option<u64>,
+}
+
+impl Stages<'_> {
+    fn run(&mut self) -> Result<(), Error> {
+        let Self { disk, release, pace, wishes, .. } = *self;
+        let (whole, begun) = (release.whole(), Job::new(disk, release, pace)?.begun_parts());
+        // The record lists the paths of the commit that was cut short, whatever is chosen now.
+        if let Some(begun) = &begun {
+            self.stage(begun, false)?;
+        }
+        let mut parts = Job::new(disk, release, pace)?.first_parts(&self.chosen)?;
+        if parts != self.chosen {
+            self.with_room(&self.chosen.clone(), |mut job, supply| job.weigh(wishes, supply))?;
+        }
+        if begun.as_ref() != Some(&parts) {
+            self.stage(&parts, false)?;
+        }
+        (pace.tell)(Report::Playable {
+            version: whole.version.clone(),
+            parts: whole.names_of(&parts),
+        });
+        for next in &self.chosen - &parts {
+            parts.insert(next);
+            self.stage(&parts, true).map_err(|error| match error {
+                Error::ChannelExpired | Error::Runtime(runtime::Error::Unconfirmed) => {
+                    Error::PartsUnconfirmed(whole.version.clone())
+                }
+                error => error,
+            })?;
+        }
+        Ok(())
+    }
+
+    fn stage(&mut self, parts: &BTreeSet<u8>, is_played: bool) -> Result<(), Error> {
+        let size = |parts| self.release.with_parts(parts).index().build.size();
         // Their download is smaller, so a pace errs on the early side.
-        let later_bytes = chosen_bytes.saturating_sub(some.index().build.size());
-        pace.controls.expect_bytes_after_download(later_bytes);
-        let run = |supply: &mut dyn Supply| {
-            let mut job = Job { is_played, ..Job::new(disk, &some, pace)? };
-            // Only the last stage reads the earlier parts again.
-            let quick = wishes.quick || (is_played && *parts != chosen);
-            let disk_max = limit.saturating_sub(job.bytes_taken()?);
-            job.run(&Wishes { quick, disk_max, ..wishes.clone() }, supply)
-        };
-        match run(supply) {
-            Err(Error::NoSpace { .. })
-                if Job::new(disk, release, pace)?.free_applied(&chosen, supply)? =>
-            {
-                run(supply)
+        self.pace
+            .controls
+            .expect_bytes_after_download(size(&self.chosen).saturating_sub(size(parts)));
+        let (has_later_parts, mut wishes) = (*parts != self.chosen, self.wishes.clone());
+        // Only the last stage reads the earlier parts again.
+        wishes.quick |= is_played && has_later_parts;
+        if wishes.disk_max < u64::MAX {
+            let now = Job::new(self.disk, self.release, self.pace)?.bytes_of_the_game()?;
+            wishes.disk_max = wishes
+                .disk_max
+                .saturating_add(*self.game_bytes.get_or_insert(now))
+                .saturating_sub(now);
+        }
+        self.with_room(parts, |job, supply| {
+            Job { is_played, has_later_parts, ..job }.run(&wishes, supply)
+        })
+    }
+
+    /// Does a job for these parts. If the disk is short, objects that have been applied make way.
+    fn with_room(
+        &mut self,
+        parts: &BTreeSet<u8>,
+        work: impl Fn(Job, &mut dyn Supply) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (disk, pace, some) = (self.disk, self.pace, self.release.with_parts(parts));
+        match work(Job::new(disk, &some, pace)?, self.supply) {
+            Err(error) if error.code() == Code::NoSpace => {
+                let all = self.release.with_parts(&self.chosen);
+                match Job::new(disk, &all, pace)?.free_applied(self.supply) {
+                    Ok(true) => work(Job::new(disk, &some, pace)?, self.supply),
+                    _ => Err(error),
+                }
             }
             ended => ended,
         }
-    };
-    // The record lists the paths of the commit that was cut short, whatever is chosen now.
-    if let Some(begun) = &begun {
-        stage(begun, false)?;
-        job = Job::new(disk, release, pace)?;
     }
-    let mut parts = job.first_parts(&chosen)?;
-    drop(job);
-    if begun.as_ref() != Some(&parts) {
-        stage(&parts, false)?;
-    }
-    (pace.tell)(Report::Playable { version: whole.version.clone(), parts: whole.names_of(&parts) });
-    for next in &chosen - &parts {
-        parts.insert(next);
-        stage(&parts, true)?;
-    }
-    Ok(())
 }
 
 impl Job<'_> {
@@ -79,47 +126,57 @@ impl Job<'_> {
         Some(self.release.whole().parts_in(&commit.to.build))
     }
 
-    /// The first of the chosen, and those of which the folder or its record has a file. If it has one that the release
-    /// drops, they are all: that file may have moved into any of them.
+    /// The first of the chosen, and those of which the folder or its record has a file. If it has one that is to go,
+    /// they are all: any of them may need that file's bytes, or be meant to take its place.
     fn first_parts(&self, chosen: &BTreeSet<u8>) -> Result<BTreeSet<u8>, Error> {
         let (whole, mut first) =
             (self.release.whole(), BTreeSet::from_iter(chosen.first().copied()));
         for build in self.record.state.builds() {
             first.extend(&whole.parts_in(build) & chosen);
         }
-        let entries = self.versions().into_iter().flat_map(|it| it.entries());
-        for path in
-            BTreeSet::from_iter(entries.filter(|it| it.kind != Kind::Folder).map(|it| &it.path))
-        {
-            let part =
-                whole.part_of.get(path).filter(|it| chosen.contains(it) && !first.contains(it));
+        for path in self.paths_of_the_game() {
+            let part = whole.part_of.get(path).filter(|it| !first.contains(it));
             if (part.is_some() || !whole.build.has_leaf(path))
                 && self.disk.reaches(path)?
                 && is_present(&self.disk.listed(path))?
             {
-                let Some(&part) = part else { return Ok(chosen.clone()) };
+                let Some(&part) = part.filter(|it| chosen.contains(it)) else {
+                    return Ok(chosen.clone());
+                };
                 first.insert(part);
             }
         }
         Ok(first)
     }
 
-    /// By the game and its download. The player's limit on more disk holds for all stages together.
-    fn bytes_taken(&self) -> Result<u64, Error> {
-        let game = self.record.state.builds().first().map_or(0, |it| it.size());
-        Ok(game.saturating_add(Download::bytes_held(self.disk)?))
+    /// Fails unless all the stages fit, before the first has changed anything.
+    fn weigh(&mut self, wishes: &Wishes, supply: &dyn Supply) -> Result<(), Error> {
+        self.disk_max = wishes.disk_max;
+        self.disk.check_own_folders()?;
+        self.admit(wishes)?;
+        let build = &self.release.index().build;
+        // A copy, a download and their notes take less than this, so the game need not be read to know.
+        let plenty = 3 * (build.size() + build.entries().len() as u64 * self.file_overhead());
+        // What another release has begun is cleared up by the first stage.
+        if plenty <= self.free_bytes()? || self.record.state.commit().is_some() {
+            return Ok(());
+        }
+        self.heed_withdrawal(&Finding::Untouched, supply)?;
+        self.make_room(&mut self.survey_for_a_plan()?).map(drop)
     }
 
-    /// Deletes the objects that were kept only to be shared. Says whether there were any.
-    fn free_applied(&self, chosen: &BTreeSet<u8>, supply: &mut dyn Supply) -> Result<bool, Error> {
-        let State::Holds(held) = &self.record.state else { return Ok(false) };
-        let (manifest, all) = (self.release.manifest(), self.release.with_parts(chosen));
-        let rest = all.index().route_from(Some(&held.build), manifest.layout());
-        let rest = Download::new(manifest, rest.payload, Vec::from_iter(rest.generations));
-        if held.version.release != manifest.id() || rest.spares_all(self.disk, manifest)? {
-            return Ok(false);
-        }
-        supply.end();
-        rest.delete_all_else(self.disk).map(|()| true)
+    /// Of the files and links of any version.
+    fn paths_of_the_game(&self) -> BTreeSet<&String> {
+        let entries = self.versions().into_iter().flat_map(|it| it.entries());
+        entries.filter(|it| it.kind != Kind::Folder).map(|it| &it.path).collect()
+    }
+
+    fn bytes_of_the_game(&self) -> Result<u64, Error> {
+        let len = |path: &String| {
+            Ok(metadata(&self.disk.listed(path))?
+                .filter(|it| it.is_file())
+                .map_or(0, |it| it.len()))
+        };
+        self.paths_of_the_game().into_iter().map(len).sum()
     }
 }

@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use patchswarm_trust::Layout;
+
 use super::Job;
 use super::appliers::Appliers;
 use super::download::{Download, Supply};
 use super::freeing::Readers;
 use super::known::Presume;
+use super::measuring::Fitted;
 use super::pace::{POLL, Phase};
-use super::plan::Plan;
 use super::queue::Queue;
 use super::reading;
 use super::reserved::Reserved;
@@ -23,6 +25,14 @@ use crate::Error;
 const MEMORY_TIME: Duration = Duration::from_millis(250);
 const MEMORY_MIN: u64 = 12 << 20;
 const MEMORY_MAX: u64 = 96 << 20;
+
+/// How the steps of a plan have come out.
+pub(super) enum Staged {
+    All,
+    SomeWrong,
+    /// Nobody offers the rest of the download, and another plan may do without it.
+    Starved,
+}
 
 impl Job<'_> {
     /// Hashing a large install takes minutes, and the record nearly always tells which delta it
@@ -39,37 +49,31 @@ impl Job<'_> {
         let route = index.route_from(Some(old), manifest.layout());
         let download = Download::new(manifest, route.payload, Vec::from_iter(route.generations));
         if download.size() > 0
-            && Reserved::read(disk)?.objects.is_empty()
+            && Reserved::read(disk)?.is_empty()
             && download.size() + staged <= self.free_bytes()?
             && Download::begun(disk, manifest)?.is_none()
             && reading::children(&disk.stage())?.is_empty()
             && download.spares_all(disk, manifest)?
         {
             download.prepare(disk, manifest)?;
+            let held = Download::generations_held(disk, manifest, self.pace)?;
             supply.start(&download, &Download::folder(disk))?;
-            self.guess = Some(download);
+            self.guess = Some((download, held));
         }
         Ok(())
     }
 
-    /// Says whether every step came out right. A step for a file that is rewritten in place is tried too,
+    /// A step for a file that is rewritten in place is tried too,
     /// and thrown away, so that a faulty segment or a rotten source is found while the old file is still whole.
     /// Only copies between such files are left out, if they [will be hashed](super::taking) in full.
     pub(super) fn stage(
         &mut self,
-        plan: &Plan,
-        (download, presume): (&Download, Presume),
+        fitted @ Fitted { plan, download, .. }: &Fitted,
+        presume: Presume,
         supply: &mut dyn Supply,
-    ) -> Result<bool, Error> {
+    ) -> Result<Staged, Error> {
         let (disk, layout) = (self.disk, self.release.manifest().layout());
-        let is_staged = |file: u32| !plan.in_place.contains(&file);
-        let has_work = |step: &&Step| {
-            step.body.is_some()
-                || presume == Presume::All
-                || step.reads.iter().any(|span| is_staged(span.file))
-                || step.writes.iter().any(|write| is_staged(write.to.file))
-        };
-        let steps: Vec<&Step> = plan.steps.iter().filter(has_work).collect();
+        let steps = steps_to_run(fitted, presume, layout);
         let mut queue = Queue::new(&steps, layout);
         let mut is_saved = queue.generations_to_come().is_empty();
         let mut memory = MEMORY_MIN;
@@ -79,7 +83,7 @@ impl Job<'_> {
             queue.generations_to_come().into_iter().for_each(|it| queue.note_arrival(it));
             (is_saved, memory) = (true, MEMORY_MAX);
         }
-        if !is_saved && self.guess.take().as_ref() != Some(download) {
+        if !is_saved && self.guess.take().is_none_or(|(guess, _)| guess != *download) {
             supply.end();
             download.prepare(disk, self.release.manifest())?;
             supply.start(download, &Download::folder(disk))?;
@@ -90,7 +94,7 @@ impl Job<'_> {
         let (began, mut fetched) = (Instant::now(), 0);
         let mut failed = BTreeSet::new();
         let mut readers = Readers::of(plan, layout);
-        thread::scope(|scope| {
+        let is_starved = thread::scope(|scope| {
             let mut appliers = Appliers::start(scope, disk, plan);
             while !is_saved || queue.has_ready() || !appliers.are_idle() {
                 if !is_saved {
@@ -102,6 +106,8 @@ impl Job<'_> {
                     memory = memory.max(memory_for(fetched, began.elapsed()));
                     if is_saved {
                         meter = self.pace.start(Phase::Applying, left);
+                    } else if news.is_starved && self.go_round(&queue.generations_to_come()) {
+                        return Ok(true);
                     }
                 }
                 if appliers.have_room(memory)
@@ -123,11 +129,48 @@ impl Job<'_> {
                 left -= written;
                 meter.add(written)?;
             }
-            Ok::<_, Error>(())
+            Ok::<_, Error>(false)
         })?;
         self.failed.extend(failed.iter().flatten());
-        Ok(failed.is_empty())
+        if is_starved {
+            supply.end();
+            return Download::unselect(disk).map(|()| Staged::Starved);
+        }
+        Ok(if failed.is_empty() { Staged::All } else { Staged::SomeWrong })
     }
+
+    /// Nobody offers these generations, which rise. Has the next plan take from the whole build what deltas in
+    /// them would make, or else try the deltas again. Says whether that plan may differ.
+    pub(super) fn go_round(&mut self, lacking: &[u32]) -> bool {
+        let layout = self.release.manifest().layout();
+        let deltas = self.release.index().payloads.iter().skip(1).flat_map(|it| &it.segments);
+        let lost =
+            deltas.filter(|it| it.generations(layout).any(|it| lacking.binary_search(&it).is_ok()));
+        let before = self.lost.len();
+        self.lost.extend(lost.map(|it| it.offset));
+        self.lost.len() > before || !std::mem::take(&mut self.lost).is_empty()
+    }
+}
+
+fn steps_to_run<'p>(
+    Fitted { plan, drained, .. }: &'p Fitted,
+    presume: Presume,
+    layout: &Layout,
+) -> Vec<&'p Step> {
+    let is_staged = |file: u32| !plan.in_place.contains(&file);
+    let has_work = |step: &&Step| {
+        step.body.is_some()
+            || presume == Presume::All
+            || step.reads.iter().any(|span| is_staged(span.file))
+            || step.writes.iter().any(|write| is_staged(write.to.file))
+    };
+    let is_done = |step: &Step| {
+        step.body
+            .iter()
+            .flat_map(|it| it.generations(layout))
+            .any(|it| drained.binary_search(&it).is_ok())
+    };
+    plan.steps.iter().filter(|it| has_work(it) && !is_done(it)).collect()
 }
 
 fn memory_for(fetched: u64, elapsed: Duration) -> u64 {

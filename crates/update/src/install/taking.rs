@@ -49,7 +49,8 @@ pub(super) fn take(
         unjudged.insert(file, (path, old));
     }
     let in_use = |path, user| Error::FileInUse { path: disk.listed(path), user };
-    if let Some((file, user)) = disk.lasting_users(&unjudged.keys().cloned().collect())?.pop_first()
+    if let Some((file, user)) =
+        disk.lasting_users(&unjudged.keys().cloned().collect(), pace)?.pop_first()
     {
         return Err(in_use(unjudged[&file].0, user));
     }

@@ -40,9 +40,10 @@ pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
     let choice = Choice::read(&disk)?;
     let release = if release.is_sealed() { &choice.open(release.manifest())? } else { release };
     release.ensure_open()?;
-    let release = &release.with_parts(&choice.parts(Some(&disk), release, None)?);
+    let release = &release.with_parts(&choice.numbers(Some(&disk), release, None)?);
     let mut job = Job::new(&disk, release, &pace)?;
     job.learn_of_later_releases()?;
+    let _looking = disk.look_on(&pace);
     let survey = job.survey().map_err(Error::told_as_in_use)?;
     let (mut changes, has_modes) = (job.changes(&survey)?, recall_modes(&disk)?);
     changes.marked.retain(|_| has_modes);

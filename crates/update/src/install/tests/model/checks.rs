@@ -5,14 +5,6 @@ use super::versions::bytes_of;
 use crate::install::tests::{Made, Node, Run, read_tree};
 use crate::{Error, verify};
 
-macro_rules! require {
-    ($holds:expr, $($text:tt)*) => {
-        if !$holds {
-            return Err(format!($($text)*));
-        }
-    };
-}
-
 impl Story {
     /// Promise 1f, and the first half of 1g.
     pub(super) fn check_nothing_is_lost(&self) -> Result<(), String> {

@@ -2,7 +2,16 @@
 //!
 //! `MODEL_SEEDS=FIRST..END` chooses other seeds. Each failure prints its seed and its history.
 
+macro_rules! require {
+    ($holds:expr, $($text:tt)*) => {
+        if !$holds {
+            return Err(format!($($text)*));
+        }
+    };
+}
+
 mod checks;
+mod live_game;
 mod versions;
 
 use std::collections::BTreeSet;
@@ -234,23 +243,16 @@ impl Run {
     }
 }
 
-fn explore(scope: Scope) {
+fn seeds() -> std::ops::Range<u64> {
     let seeds = std::env::var("MODEL_SEEDS").unwrap_or("0..60".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    let (rewrites, runs) = (AtomicUsize::new(0), AtomicUsize::new(0));
-    let tell = |seed: u64| {
-        let mut story = Story::new(seed, scope);
-        let told = story.tell();
-        let in_place = story.history.iter().filter(|line| line.contains("Ok([[\"")).count();
-        rewrites.fetch_add(in_place, Ordering::Relaxed);
-        runs.fetch_add(story.history.len(), Ordering::Relaxed);
-        Some((told.err()?, seed, story.history))
-    };
-    let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
-    let failures: Vec<_> = seeds.into_par_iter().filter_map(tell).collect();
-    println!("{runs:?} steps, with {rewrites:?} whole rewrites in place");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+/// Each has what went wrong, its seed and its history.
+fn assert_none(failures: &[(String, u64, Vec<String>)]) {
     let mut kinds: BTreeMap<&str, Vec<_>> = BTreeMap::new();
-    for failure in &failures {
+    for failure in failures {
         kinds.entry(failure.0.split(':').next().unwrap()).or_default().push(failure);
     }
     for (kind, failures) in &kinds {
@@ -260,6 +262,21 @@ fn explore(scope: Scope) {
         history.iter().for_each(|line| println!("    {line}"));
     }
     assert!(failures.is_empty(), "{} seeds failed", failures.len());
+}
+
+fn explore(scope: Scope) {
+    let (rewrites, runs) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    let tell = |seed: u64| {
+        let mut story = Story::new(seed, scope);
+        let told = story.tell();
+        let in_place = story.history.iter().filter(|line| line.contains("Ok([[\"")).count();
+        rewrites.fetch_add(in_place, Ordering::Relaxed);
+        runs.fetch_add(story.history.len(), Ordering::Relaxed);
+        Some((told.err()?, seed, story.history))
+    };
+    let failures: Vec<_> = seeds().into_par_iter().filter_map(tell).collect();
+    println!("{runs:?} steps, with {rewrites:?} whole rewrites in place");
+    assert_none(&failures);
 }
 
 #[test]

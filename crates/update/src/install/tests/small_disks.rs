@@ -1,0 +1,131 @@
+//! Disks that fill up as the update writes to them.
+
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+
+use super::bases::on;
+use super::parts::{game, in_parts, only};
+use super::*;
+
+/// The file that says how large a player's disk is.
+pub(super) const SIZE: &str = ".patchswarm/size-of-the-disk";
+
+/// By all files, without their holes.
+fn bytes_taken(folder: &Path) -> u64 {
+    let size = |child: fs::DirEntry| match child.metadata() {
+        Ok(found) if found.is_dir() => bytes_taken(&child.path()),
+        Ok(found) => found.len().min(std::os::unix::fs::MetadataExt::blocks(&found) * 512),
+        Err(_) => 0,
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+}
+
+impl Player {
+    /// Puts the game on a disk with so much free. Returns its size.
+    pub(super) fn leave_free(&mut self, bytes: usize) -> u64 {
+        fs::write(self.path(SIZE), [0; 8]).unwrap();
+        let size = bytes_taken(self.root()) + bytes as u64;
+        fs::write(self.path(SIZE), size.to_le_bytes()).unwrap();
+        self.room = |root| {
+            let size = u64::from_le_bytes(fs::read(root.join(SIZE))?.try_into().unwrap());
+            Ok(size.saturating_sub(bytes_taken(root)))
+        };
+        size
+    }
+
+    /// The most that is taken during the next update.
+    pub(super) fn watch_the_disk(&mut self) -> Arc<AtomicU64> {
+        let (most, root, count) =
+            (Arc::new(AtomicU64::new(0)), self.root().to_owned(), AtomicUsize::new(0));
+        let seen = most.clone();
+        self.gate = Some(Box::new(move |_, _| {
+            if count.fetch_add(1, Ordering::SeqCst).is_multiple_of(16) {
+                seen.fetch_max(bytes_taken(&root), Ordering::SeqCst);
+            }
+            Ok(())
+        }));
+        most
+    }
+
+    fn kill_once_staged(&mut self, bytes: usize) {
+        let stage = self.path(".patchswarm/stage");
+        self.gate = Some(Box::new(move |_, _| match bytes_taken(&stage) > bytes as u64 {
+            true => Err(io::Error::other("killed")),
+            false => Ok(()),
+        }));
+    }
+}
+
+fn languages(french: usize, german: usize) -> (Tree, Made) {
+    let game = tree([
+        ("main", file(1, 9)),
+        ("fr", file(2, french * PIECE)),
+        ("de", file(3, german * PIECE)),
+    ]);
+    let parts = ["main", "fr", "de"].map(|it| (it.into(), it.into())).into();
+    let made = release_as(&game, &[], 1, |it| it.parts = parts);
+    (game, made)
+}
+
+#[test]
+fn a_preload_is_installed_on_a_disk_that_cannot_hold_it_twice() {
+    let (game, mut player) = (tree([("pak", file(1, 600 * PIECE))]), Player::with(&Tree::new()));
+    let sealed = release_as(&game, &[], 1, super::sealed::seal);
+    let size = player.leave_free(1100 * PIECE);
+    player.update(&sealed.locked()).unwrap();
+    let most = player.watch_the_disk();
+    assert_eq!(player.update(&sealed).unwrap().bytes, 0);
+    assert!(most.load(Ordering::SeqCst) <= size);
+    player.assert_holds(&[&game]);
+}
+
+#[test]
+fn parts_that_do_not_all_fit_change_nothing() {
+    let (_, made) = languages(10, 300);
+    for had in [Some("main,fr"), None] {
+        let mut player = Player::with(&Tree::new());
+        had.inspect(|had| _ = player.choose(had, &made).unwrap());
+        let before = read_tree(player.root());
+        player.leave_free(280 * PIECE);
+        assert!(matches!(player.choose("main,de", &made), Err(Error::NoSpace { .. })));
+        player.assert_holds(&[&before]);
+    }
+}
+
+#[test]
+fn a_game_with_no_record_does_not_count_against_the_limit_for_a_part() {
+    let mut game = game(0, 100);
+    game.insert("hd/textures".into(), file(2, 9));
+    let mut player = Player::with(&only(&game, "linux"));
+    player.wishes.disk_max = 50 * PIECE as u64;
+    player.choose("linux,hd", &release_as(&game, &[], 1, in_parts)).unwrap();
+}
+
+#[test]
+fn a_resumed_update_keeps_to_the_limit() {
+    let with = |seed| {
+        let pak = |it| Node::File([noise(seed + it, PIECE), noise(it, 99 * PIECE)].concat());
+        Tree::from_iter((0..6).map(|it| (it.to_string(), pak(it))))
+    };
+    let (first, mut player) = (release(&with(10), &[]), Player::with(&Tree::new()));
+    let second = on(&first, &with(20));
+    player.update(&first).unwrap();
+    player.wishes.disk_max = 260 * PIECE as u64;
+    player.kill_once_staged(190 * PIECE);
+    player.update(&second).unwrap_err();
+    player.kill_once_staged(260 * PIECE);
+    player.while_asking = Some(Box::new(Controls::stop));
+    assert!(matches!(player.update(&second), Err(Error::Stopped)));
+    player.update(&second).unwrap();
+    player.assert_holds(&[&with(20)]);
+}
+
+#[test]
+fn a_restart_keeps_what_was_made_of_a_later_part() {
+    let ((game, made), mut player) = (languages(1, 200), Player::with(&Tree::new()));
+    player.leave_free(1 << 30);
+    player.wishes.disk_max = 230 * PIECE as u64;
+    player.kill_once_staged(150 * PIECE);
+    player.update(&made).unwrap_err();
+    assert!(player.update(&made).unwrap().bytes < 60 * PIECE);
+    player.assert_holds(&[&game]);
+}
