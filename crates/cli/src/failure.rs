@@ -153,6 +153,11 @@ pub(crate) enum Failure {
     )]
     OldCopy(PathBuf),
     #[error(
+        "by this computer's clock {0} was last signed in the future, so a renewal would shorten its life; \
+         set this clock right or, if the other was wrong, promote the live release again"
+    )]
+    ClockBehind(PathBuf),
+    #[error(
         "players would take an old manifest in the place of {0}; use a channel whose name ends in .channel"
     )]
     NoSuffix(PathBuf),
@@ -275,7 +280,7 @@ impl Failure {
             Self::LiveIsWithdrawn(_) => Code::Withdrawn,
             Self::LiveIsUnread(error) | Self::Unwritten(error) => error.code(),
             Self::ByChannel { failure, .. } => failure.code(),
-            Self::OldCopy(_) | Self::DamagedObject(_) => Code::Conflict,
+            Self::OldCopy(_) | Self::ClockBehind(_) | Self::DamagedObject(_) => Code::Conflict,
             Self::NoSuffix(_) | Self::SecretInPlace | Self::BaseInClear(_) => Code::Usage,
             Self::HandoverLost | Self::RetiredRenewer(_) | Self::DerivedOriginKey(_) => Code::Usage,
             Self::WhichRelease(_) | Self::NoSuchRelease { .. } => Code::Usage,

@@ -12,6 +12,9 @@ use super::file::{ensure_latest, take_turn, write};
 use crate::failure::Failure;
 use crate::statement_files::amended_in;
 
+/// By so much the clocks of the machines that promote and renew may differ.
+const CLOCK_SLACK_MS: u64 = 5 * 60_000;
+
 #[derive(Debug, Args)]
 pub(crate) struct RenewArgs {
     /// The channel's file
@@ -34,7 +37,11 @@ pub(crate) fn renew(args: &RenewArgs) -> Result<(), Failure> {
     };
     renewed(0)?;
     ensure_latest(&old, &amended_in(&args.key.with_file_name(""), &args.live(&old)?)?)?;
-    write(&args.channel, &renewed(unix_ms())?)
+    let signed_ms = old.channel.expires_ms().saturating_sub(old.channel.grant().valid_ms);
+    if signed_ms.saturating_sub(unix_ms()) > CLOCK_SLACK_MS {
+        return Err(Failure::ClockBehind(args.channel.clone()));
+    }
+    write(&args.channel, &renewed(unix_ms().max(signed_ms))?)
 }
 
 impl RenewArgs {

@@ -1,6 +1,7 @@
 //! `promote --copy`.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, FileContext, Readers};
@@ -45,8 +46,14 @@ pub(crate) fn copy(given: &Path, release: &Release, channel: &Path) -> Result<Pa
     let objects = manifest.objects().map(|it| patch.join(it.path()));
     let written = Vec::from_iter(objects.chain([patch.clone(), folder.into()]));
     let_all_read(&channel.with_file_name(""), &written);
-    if let Err(error) = note_copy(from, folder) {
-        tracing::warn!(%error, "the copy is not noted, so give `withdraw`, `unlock` and `amend` the channel");
+    match note_copy(from, folder) {
+        // An archive of releases may be read-only for good.
+        Err(Error::File { reason, .. })
+            if matches!(reason.kind(), PermissionDenied | ReadOnlyFilesystem) =>
+        {
+            tracing::warn!(%reason, "the copy is not noted, so give `withdraw`, `unlock` and `amend` the channel");
+        }
+        noted => noted?,
     }
     copy_statements(from, &to, manifest)?;
     files::write_durably(&to, &manifest.to_bytes(), Readers::Everyone)?;

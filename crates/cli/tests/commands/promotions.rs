@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use patchswarm_runtime::files::{Lock, read_manifest};
+use patchswarm_runtime::files::{Lock, read_key, read_manifest};
 use patchswarm_trust::Channel;
 
 use crate::channels::{add_release, assert_gives};
@@ -230,4 +230,18 @@ fn a_withdrawal_that_is_damaged_beside_the_key_stops_a_promotion() {
     let withdrawal = withdrawal_of(&launch, "uploaded/release.manifest", "r1/publisher.key");
     launch.write("r1/public/release.manifest.statement", &withdrawal[..withdrawal.len() - 1]);
     launch.fail(&promotion(1).replace("r1/public/", "uploaded/"), 3, "statement");
+}
+
+#[test]
+fn a_clock_that_is_behind_does_not_bring_the_expiry_forward() {
+    let launch = releases(1);
+    launch.succeed(&promotion(1));
+    let (_origin, key) = (follower(&launch, 1), read_key(&launch.path("r1/renewal.key")).unwrap());
+    for (ahead_ms, code) in [(240_000, 0), (8 * 86_400_000, 5)] {
+        let ahead =
+            channel(&launch, LIVE).renewed(&key, patchswarm_runtime::unix_ms() + ahead_ms).unwrap();
+        crate::channels::replace(&launch, LIVE, &ahead.to_bytes());
+        assert_eq!(Process::spawn(launch.command(RENEW)).end().0, Some(code));
+        assert_eq!(channel(&launch, LIVE).expires_ms(), ahead.expires_ms());
+    }
 }

@@ -1,0 +1,14 @@
+# A first install with no pin takes any publisher
+
+Found as B80. Severity S1. Partly mended.
+
+**Found by.** An independent review of the manual's caveats.
+
+**How it showed.** The README's commands pinned no key. Without `--publisher`, whoever supplies the manifest decides what a new player installs.
+
+**Cause.** A manifest carries its own key. A first install that is given only a manifest has nothing to compare that key with.
+
+**Fix.** The README's `update` pins the key.
+
+**Still open.** A first `update` without `--publisher` installs whatever its manifest's supplier has signed. No check can tell the two apart, since a stranger's manifest is made exactly as the studio's is. The only remedy is to require the pin. That is done for `http://` URLs, but for a file or an HTTPS URL it would break every launcher that ships or fetches its own manifest.
+The expected failure is `a_first_install_refuses_a_strangers_manifest_though_it_pins_no_key`.
