@@ -21,4 +21,4 @@ An origin with an empty disk now [waits until somebody vouches](an-origin-with-a
 - **`get`** needs no yes, so it saves a withdrawn patch from such an origin, as from any peer that has not heard.
 
 **Still open.** An origin that is restored from a backup, or whose new disk follows a stale copy of its channel, says yes to a release that was withdrawn meanwhile, if no other origin, seeder or web server that it reaches knows of that. Under a channel, that ends when the channel expires. Run `withdraw` again.
-The expected failures are `a_lone_origin_that_is_restored_from_a_backup_says_no_yes` and, for `get`, `a_lone_origin_with_an_empty_disk_and_nobody_to_ask_says_no_yes`.
+The expected failures are `a_lone_origin_that_is_restored_from_a_backup_says_no_yes`, `a_lone_follower_with_a_new_disk_and_a_stale_channel_says_no_yes` and, for `get`, `a_lone_origin_with_an_empty_disk_and_nobody_to_ask_says_no_yes`.

@@ -65,7 +65,7 @@ def lying_mirrors_of_a_release():
     url, files = serve(), {"a": os.urandom(9 * MIB), "b/c": os.urandom(999)}
     for name, data in files.items():
         write(f"new/{name}", data)
-    publish("new", "r", "--level 1", "release")
+    publish("new", "r", "--level 1 --web-confirms", "release")
     write("game/a", b"old")
     line = f"update r/public/release.manifest --install game --mirror {url}/flip/r/public"
     run = Run(line)

@@ -115,7 +115,6 @@ pub(crate) enum Derive {
     SpareOrigin,
     BlockLeaf,
     BlockNode,
-    StatementHome,
     GrantMark,
 }
 
@@ -135,7 +134,6 @@ impl Derive {
             Self::SpareOrigin => "patchswarm 1 spare origin",
             Self::BlockLeaf => "patchswarm 1 block leaf",
             Self::BlockNode => "patchswarm 1 block node",
-            Self::StatementHome => "patchswarm 1 statement home",
             Self::GrantMark => "patchswarm 1 grant mark",
         }
     }

@@ -3,14 +3,12 @@
 mod notice;
 mod unlock;
 
-use std::path::Path;
-
 use serde::{Deserialize, Serialize};
 
 use self::notice::NOTICE_LEN_MAX;
 pub use self::notice::Notice;
 pub use self::unlock::UnlockKey;
-use crate::domain::{Derive, Kind, Message};
+use crate::domain::{Kind, Message};
 use crate::{Digest, PatchId, PeerId, Signature, TermsError};
 
 /// The first bytes of a statement's file.
@@ -68,7 +66,7 @@ pub enum Change {
         serial: u64,
         /// The Unix time in milliseconds from which it says nothing, if there is one.
         expires_ms: Option<u64>,
-        /// Names the file that it was written to; see [`Change::home`].
+        /// Zeros. Earlier programs named its file here, and no reader looks at it.
         home: Digest,
     },
     /// A [`Notice`], or a kind that only a later program knows. This program passes over those.
@@ -198,11 +196,6 @@ impl Change {
         let reason =
             tagged.filter(|it| it.len() <= REASON_LEN_MAX).unwrap_or_else(|| reason.into());
         Self::Withdrawal { reason }
-    }
-
-    /// Names a file by its whole path, with every link followed, and does not show the path.
-    pub fn home(patch: PatchId, path: &Path) -> Digest {
-        Digest(Derive::StatementHome.hash(&[&patch.0, path.as_os_str().as_encoded_bytes()]))
     }
 
     pub(crate) fn message(&self, patch: PatchId) -> Message {

@@ -214,6 +214,16 @@ impl<'a> Stage<'a> {
         self.folder.state(&self.plan.peers[peer]).join(IDENTITY_FILE)
     }
 
+    /// A release's origin has it from the studio's folder, so that it needs no `vouch` after a wipe.
+    fn origin_key(&self, peer: PeerIndex) -> PathBuf {
+        match self.plan.origins().position(|it| it == peer).filter(|_| self.plan.is_update()) {
+            Some(place) => {
+                install::public_folder(&self.folder).with_file_name(format!("origin-{place}.key"))
+            }
+            None => self.identity_file(peer),
+        }
+    }
+
     fn clock_file(&self, peer: PeerIndex) -> Option<PathBuf> {
         (self.shifted[peer] && self.network.is_here(peer)).then(|| self.file(peer, "clock-shift"))
     }

@@ -136,3 +136,19 @@ fn a_handover_that_comes_during_an_update_is_remembered() {
     launch.write(LIVE, before);
     update(&launch, LIVE, "").expect_failure(3, "handed over");
 }
+
+/// See journal/bugs/a-lone-origin-with-an-empty-disk-says-yes.md.
+#[test]
+#[should_panic(expected = "known issue: a new follower believes a stale channel")]
+fn a_lone_follower_with_a_new_disk_and_a_stale_channel_says_no_yes() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    let (stale, first) = (cached(&launch), follower(&launch, 1));
+    launch.succeed(&format!("withdraw {FIRST} --publisher-key r1/publisher.key"));
+    drop(first);
+    fs::remove_dir_all(launch.path("store")).unwrap();
+    let mut second = following::origin(&launch, &stale, "");
+    second.expect("progress");
+    let (code, _) = update(&launch, &stale, "--ask-for 20s").end();
+    assert_ne!(code, Some(0), "known issue: a new follower believes a stale channel");
+}

@@ -80,7 +80,7 @@ impl Stage<'_> {
         match self.plan.peers[peer].role {
             Role::Origin => {
                 command.arg("origin").args([manifest, self.source(peer)]).arg("--repair");
-                command.arg("--key").arg(self.identity_file(peer));
+                command.arg("--key").arg(self.origin_key(peer));
             }
             Role::Seeder => {
                 command.arg("seed").args([manifest, self.source(peer)]).arg("--repair");
