@@ -1,6 +1,6 @@
 # Short ids for a crowd of culprits
 
-This extends [One log of culprits](one-log-of-culprits.md). [The specification](../docs/protocol/security.md#short-ids) has the argument for its safety.
+Short ids were taken out again, since [an honest key could share one](bugs/a-short-id-could-shut-out-an-honest-peer.md). This page extends [One log of culprits](one-log-of-culprits.md).
 All launches here are simulated, and each was run once.
 
 ## The problem

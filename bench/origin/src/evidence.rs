@@ -1,12 +1,12 @@
 //! A forwarder's part in a mass conviction. It names the culprits whose victims are below it, hands
 //! over the proofs that the origin asks for, and then wants every other proof from the origin.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use patchswarm_protocol::wire::{LIST_MAX, Message};
-use patchswarm_trust::{CulpritId, LOG_PAGE_LEN, LogId, LogPart, PeerId, Proof, ShortIds};
+use patchswarm_trust::{LOG_PAGE_LEN, PeerId, Proof};
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::caller::Caller;
@@ -21,8 +21,6 @@ pub(crate) struct Docket {
     /// Forwarders keep their own books by these numbers. With a set of keys each, the generator
     /// would spend more on the log than the origin does, and read its stamps late.
     numbers: HashMap<PeerId, usize>,
-    /// By a page's salt, those of its short ids.
-    pages: Mutex<HashMap<[u8; 8], Vec<usize>>>,
     /// For each forwarder, the culprits that it has proofs for.
     known: Vec<Vec<PeerId>>,
     opened_at: OnceLock<Instant>,
@@ -39,19 +37,7 @@ impl Docket {
         }
         known.iter_mut().for_each(|culprits| culprits.shuffle(&mut rng));
         let numbers = proofs.iter().map(|proof| proof.signer).zip(0..).collect();
-        Self { proofs, numbers, pages: Mutex::default(), known, opened_at: OnceLock::new() }
-    }
-
-    pub(crate) fn numbers_in(&self, part: &LogPart) -> Vec<usize> {
-        part.culprits.iter().map(|culprit| self.numbers[culprit]).collect()
-    }
-
-    pub(crate) fn numbers_of(&self, ids: &ShortIds) -> Vec<usize> {
-        let search = || {
-            let found = self.numbers.iter().filter_map(|(key, &it)| Some((ids.find(key)?, it)));
-            BTreeMap::from_iter(found).into_values().collect()
-        };
-        self.pages.lock().expect("nothing panics").entry(ids.salt).or_insert_with(search).clone()
+        Self { proofs, numbers, known, opened_at: OnceLock::new() }
     }
 
     /// When the key that showed the culprits up was first heard.
@@ -102,10 +88,10 @@ pub(crate) struct Evidence {
     shut_out: Culprits,
     /// What the origin has asked for, and when.
     asked: VecDeque<(PeerId, Instant)>,
-    wanted: VecDeque<CulpritId>,
+    wanted: VecDeque<PeerId>,
     owed: usize,
-    /// How much of each of the origin's logs it has asked for.
-    read: BTreeMap<LogId, u32>,
+    /// How much of the origin's log it has asked for.
+    read: u32,
 }
 
 impl Evidence {
@@ -135,7 +121,7 @@ impl Evidence {
             .skip(self.announced)
             .take(step)
             .filter(|it| !self.listed.contains(docket.numbers[it]));
-        for part in news.map(|&it| it.into()).collect::<Vec<_>>().chunks(LIST_MAX) {
+        for part in news.copied().collect::<Vec<_>>().chunks(LIST_MAX) {
             caller.send(&Message::HaveProofs(part.to_vec()));
         }
         self.announced += step;
@@ -148,26 +134,24 @@ impl Evidence {
     }
 
     pub(crate) fn hear(&mut self, caller: &Caller, message: Message, tally: &Tally) {
-        let Some(docket) = self.docket.clone() else { return };
+        let Some(docket) = &self.docket else { return };
         let before = self.shut_out.count;
         match message {
             Message::GetProofs(culprits) => {
-                self.asked
-                    .extend(culprits.iter().filter_map(|it| Some((it.key()?, Instant::now()))));
+                self.asked.extend(culprits.into_iter().map(|culprit| (culprit, Instant::now())));
             }
             Message::LogLengths(lengths) => {
                 for (log, len) in lengths {
-                    let read = self.read.entry(log).or_default();
-                    while *read < len {
-                        caller.send(&Message::GetLog(log, *read));
-                        *read = len.min((*read / LOG_PAGE_LEN + 1) * LOG_PAGE_LEN);
+                    while self.read < len {
+                        caller.send(&Message::GetLog(log, self.read));
+                        self.read = len.min((self.read / LOG_PAGE_LEN + 1) * LOG_PAGE_LEN);
                     }
                 }
             }
             Message::HaveProofs(culprits) => {
-                let keys = culprits.into_iter().filter_map(CulpritId::key);
-                let news = keys.filter(|it| !self.shut_out.contains(docket.numbers[it]));
-                news.for_each(|culprit| self.wanted.push_front(culprit.into()));
+                let news =
+                    culprits.into_iter().filter(|it| !self.shut_out.contains(docket.numbers[it]));
+                news.for_each(|culprit| self.wanted.push_front(culprit));
             }
             Message::Proof(proof) => {
                 self.owed = self.owed.saturating_sub(1);
@@ -175,30 +159,17 @@ impl Evidence {
                 tally.note(|phase| phase.proofs_taken += 1);
             }
             Message::Log(part) => {
-                let names = part.culprits.iter().map(|&it| it.into());
-                self.list((part.log, part.end()), names.zip(docket.numbers_in(&part)));
-            }
-            Message::ShortPage(page) => {
-                let entries = page.culprits.iter().zip(docket.numbers_of(&page.culprits));
-                self.list((page.log, page.end()), entries);
+                self.read = self.read.max(part.end());
+                for culprit in part.culprits {
+                    let number = docket.numbers[&culprit];
+                    self.listed.insert(number);
+                    self.wanted.extend(self.shut_out.insert(number).then_some(culprit));
+                }
             }
             _ => {}
         }
         if before < self.shut_out.count && self.shut_out.count == docket.proofs.len() {
             tally.note(|phase| phase.all_listed.extend(docket.since_key()));
-        }
-    }
-
-    fn list(
-        &mut self,
-        (log, end): (LogId, u32),
-        entries: impl Iterator<Item = (CulpritId, usize)>,
-    ) {
-        let read = self.read.entry(log).or_default();
-        *read = end.max(*read);
-        for (name, number) in entries {
-            self.listed.insert(number);
-            self.wanted.extend(self.shut_out.insert(number).then_some(name));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What a peer reports: to its user, and to the record that the checker reads.
 
 use patchswarm_coding::Coefficients;
-use patchswarm_trust::{ChainId, Digest, PeerId, ShortIds};
+use patchswarm_trust::{ChainId, Digest, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::Role;
@@ -70,9 +70,6 @@ pub enum Event {
     /// An origin says that it holds proofs against these peers. They are shut out from now until
     /// they are expelled or reprieved. It is said again after each restart.
     Suspended { culprits: Vec<PeerId> },
-    /// The same for every key that has one of these short ids, unless it is expelled or reprieved
-    /// already. `Suspended` follows only for those that we meet.
-    SuspendedByIds { culprits: ShortIds },
     /// No proof came, so these suspensions have lapsed.
     Reprieved { culprits: Vec<PeerId> },
     /// Our wall clock is at least `error_ms` ahead (or, if negative, behind), which is more than

@@ -11,7 +11,6 @@ pub(crate) enum Kind {
     Tripwire,
     Stamp,
     Log,
-    ShortPage,
     Survey,
     Answer,
     Statement,
@@ -46,7 +45,6 @@ impl Kind {
             Self::Tripwire => b"patchswarm tripwire\n",
             Self::Stamp => b"patchswarm stamp\n",
             Self::Log => b"patchswarm culprit log\n",
-            Self::ShortPage => b"patchswarm short ids\n",
             Self::Survey => b"patchswarm survey\n",
             Self::Answer => b"patchswarm answer\n",
             Self::Statement => b"patchswarm statement\n",
@@ -167,9 +165,7 @@ mod tests {
         let mut messages = Vec::new();
         for patch in [PatchId([1; 32]), PatchId([2; 32])] {
             use Kind::*;
-            for kind in
-                [Ticket, Block, TagPage, Tripwire, Stamp, Log, ShortPage, Survey, Answer, Statement]
-            {
+            for kind in [Ticket, Block, TagPage, Tripwire, Stamp, Log, Survey, Answer, Statement] {
                 messages.push(Message::new(kind, patch).field([7; 32]));
             }
             messages.push(Message::manifest(&patch.0).field([7; 32]));

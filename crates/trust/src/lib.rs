@@ -41,7 +41,6 @@ mod page;
 mod proof;
 mod register;
 mod seeder_list;
-mod short_id;
 mod stamp;
 #[cfg(feature = "stand-in-signatures")]
 mod stand_in;
@@ -69,16 +68,15 @@ pub use identity::Identity;
 pub use ids::{Digest, PatchId, PeerId, Signature};
 pub use layout::{Layout, LayoutError};
 pub use listing::{ENTRIES_MAX, Entry, EntryKind, Listing, ListingError, folded};
-pub use log::{LOG_PAGE_LEN, LogId, LogPages, LogPart, ShortPage};
+pub use log::{LOG_PAGE_LEN, LogId, LogPages, LogPart};
 pub use mac::{MacKey, PrivateMac, Tagger};
 pub use manifest::{Additions, Manifest, ManifestError, PatchKind, Salt};
 pub use nonce::{NONCE_STEPS_MAX, NonceBatch, NoncePath, NonceStep};
 pub use object::{OBJECT_LEN_MAX, Object};
 pub use page::{Page, PageId, PageKey, PageTagger, TagPage};
 pub use proof::{Conviction, Proof, ProofError, Quote};
-pub use register::{PeerSet, Register, ShortSet};
+pub use register::{PeerSet, Register};
 pub use seeder_list::{ListedSeeder, SeederList, SeederListError};
-pub use short_id::{CulpritId, SHORT_IDS_MAX, ShortIds};
 pub use stamp::{Fresh, GRANTS_MAX, GrantMark, Stamp, Word};
 #[cfg(feature = "stand-in-signatures")]
 pub use stand_in::{StandIn, take_signature_counts};

@@ -4,12 +4,10 @@
 //! can take each page from another neighbour, and needs to keep only the last signature of each.
 
 mod pages;
-mod short_page;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::pages::LogPages;
-pub use self::short_page::ShortPage;
 use crate::domain::{Kind, Message};
 use crate::{Identity, Manifest, PeerId, Signature, VerifyError};
 
@@ -23,13 +21,6 @@ pub struct LogId {
     pub origin: u8,
     /// Drawn at random at every start, so that a disk that is rolled back reuses no position.
     pub run: [u8; 8],
-}
-
-impl LogId {
-    fn message(self, kind: Kind, manifest: &Manifest, page: u32) -> Message {
-        let start = Message::new(kind, manifest.id());
-        start.field([self.origin]).field(self.run).field(page.to_le_bytes())
-    }
 }
 
 /// Entries of one page: an origin's word that it has a proof against each of these peers on disk.
@@ -83,7 +74,10 @@ impl LogPart {
     }
 
     fn message(&self, manifest: &Manifest, earlier: &[PeerId]) -> Message {
-        let start = self.log.message(Kind::Log, manifest, self.page());
+        let start = Message::new(Kind::Log, manifest.id())
+            .field([self.log.origin])
+            .field(self.log.run)
+            .field(self.page().to_le_bytes());
         earlier.iter().chain(&self.culprits).fold(start, |message, it| message.field(it.0))
     }
 }

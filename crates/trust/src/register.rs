@@ -3,15 +3,12 @@
 //! Nodes in one process may share a register, which is how a simulation holds thousands of culprits
 //! at each of 100,000 peers. A name's number then depends on who came first, so nothing may depend on it.
 
-mod short_set;
-
 use std::fmt;
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use fixedbitset::FixedBitSet;
 
-pub use self::short_set::ShortSet;
-use crate::{CulpritId, Key, MacKey, Manifest, PatchId, PeerId, Signature};
+use crate::{Key, MacKey, Manifest, PatchId, PeerId, Signature};
 
 /// Only proven or listed names are entered, and nobody sees the order, so a quick seeded hash will do.
 type HashMap<K, V> = papaya::HashMap<K, V, foldhash::quality::RandomState>;
@@ -22,12 +19,9 @@ pub struct Register(Arc<Tables>);
 
 /// A simulation's threads read these far more often than they write, so reading takes no lock.
 struct Tables {
-    numbers: HashMap<CulpritId, u32>,
-    names: boxcar::Vec<CulpritId>,
+    numbers: HashMap<PeerId, u32>,
+    names: boxcar::Vec<PeerId>,
     pages: HashMap<Signature, Weak<SignedPage>>,
-    short: short_set::Index,
-    /// Of the short ids whose keys somebody has found.
-    keys: HashMap<u32, u32>,
     expanded: Mutex<Vec<(PatchId, Weak<MacKey>)>>,
 }
 
@@ -36,8 +30,8 @@ impl Default for Tables {
         // A table that grows bit by bit is searched twice until later writes have moved all of it.
         let builder = papaya::HashMap::builder().resize_mode(papaya::ResizeMode::Blocking);
         let numbers = builder.hasher(Default::default()).build();
-        let (names, pages, short, keys, expanded) = Default::default();
-        Self { numbers, names, pages, short, keys, expanded }
+        let (names, pages, expanded) = Default::default();
+        Self { numbers, names, pages, expanded }
     }
 }
 
@@ -50,8 +44,7 @@ pub(crate) struct SignedPage {
 
 impl Register {
     /// Enters the name for good, unless it is there.
-    pub fn number(&self, name: impl Into<CulpritId>) -> u32 {
-        let name = name.into();
+    pub fn number(&self, name: PeerId) -> u32 {
         let Tables { numbers, names, .. } = &*self.0;
         let (numbers, mut is_new) = (numbers.pin(), false);
         let number = *numbers.get_or_insert_with(name, || {
@@ -80,16 +73,11 @@ impl Register {
 
     /// # Panics
     /// If this register did not give out the number.
-    pub fn name(&self, number: u32) -> CulpritId {
+    pub fn name(&self, number: u32) -> PeerId {
         *self.0.names.get(number as usize).expect("a name is entered before its number is known")
     }
 
-    /// The key with this number, or the one that was found to fit the short id with it.
-    pub fn key(&self, number: u32) -> Option<PeerId> {
-        self.name(number).key().or_else(|| self.name(*self.0.keys.pin().get(&number)?).key())
-    }
-
-    fn find(&self, name: &CulpritId) -> Option<usize> {
+    fn find(&self, name: &PeerId) -> Option<usize> {
         self.0.numbers.pin().get(name).map(|&number| number as usize)
     }
 
@@ -172,7 +160,7 @@ impl PeerSet {
     /// The names that the `other` lacks, in order.
     pub fn difference(&self, other: &Self) -> Vec<PeerId> {
         let numbers = self.members.difference(&other.members);
-        let mut names: Vec<_> = numbers.filter_map(|it| self.register.key(it as u32)).collect();
+        let mut names: Vec<_> = numbers.map(|number| self.register.name(number as u32)).collect();
         names.sort_unstable();
         names
     }
@@ -181,7 +169,7 @@ impl PeerSet {
         if self.is_empty() {
             return None;
         }
-        self.register.find(&CulpritId::Key(*name)).filter(|&number| self.members.contains(number))
+        self.register.find(name).filter(|&number| self.members.contains(number))
     }
 }
 

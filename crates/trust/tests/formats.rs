@@ -7,8 +7,8 @@ use std::time::Duration;
 use ed25519_dalek::{Signer, SigningKey};
 use patchswarm_coding::{Coefficients, field};
 use patchswarm_trust::{
-    Block, Chain, Change, Digest, Grant, Identity, Layout, LogId, Manifest, NonceBatch, Origin,
-    Proof, ShortIds, ShortPage, Stamp, Statement, TagPage, Terms, Ticket,
+    Block, Chain, Change, Digest, Grant, Identity, Layout, Manifest, NonceBatch, Origin, Proof,
+    Stamp, Statement, TagPage, Terms, Ticket,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -157,19 +157,6 @@ fn block_and_proof() {
     let conviction = Proof::from_bytes(&second).unwrap().verify(&manifest).unwrap();
     assert_eq!(conviction.proof().to_bytes(), second);
     assert!(Proof::from_bytes(&[file[0], &body].concat()).is_err());
-}
-
-#[test]
-fn short_page() {
-    let (manifest, key) = (manifest(), Identity::from_bytes(&UPLOADER_SEED).id());
-    let ids = ShortIds::of(&[key], &mut ChaCha8Rng::seed_from_u64(1));
-    let salt = ids.salt;
-    let hash_key = [&b"patchswarm 1 culprit id\n"[..], &salt].concat().try_into().unwrap();
-    let id = [&key.0[..2], &blake3::keyed_hash(&hash_key, &key.0).as_bytes()[..6]].concat();
-    let (label, run) = (b"patchswarm short ids\n", [7; 8]);
-    let signature = sign(&[label, &manifest.id().0, &[0], &run, &[3, 0, 0, 0], &salt, &id]);
-    let page = ShortPage::issue(&manifest, &identity(), (LogId { origin: 0, run }, 3), ids);
-    assert_eq!(wire(&page), [&[0][..], &run, &[3], &salt, &[8], &id, &signature].concat());
 }
 
 #[test]

@@ -8,7 +8,7 @@ use patchswarm_protocol::wire::{
 };
 use patchswarm_trust::{Blend, Block, ChainId, Digest, PeerId, Review};
 
-use crate::rig::{named, Flaw, LOG, Name, ORIGIN, OWN_PEER, Rig, id, rng};
+use crate::rig::{Flaw, LOG, Name, ORIGIN, OWN_PEER, Rig, id, rng};
 
 /// Those below this sign only good blocks, though they may say anything.
 const FIRST_INJECTOR: Name = 4;
@@ -88,7 +88,6 @@ pub(super) enum Words {
     SoloWait(u32),
     CollectProofs(Vec<Who>),
     HurryProofs(Vec<Who>),
-    ShortPage(u8, Vec<Who>),
     /// Of one block, or of one chunk of it, with so many hops left.
     Audit(Who, Mix, Option<u8>, u8),
     /// Of the last audit that the node sent this neighbour: the true one, or else these prints.
@@ -200,16 +199,11 @@ impl Words {
                     ..rig.launch.suspect(signer.name(), block, rotten)
                 }))
             }
-            Self::HaveProofs(names) => Message::HaveProofs(named(ids(names))),
-            Self::GetProofs(names) => Message::GetProofs(named(ids(names))),
-            Self::CollectProofs(names) => Message::CollectProofs(named(ids(names))),
-            Self::HurryProofs(names) => Message::HurryProofs(named(ids(names))),
-            Self::ShortPage(page, names) => {
-                let mut keys = ids(names);
-                keys.retain(|key| rig.referee.guilty.contains(key));
-                Message::ShortPage(rig.sign_short(page.into(), &keys))
-            }
-            Self::LackProofs(names) => Message::LackProofs(named(ids(names))),
+            Self::HaveProofs(names) => Message::HaveProofs(ids(names)),
+            Self::GetProofs(names) => Message::GetProofs(ids(names)),
+            Self::CollectProofs(names) => Message::CollectProofs(ids(names)),
+            Self::HurryProofs(names) => Message::HurryProofs(ids(names)),
+            Self::LackProofs(names) => Message::LackProofs(ids(names)),
             Self::Proof(signer, mix, column) => {
                 let block = mix.signed_by(signer, rig);
                 Message::Proof(Box::new(rig.launch.proof(signer.name(), &block, column.into())?))

@@ -107,14 +107,9 @@ fn screen_evidence(
             }
             return None;
         }
-        Message::ShortPage(page) => {
-            stage.convicted |= page.culprits.find(&me).is_some();
-            tout(stage, &[(page.log, page.end())]);
-            return None;
-        }
         Message::HaveProofs(culprits) => {
-            stage.convicted |= culprits.contains(&me.into());
-            culprits.retain(|it| it.key().is_some_and(|key| !stage.is_colluder(&key)));
+            stage.convicted |= culprits.contains(&me);
+            culprits.retain(|culprit| !stage.is_colluder(culprit));
             if culprits.is_empty() {
                 return None;
             }
@@ -127,8 +122,7 @@ fn screen_evidence(
 /// Nobody pushes proofs down the routes, so attackers must ask.
 fn ask_for_proofs(stage: &mut Stage, id: LinkId, culprits: &[PeerId]) {
     let held: Vec<PeerId> = stage.coven.lore().proofs.iter().map(|proof| proof.accused()).collect();
-    let wanted: Vec<_> =
-        culprits.iter().copied().filter(|it| !held.contains(it)).take(4).map(Into::into).collect();
+    let wanted: Vec<_> = culprits.iter().copied().filter(|it| !held.contains(it)).take(4).collect();
     if held.len() < PROOFS_WANTED && !wanted.is_empty() {
         stage.send(id, Message::GetProofs(wanted));
     }

@@ -2,7 +2,6 @@
 
 use patchswarm_scenario::timeline::{Bytes32, Ending, Event, Seen};
 use patchswarm_scenario::{Peer, PeerIndex};
-use patchswarm_trust::PeerId;
 use serde::{Deserialize, Serialize};
 
 use crate::name::Name;
@@ -15,8 +14,6 @@ const WRITE_TIME: Time = 1_000_000;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Life {
     pub(crate) names: Vec<Name>,
-    /// The same in whole, since a short id depends on all of a key.
-    pub(crate) keys: Vec<PeerId>,
     pub(crate) processes: Vec<Process>,
     /// Its processes, less their pauses, up to the end of the launch.
     pub(crate) awake: Spans,
@@ -78,9 +75,9 @@ impl Life {
                     }
                     let span = Span::new(time, NEVER);
                     life.processes.push(Process { span, ending: Ending::RunOver });
-                    life.keys.push(PeerId(identity.0));
+                    life.names.push(Name::of(&identity.0));
                 }
-                Event::Rejoined { identity } => life.keys.push(PeerId(identity.0)),
+                Event::Rejoined { identity } => life.names.push(Name::of(&identity.0)),
                 Event::Down { how } => life.stop(time, how),
                 Event::Contact { given } => life.contacts.push((time, given)),
                 Event::Called { key, callee } => life.challenge(time, key, Some(callee)),
@@ -100,8 +97,7 @@ impl Life {
                 _ => {}
             }
         }
-        life.keys.dedup();
-        life.names = life.keys.iter().map(|&key| key.into()).collect();
+        life.names.dedup();
         life.frozen = pauses.iter().filter(|&&(_, frozen)| frozen).map(|&(span, _)| span).collect();
         let stopped = pauses.into_iter().map(|(span, _)| span).chain([Span::new(end, NEVER)]);
         life.awake = life.alive().minus(&stopped.collect());

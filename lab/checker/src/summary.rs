@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use patchswarm_protocol::Fault;
 use patchswarm_scenario::PeerIndex;
 use patchswarm_scenario::timeline::Machine;
-use patchswarm_trust::{ChainId, Digest, PeerId, ShortIds};
+use patchswarm_trust::{ChainId, Digest, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::figures::Blocks;
@@ -65,18 +65,6 @@ pub(crate) struct Conduct {
     pub(crate) expulsions: Expulsions,
     /// Those against whom it ever had a proof that the checker could verify.
     pub(crate) proofs: Vec<Name>,
-    /// `expulsions` has only those of their culprits that the record names, until summaries are merged.
-    pub(crate) pages: Vec<HeldPage>,
-    /// The keys that it, an origin, signed its word against.
-    pub(crate) vouched: Vec<PeerId>,
-}
-
-/// A page of short ids, when a peer recorded it, and when its disk held it from then on.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct HeldPage {
-    pub(crate) ids: ShortIds,
-    pub(crate) time: Time,
-    pub(crate) kept: Spans,
 }
 
 /// What passed between a peer and one neighbour.
@@ -192,36 +180,6 @@ impl Expulsions {
         let names = all.into_iter().map(|(name, expulsion)| (name, place(expulsion))).collect();
         distinct.shrink_to_fit();
         Self { names, distinct }
-    }
-
-    /// Adds the culprits of each page, but for those that are here already.
-    pub(crate) fn add_pages<'a>(
-        &mut self,
-        pages: impl Iterator<Item = (&'a HeldPage, &'a [Name])> + Clone,
-    ) {
-        let named = self.distinct.len() as u32;
-        self.distinct.reserve_exact(2 * pages.clone().count());
-        self.names.reserve_exact(pages.clone().map(|(_, names)| names.len()).sum());
-        for (page, names) in pages {
-            let place = self.distinct.len() as u32;
-            let (first, suspended) = (Some(page.time), page.kept.clone());
-            self.distinct.push(Expulsion { first, suspended, ..Expulsion::default() });
-            self.names.extend(names.iter().map(|&name| (name, place)));
-        }
-        self.names.sort_unstable();
-        let (distinct, mut unions) = (&mut self.distinct, HashMap::default());
-        self.names.dedup_by(|&mut (name, later), (earlier_name, earlier)| {
-            if name == *earlier_name && *earlier >= named {
-                *earlier = *unions.entry((*earlier, later)).or_insert_with(|| {
-                    let mut both = distinct[*earlier as usize].clone();
-                    both.suspended = both.suspended.or(&distinct[later as usize].suspended);
-                    distinct.push(both);
-                    distinct.len() as u32 - 1
-                });
-            }
-            name == *earlier_name
-        });
-        self.names.shrink_to_fit();
     }
 
     pub(crate) fn get(&self, name: Name) -> Option<&Expulsion> {

@@ -15,7 +15,6 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::file::File;
-use crate::listed::Listed;
 use crate::net::Map;
 use crate::proofs::AllProofs;
 use crate::publisher::Publisher;
@@ -51,7 +50,6 @@ pub(crate) struct Launch {
     pub(crate) names: Register,
     /// Those that are shut out. They are few, which keeps each set of them small.
     pub(crate) culprits: Register,
-    pub(crate) listed: Listed,
     pub(crate) proofs: AllProofs,
     pub(crate) spill: Option<Arc<Spill>>,
     /// Whether there is a cut, or a moment at which no origin runs.
@@ -119,7 +117,6 @@ impl Launch {
             coven: Arc::default(),
             names: Register::default(),
             culprits: Register::default(),
-            listed: Listed::default(),
             proofs: AllProofs::default(),
             spill: options.spill.as_deref().map(Spill::new).transpose()?.map(Arc::new),
             may_lose_origins,

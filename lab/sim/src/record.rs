@@ -105,8 +105,8 @@ impl Record {
 
     /// `None` for a rare one.
     fn unpack(&self, packed: Packed) -> Option<Event> {
-        let name = |number| self.names.key(number).expect("a record names only keys");
-        let culprit = |number| self.culprits.key(number).expect("a record names only keys");
+        let name = |number| self.names.name(number);
+        let culprit = |number| self.culprits.name(number);
         Some(match packed {
             Packed::Unlinked(peer, fault, banned_ms) => {
                 Event::Unlinked { peer: name(peer), fault, banned_ms }

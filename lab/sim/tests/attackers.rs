@@ -44,7 +44,7 @@ const CROWD: &str = r#"
     ]
 "#;
 
-/// So many are listed by short ids. Their holders then crash, or lose their disks.
+/// The holders of the proofs then crash, or lose their disks.
 #[test]
 fn a_thousand_culprits_at_once_stay_shut_out_and_keep_their_proofs() {
     for open in [false, true] {

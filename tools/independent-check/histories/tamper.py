@@ -4,7 +4,6 @@ import copy
 import json
 
 from .judge import judge, load
-from .judge.maths import short_id
 
 
 def events(history, name, role=""):
@@ -74,12 +73,6 @@ def crash(history, records):
 
 def honest_suspended(history, records):
     events(history, "suspended")[0]["answer"]["culprits"].append(of(history, "node", role="seeder")[0]["key"])
-
-
-def honest_short_id(history, records):
-    key, once = bytes.fromhex(of(history, "node", role="seeder")[0]["key"]), iter([True])
-    page = {"salt": [0] * 8, "ids": list(short_id(key, bytes(8)))}
-    edit(records, "sample", lambda line: line.update(event="suspended_by_ids", culprits=page), lambda line: next(once, False))
 
 
 def altered_proof(history, records):
@@ -259,7 +252,6 @@ ALTERATIONS = [
     (exit_0_unsaved, "X1"),
     (crash, "5d"),
     (honest_suspended, "3a"),
-    (honest_short_id, "3a"),
     (altered_proof, "3b"),
     (missing_proof, "E6"),
     (seeders_never_expel, "4a 4c"),

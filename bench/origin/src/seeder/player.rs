@@ -2,7 +2,6 @@
 //! culprits from this seeder alone, which is more than a real one does.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -69,9 +68,11 @@ struct Session {
     /// The first key that is still secret.
     key: Option<(ChainId, u32)>,
     pages: BTreeMap<(u32, u32), Instant>,
-    /// Each log's length, and how much of it has been asked for. And how many answers are owed.
-    logs: BTreeMap<LogId, (u32, u32)>,
+    /// The log's length, how much of it has been asked for, and how many answers are owed.
+    log: Option<(LogId, u32)>,
+    log_asked: u32,
     log_owed: usize,
+    /// By their positions in the log.
     listed: Culprits,
 }
 
@@ -175,17 +176,22 @@ impl Player {
                 self.note(|seen| seen.pages.extend(waits));
             }
             Message::LogLengths(lengths) => {
-                for (log, len) in lengths {
-                    self.session.logs.entry(log).or_default().0 = len;
-                }
+                self.session.log = lengths.first().copied();
                 self.read_log();
             }
             Message::Log(part) => {
-                self.list(part.log, part.from..part.end(), self.shared.docket.numbers_in(&part));
-            }
-            Message::ShortPage(page) => {
-                let numbers = self.shared.docket.numbers_of(&page.culprits);
-                self.list(page.log, page.end() - LOG_PAGE_LEN..page.end(), numbers);
+                let session = &mut self.session;
+                session.log_owed -=
+                    usize::from(part.from < session.log_asked && session.log_owed > 0);
+                if part.from <= session.log_asked {
+                    session.log_asked = session.log_asked.max(part.end());
+                }
+                // A few new entries come in place of the news that the log is longer.
+                session.log = session.log.max(Some((part.log, part.end())));
+                if session.listed.insert_all(part.from as usize..part.end() as usize) {
+                    self.note(|seen| seen.all_listed.extend(self.shared.docket.since_key()));
+                }
+                self.read_log();
             }
             _ => {}
         }
@@ -245,29 +251,15 @@ impl Player {
         self.caller.send(&Message::GetPages { chain, index, generations });
     }
 
-    fn list(&mut self, log: LogId, positions: Range<u32>, culprits: Vec<usize>) {
-        let Session { logs, log_owed, listed, .. } = &mut self.session;
-        let (len, asked) = logs.entry(log).or_default();
-        *log_owed -= usize::from(positions.start < *asked && *log_owed > 0);
-        if positions.start <= *asked {
-            *asked = positions.end.max(*asked);
-        }
-        // A few new entries come in place of the news that the log is longer.
-        *len = positions.end.max(*len);
-        if listed.insert_all(culprits.into_iter()) {
-            self.note(|seen| seen.all_listed.extend(self.shared.docket.since_key()));
-        }
-        self.read_log();
-    }
-
     fn read_log(&mut self) {
-        let Session { logs, log_owed, .. } = &mut self.session;
-        for (&log, (len, asked)) in logs {
-            while asked < len && *log_owed < LOG_WINDOW {
-                self.caller.send(&Message::GetLog(log, *asked));
-                *asked = (*len).min((*asked / LOG_PAGE_LEN + 1) * LOG_PAGE_LEN);
-                *log_owed += 1;
-            }
+        let Session { log, log_asked, log_owed, .. } = &mut self.session;
+        while let Some((log, len)) = *log
+            && *log_asked < len
+            && *log_owed < LOG_WINDOW
+        {
+            self.caller.send(&Message::GetLog(log, *log_asked));
+            *log_asked = len.min((*log_asked / LOG_PAGE_LEN + 1) * LOG_PAGE_LEN);
+            *log_owed += 1;
         }
     }
 

@@ -24,7 +24,7 @@ const BYTES_PER_GENERATION: usize = 64;
 
 /// An honest neighbour may name each culprit five times: in two logs, as news, in asking for its
 /// proof, and in saying that it lacks it.
-const BYTES_PER_CULPRIT: usize = 5 * (1 + size_of::<PeerId>());
+const BYTES_PER_CULPRIT: usize = 5 * size_of::<PeerId>();
 
 /// In a mass conviction, names reach a source before their proofs do. This is twice a launch's.
 const SOURCE_CREDIT: usize = 1 << 20;

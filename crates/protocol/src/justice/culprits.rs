@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use patchswarm_trust::{
-    Conviction, CulpritId, LogPart, PeerId, PeerSet, Proof, ShortIds, ShortPage, ShortSet,
-};
+use patchswarm_trust::{Conviction, LogPart, PeerId, PeerSet, Proof};
 use serde::{Deserialize, Serialize};
 
 use super::surplus::Surplus;
@@ -25,28 +23,16 @@ pub enum Memo {
     Contact(PeerId, u64),
     /// No proof came after that, so the peer is let in until one does.
     Reprieved(PeerId),
-    /// A page of short ids, which is verified again too.
-    ShortPage(ShortPage),
+    /// Earlier programs listed crowds by short ids, which an honest key can share. Such an entry is
+    /// passed over, and the origins list its culprits again by their keys.
+    ShortPage,
     /// Its proof was synced, which voids the earlier memos about this peer.
     Proven(PeerId),
 }
 
-/// What the logs on a disk list.
-#[derive(Default)]
-pub(crate) struct Listed {
-    pub(crate) keys: Vec<PeerId>,
-    pub(crate) pages: Vec<ShortIds>,
-}
-
 pub(crate) struct Culprits {
     proven: PeerSet,
-    /// By their keys, and by short ids.
     listed: PeerSet,
-    short: ShortSet,
-    /// Those that are proven or lost, and not listed in either way.
-    unlisted: BTreeSet<PeerId>,
-    /// The keys that we know, and the short ids whose keys we do not.
-    count: u32,
     /// Those that were proven until the proof rotted. They are suspended like the listed.
     lost: BTreeSet<PeerId>,
     /// Of those that are listed and not proven: when each that has called is let in, and who is.
@@ -54,22 +40,18 @@ pub(crate) struct Culprits {
     reprieved: BTreeSet<PeerId>,
     /// Those about whom a memo stands, which would let them in early if their proofs were lost.
     noted: BTreeSet<PeerId>,
-    /// Of all that is listed, and of the unlisted. It does not depend on what came first.
+    /// Of all that are listed, proven or lost. It does not depend on what came first.
     tally: Tally,
     surplus: Surplus,
 }
 
 impl Culprits {
     /// The driver has verified the proofs in the `settings` again, and we the logs that name `listed`.
-    pub(crate) fn restore(cx: &mut Context, settings: &Settings, listed: &Listed) -> Self {
-        let (unlisted, count, lost, lapses_at, reprieved, noted, tally, surplus) =
-            Default::default();
+    pub(crate) fn restore(cx: &mut Context, settings: &Settings, listed: &[PeerId]) -> Self {
+        let (lost, lapses_at, reprieved, noted, tally, surplus) = Default::default();
         let mut culprits = Self {
             proven: PeerSet::new(&cx.register),
             listed: PeerSet::new(&cx.register),
-            short: ShortSet::new(&cx.register),
-            unlisted,
-            count,
             lost,
             lapses_at,
             reprieved,
@@ -77,8 +59,7 @@ impl Culprits {
             tally,
             surplus,
         };
-        listed.keys.iter().for_each(|&culprit| _ = culprits.add_listed(culprit));
-        listed.pages.iter().for_each(|ids| _ = culprits.list_short(cx, ids));
+        listed.iter().for_each(|&culprit| _ = culprits.add_listed(culprit));
         for &culprit in settings.convicted.iter().take(Surplus::begins_after(&cx.manifest)) {
             culprits.add_proven(culprit);
         }
@@ -155,43 +136,19 @@ impl Culprits {
     }
 
     pub(crate) fn is_listed(&self, peer: &PeerId) -> bool {
-        match self.proven.contains(peer) {
-            true => !self.unlisted.contains(peer),
-            false => self.listed.contains(peer) || !self.short.ids_of(peer).is_empty(),
-        }
-    }
-
-    /// The same, for a culprit as a message names it.
-    pub(crate) fn lists(&self, name: &CulpritId) -> bool {
-        name.key().map_or_else(|| self.short.contains(name), |key| self.is_listed(&key))
-    }
-
-    /// The culprit that has this name, if we have its proof.
-    pub(crate) fn proven_key(&self, name: &CulpritId) -> Option<PeerId> {
-        name.key().or_else(|| self.short.key_of(name)).filter(|key| self.is_proven(key))
-    }
-
-    /// Every name under which this peer's proof may be asked for.
-    pub(crate) fn names_of(&self, peer: PeerId) -> Vec<CulpritId> {
-        let mut names = self.short.ids_of(&peer);
-        names.push(peer.into());
-        names
+        self.listed.contains(peer)
     }
 
     pub(crate) fn is_known(&self, peer: &PeerId) -> bool {
-        self.knows_key(peer) || self.is_surplus(peer) || !self.short.ids_of(peer).is_empty()
+        self.knows_key(peer) || self.is_surplus(peer)
     }
 
     pub(crate) fn shuts_out(&self, peer: &PeerId) -> bool {
         self.is_known(peer) && !self.reprieved.contains(peer)
     }
 
-    pub(crate) fn shuts_out_by_key(&self, peer: &PeerId) -> bool {
-        self.knows_key(peer) && !self.reprieved.contains(peer)
-    }
-
     pub(crate) fn count_shut_out(&self) -> u32 {
-        self.count.saturating_sub(self.reprieved.len() as u32) + self.surplus.len() as u32
+        self.tally.count.saturating_sub(self.reprieved.len() as u32) + self.surplus.len() as u32
     }
 
     pub(crate) fn count_proven(&self) -> usize {
@@ -211,7 +168,7 @@ impl Culprits {
     pub(crate) fn convict(&mut self, cx: &mut Context, conviction: Conviction) -> bool {
         let culprit = conviction.culprit();
         let is_counted = || self.is_known(&culprit) && !self.is_surplus(&culprit);
-        if self.count as usize >= Surplus::begins_after(&cx.manifest) && !is_counted() {
+        if self.tally.count as usize >= Surplus::begins_after(&cx.manifest) && !is_counted() {
             let is_new = self.surplus.add(conviction);
             if is_new {
                 cx.report(Event::Verified { culprit });
@@ -251,55 +208,10 @@ impl Culprits {
         suspended
     }
 
-    /// A verified page has these ids. Returns the unlisted culprits that it turns out to name.
-    pub(crate) fn list_short(
-        &mut self,
-        cx: &mut Context,
-        ids: &ShortIds,
-    ) -> Vec<(CulpritId, PeerId)> {
-        if !self.short.insert(ids) {
-            return Vec::new();
-        }
-        cx.report(Event::SuspendedByIds { culprits: ids.clone() });
-        self.count += ids.iter().len() as u32;
-        self.add_to_tally(&ids.salt, ids.iter().len() as i32);
-        for peer in Vec::from_iter(self.surplus.keys().filter(|it| ids.find(it).is_some())) {
-            self.surplus.remove(cx, peer);
-        }
-        let near = ids.ranges().flat_map(|range| self.unlisted.range(range));
-        let found: Vec<_> = match self.unlisted.is_empty() {
-            true => Vec::new(),
-            false => near.filter_map(|&peer| Some((ids.find(&peer)?, peer))).collect(),
-        };
-        for &(_, peer) in &found {
-            self.unlisted.remove(&peer);
-            self.add_to_tally(&peer.0, -1);
-            self.solve(peer);
-        }
-        found
-    }
-
-    /// We have this peer's proof. Returns the short ids that we did not know to be its own.
-    pub(crate) fn solve(&mut self, peer: PeerId) -> Vec<CulpritId> {
-        let solved = self.short.solve(peer);
-        self.count -= solved.len() as u32;
-        solved
-    }
-
-    /// Reports those of these peers that only a short id suspends, and returns them.
-    pub(crate) fn recognise(&self, cx: &mut Context, mut peers: Vec<PeerId>) -> Vec<PeerId> {
-        peers.retain(|peer| !self.knows_key(peer) && self.is_suspended(peer));
-        if !peers.is_empty() {
-            cx.report(Event::Suspended { culprits: peers.clone() });
-        }
-        peers
-    }
-
     /// This peer has called, or the user has asked for its proof. Says whether that is now owed.
     pub(crate) fn contact(&mut self, cx: &mut Context, peer: PeerId) -> bool {
         let is_first = self.is_suspended(&peer) && !self.lapses_at.contains_key(&peer);
         if is_first {
-            self.recognise(cx, vec![peer]);
             self.noted.insert(peer);
             self.lapses_at.insert(peer, cx.now + cx.interval.mul_f64(LAPSE_INTERVALS));
             cx.outputs.push_back(Output::Remember(Memo::Contact(peer, cx.wall_ms)));
@@ -327,35 +239,25 @@ impl Culprits {
 
     /// Says whether the key is new.
     fn add_listed(&mut self, peer: PeerId) -> bool {
-        if !self.listed.insert(peer) {
-            return false;
-        }
-        if !self.unlisted.remove(&peer) {
-            self.add_to_tally(&peer.0, 1);
-        }
-        let is_new = !self.proven.contains(&peer) && !self.lost.contains(&peer);
-        self.count += u32::from(is_new);
+        let is_new = self.add_to_tally(peer);
+        self.listed.insert(peer);
         is_new
     }
 
     /// Says whether the proof is new.
     fn add_proven(&mut self, peer: PeerId) -> bool {
-        if !self.proven.insert(peer) {
-            return false;
-        }
-        let is_new = !self.listed.contains(&peer) && !self.lost.contains(&peer);
-        self.count += u32::from(is_new);
-        if self.solve(peer).is_empty() && is_new && self.short.ids_of(&peer).is_empty() {
-            self.unlisted.insert(peer);
-            self.add_to_tally(&peer.0, 1);
-        }
-        true
+        self.add_to_tally(peer);
+        self.proven.insert(peer)
     }
 
-    /// The same `bytes` a second time take themselves out of the sum.
-    fn add_to_tally(&mut self, bytes: &[u8], culprits: i32) {
-        self.tally.count = self.tally.count.saturating_add_signed(culprits);
-        let hash = blake3::hash(bytes);
-        self.tally.sum.iter_mut().zip(hash.as_bytes()).for_each(|(sum, byte)| *sum ^= byte);
+    /// Says whether the key is new.
+    fn add_to_tally(&mut self, peer: PeerId) -> bool {
+        let is_new = !self.knows_key(&peer);
+        if is_new {
+            self.tally.count = self.tally.count.saturating_add(1);
+            let hash = blake3::hash(&peer.0);
+            self.tally.sum.iter_mut().zip(hash.as_bytes()).for_each(|(sum, byte)| *sum ^= byte);
+        }
+        is_new
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use patchswarm_trust::{LogId, PeerId, SHORT_IDS_MAX, ShortIds};
+use patchswarm_trust::{LogId, PeerId};
 use rand::RngExt;
 
 use super::{Culprits, Logs};
@@ -20,14 +20,8 @@ const PROMPT_PER_INTERVAL: u32 = 16;
 /// Signatures in a quarter of an interval. Each sends a message down every route.
 const SIGNINGS: u32 = 8;
 
-/// So many culprits at one signing are listed by short ids. Fewer would save little, and every
-/// page is one more salt under which peers may have to hash a caller's key.
-const CROWD_MIN: usize = 64;
-
 pub(crate) struct LogWriter {
-    /// Of keys, and of short ids.
     log: LogId,
-    short_log: LogId,
     due: Vec<PeerId>,
     /// Culprits in other origins' shares, oldest first.
     deferred: VecDeque<(Time, PeerId)>,
@@ -38,9 +32,8 @@ pub(crate) struct LogWriter {
 impl LogWriter {
     pub(crate) fn new(cx: &mut Context, origin: u8) -> Self {
         let (due, deferred, prompt, signings) = Default::default();
-        let run: [u8; 8] = cx.rng.random();
-        let [log, short_log] = [run, run.map(|byte| !byte)].map(|run| LogId { origin, run });
-        Self { log, short_log, due, deferred, prompt, signings }
+        let log = LogId { origin, run: cx.rng.random() };
+        Self { log, due, deferred, prompt, signings }
     }
 
     /// The proof against a culprit that no log lists is synced. We are linked to these `origins`.
@@ -62,14 +55,6 @@ impl LogWriter {
             return;
         }
         self.due.retain(|culprit| !culprits.is_listed(culprit));
-        while self.due.len() >= CROWD_MIN {
-            let pages = self.due.len().div_ceil(SHORT_IDS_MAX);
-            let signed = self.due.split_off(self.due.len() - self.due.len() / pages);
-            let ids = ShortIds::of(&signed, &mut cx.rng);
-            logs.append_short(cx, self.short_log, ids.clone());
-            cx.report(Event::Listed { culprits: signed });
-            culprits.list_short(cx, &ids);
-        }
         while !self.due.is_empty() {
             let signed = logs.append(cx, self.log, &self.due);
             self.due.drain(..signed.len());

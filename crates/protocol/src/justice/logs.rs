@@ -7,10 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use patchswarm_pacing::SlimMap;
-use patchswarm_trust::{LOG_PAGE_LEN, LogId, LogPages, LogPart, PeerId, ShortIds, ShortPage};
+use patchswarm_trust::{LOG_PAGE_LEN, LogId, LogPages, LogPart, PeerId};
 
 use super::Memo;
-use super::culprits::Listed;
 use super::fetcher::Fetcher;
 use crate::context::Context;
 use crate::freshness::Routes;
@@ -40,7 +39,6 @@ const LOGS_MAX: usize = 1024;
 
 pub(crate) struct Logs {
     pages: LogPages,
-    short_pages: BTreeMap<(LogId, u32), ShortPage>,
     /// How many entries of each log we have, up to the first gap.
     lengths: BTreeMap<LogId, u32>,
     links: SlimMap<LinkId, SlimMap<LogId, Position>>,
@@ -65,31 +63,18 @@ struct Position {
 
 impl Logs {
     /// Also returns all that the logs name.
-    pub(crate) fn restore(cx: &Context, memos: &[Memo]) -> (Self, Listed) {
-        let (short_pages, lengths, links, fetcher, news, spare_copies, grew_at) =
-            Default::default();
+    pub(crate) fn restore(cx: &Context, memos: &[Memo]) -> (Self, Vec<PeerId>) {
+        let (lengths, links, fetcher, news, spare_copies, grew_at) = Default::default();
         let pages = LogPages::new(&cx.register);
-        let mut logs = Self {
-            pages,
-            short_pages,
-            lengths,
-            links,
-            fetcher,
-            news,
-            spare_copies,
-            grew_at,
-            owed: None,
-        };
+        let mut logs =
+            Self { pages, lengths, links, fetcher, news, spare_copies, grew_at, owed: None };
         for memo in memos {
-            match memo {
-                Memo::Log(part) => _ = logs.add(cx, part),
-                Memo::ShortPage(page) => _ = logs.add_short(cx, page),
-                Memo::Contact(..) | Memo::Reprieved(_) | Memo::Proven(_) => {}
+            if let Memo::Log(part) = memo {
+                logs.add(cx, part);
             }
         }
-        let keys = logs.pages.parts().flat_map(|page| page.culprits).collect();
-        let pages = logs.short_pages.values().map(|page| page.culprits.clone()).collect();
-        (logs, Listed { keys, pages })
+        let listed = logs.pages.parts().flat_map(|page| page.culprits).collect();
+        (logs, listed)
     }
 
     pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId) {
@@ -152,18 +137,11 @@ impl Logs {
     /// A link loses nothing, so a page is sent on it again only if it has grown. Short answers go
     /// ahead of everything, and repeating them would let one neighbour fill our uplink.
     pub(crate) fn serve(&mut self, cx: &mut Context, link: LinkId, log: LogId, from: u32) {
-        let page = from / LOG_PAGE_LEN;
-        let (cost, answer) = match (self.short_pages.get(&(log, page)), self.pages.part(log, from))
-        {
-            (Some(short), _) => (short.culprits.ids.len(), Message::ShortPage(short.clone())),
-            (None, Some(part)) => (size_of_val(&part.culprits[..]), Message::Log(part)),
-            (None, None) => return,
-        };
-        let end = self.end_of_page(log, page);
+        let Some(part) = self.pages.part(log, from) else { return };
         let position = self.links.entry(link).or_default().entry(log).or_default();
-        cx.message_cost += cost;
-        if position.served.insert(page, end) != Some(end) {
-            cx.send(link, answer);
+        cx.message_cost += size_of_val(&part.culprits[..]);
+        if position.served.insert(part.page(), part.end()) != Some(part.end()) {
+            cx.send(link, Message::Log(part));
         }
     }
 
@@ -174,36 +152,11 @@ impl Logs {
         link: LinkId,
         part: LogPart,
     ) -> Vec<PeerId> {
+        let (log, page, end) = (part.log, part.page(), part.end());
         let added = self.add(cx, &part);
-        self.note_answer(cx, link, (part.log, part.page(), part.end()), added);
-        if added == Some(true) { self.keep(cx, part) } else { Vec::new() }
-    }
-
-    /// Says whether the page is true and new.
-    pub(crate) fn received_short(
-        &mut self,
-        cx: &mut Context,
-        link: LinkId,
-        page: &ShortPage,
-    ) -> bool {
-        let added = self.add_short(cx, page);
-        self.note_answer(cx, link, (page.log, page.page, page.end()), added);
-        if added == Some(true) {
-            self.grew(cx, Memo::ShortPage(page.clone()));
-        }
-        added == Some(true)
-    }
-
-    /// A neighbour has sent a page up to `end`, and this is what [`Self::add`] made of it.
-    fn note_answer(
-        &mut self,
-        cx: &mut Context,
-        link: LinkId,
-        (log, page, end): (LogId, u32, u32),
-        added: Option<bool>,
-    ) {
         if added == Some(false) {
-            return cx.blame(link, Fault::Forgery);
+            cx.blame(link, Fault::Forgery);
+            return Vec::new();
         }
         // A part that we cannot use yet is news that has overtaken the answer.
         if self.has(log, end) {
@@ -215,6 +168,7 @@ impl Logs {
             }
         }
         self.heard_length(link, log, end);
+        if added.is_some() { self.keep(cx, part) } else { Vec::new() }
     }
 
     /// An origin signs as many of `culprits` as fit the last page of its own log, and returns those.
@@ -231,14 +185,6 @@ impl Logs {
             LogPart::issue(&cx.manifest, &cx.identity, (log, from), earlier, fitting.collect());
         self.insert(&part);
         self.keep(cx, part)
-    }
-
-    /// An origin signs these as the next page of its own log of short ids.
-    pub(super) fn append_short(&mut self, cx: &mut Context, log: LogId, culprits: ShortIds) {
-        let number = self.lengths.get(&log).map_or(0, |len| len / LOG_PAGE_LEN);
-        let page = ShortPage::issue(&cx.manifest, &cx.identity, (log, number), culprits);
-        self.insert_short(&page);
-        self.grew(cx, Memo::ShortPage(page));
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context, routes: &Routes, patience: Duration) {
@@ -318,22 +264,9 @@ impl Logs {
         Some(part.verify(&cx.manifest, earlier).map(|()| self.insert(part)).is_ok())
     }
 
-    fn add_short(&mut self, cx: &Context, page: &ShortPage) -> Option<bool> {
-        let is_new = !self.has(page.log, page.end());
-        is_new.then(|| page.verify(&cx.manifest).map(|()| self.insert_short(page)).is_ok())
-    }
-
     fn insert(&mut self, part: &LogPart) {
+        let log = part.log;
         self.pages.insert(part);
-        self.measure(part.log);
-    }
-
-    fn insert_short(&mut self, page: &ShortPage) {
-        self.short_pages.insert((page.log, page.page), page.clone());
-        self.measure(page.log);
-    }
-
-    fn measure(&mut self, log: LogId) {
         let mut len = self.lengths.get(&log).copied().unwrap_or(0);
         while self.end_of_page(log, len / LOG_PAGE_LEN) > len {
             len = self.end_of_page(log, len / LOG_PAGE_LEN);
@@ -342,22 +275,15 @@ impl Logs {
     }
 
     fn keep(&mut self, cx: &mut Context, part: LogPart) -> Vec<PeerId> {
-        self.grew(cx, Memo::Log(part.clone()));
-        part.culprits
-    }
-
-    fn grew(&mut self, cx: &mut Context, memo: Memo) {
         self.news.iter_mut().for_each(|(is_due, _)| *is_due = true);
         self.grew_at = Some(cx.now);
-        cx.outputs.push_back(Output::Remember(memo));
+        cx.outputs.push_back(Output::Remember(Memo::Log(part.clone())));
+        part.culprits
     }
 
     /// The position after the last entry that we have of a page.
     fn end_of_page(&self, log: LogId, page: u32) -> u32 {
-        match self.short_pages.get(&(log, page)) {
-            Some(short) => short.end(),
-            None => page * LOG_PAGE_LEN + self.pages.entries(log, page).len() as u32,
-        }
+        page * LOG_PAGE_LEN + self.pages.entries(log, page).len() as u32
     }
 }
 

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use patchswarm_pacing::SlimMap;
-use patchswarm_trust::{CulpritId, PeerId};
+use patchswarm_trust::PeerId;
 
 use self::collecting::Collection;
 use self::collectors::Collectors;
@@ -91,15 +91,15 @@ impl Urgency {
 #[derive(Default)]
 pub(crate) struct Proofs {
     links: SlimMap<LinkId, Neighbour>,
-    fetcher: Fetcher<CulpritId>,
-    wanted: BTreeMap<CulpritId, Urgency>,
+    fetcher: Fetcher<PeerId>,
+    wanted: BTreeMap<PeerId, Urgency>,
     proxy_fetches: ProxyFetches,
     collection: Collection,
     collectors: Collectors,
     /// For the archive, and for those that are owed: since when each wanted proof has been waited for, before everyone is asked.
-    searches: [VecDeque<(Time, CulpritId)>; 2],
+    searches: [VecDeque<(Time, PeerId)>; 2],
     /// Those that have waited long enough, but that an origin is about to send.
-    due_from_origins: Vec<(Time, CulpritId)>,
+    due_from_origins: Vec<(Time, PeerId)>,
     /// When a proof last came.
     got_at: Time,
     /// Culprits that were unlisted when we got their proofs, with the neighbours that know of them.
@@ -111,7 +111,7 @@ pub(crate) struct Proofs {
     to_send: VecDeque<(LinkId, PeerId)>,
     copies: BTreeMap<PeerId, Allowance>,
     /// Requests beyond [`COPIES`], oldest first. Once offered again, they are in `waits_for`.
-    put_off: VecDeque<(Time, LinkId, CulpritId)>,
+    put_off: VecDeque<(Time, LinkId, PeerId)>,
     /// For those, and for every neighbour's `waits_for`.
     waiting: Pool,
     has_news: bool,
@@ -142,11 +142,11 @@ struct Neighbour {
     is_source: bool,
     is_origin: bool,
     /// Proofs that it has asked for and that we lack.
-    waits_for: BTreeSet<CulpritId>,
+    waits_for: BTreeSet<PeerId>,
     /// How many of its requests are in `to_send`.
     queued: usize,
     /// Proofs that it is about to be told of.
-    news: Vec<CulpritId>,
+    news: Vec<PeerId>,
     /// It has not been told of so many of the oldest in `announced`.
     backlog: usize,
     /// Unlisted culprits whose proofs it has had beyond [`COPIES`], since it claims a route.
@@ -200,7 +200,7 @@ impl Proofs {
         &mut self,
         cx: &mut Context,
         link: LinkId,
-        (names, is_hurried): (&[CulpritId], bool),
+        (names, is_hurried): (&[PeerId], bool),
         culprits: &Culprits,
         (routes, blocks): (&Routes, u32),
     ) {
@@ -211,16 +211,16 @@ impl Proofs {
         let may_lead_up = routes.claims_route(link) && !routes.is_child(cx, link);
         let (mut lacked, mut put_off) = (Vec::new(), Vec::new());
         let is_waited_for = is_hurried || !neighbour.is_source;
-        for &asked in names {
-            let Some(name) = culprits.proven_key(&asked) else {
-                lacked.extend(culprits.lists(&asked).then_some(asked));
+        for &name in names {
+            if !culprits.is_proven(&name) {
+                lacked.extend(culprits.is_listed(&name).then_some(name));
                 let len = neighbour.waits_for.len();
                 // A source's other requests must leave room for those that somebody waits for.
                 let most = WAITING_MAX.1 * (1 + usize::from(is_hurried));
                 let has_room = len < most && self.waiting.admits(len);
-                neighbour.waits_for.extend(has_room.then_some(asked));
+                neighbour.waits_for.extend(has_room.then_some(name));
                 continue;
-            };
+            }
             self.collectors.yield_to(cx, &mut neighbour.own_part, neighbours);
             // The first copy lets the others have theirs from each other, however long our queues are.
             let is_first = !self.copies.contains_key(&name);
@@ -231,14 +231,14 @@ impl Proofs {
             {
                 cx.outputs.push_back(Output::SendUrgentProof(link, name));
             } else if !neighbour.is_source
-                && !neighbour.waits_for.remove(&asked)
+                && !neighbour.waits_for.remove(&name)
                 && (!may_lead_up || !neighbour.is_owed_a_copy(name, culprits))
                 && !(self.copies.entry(name).or_default().take(cx.now, copies, cx.interval * 2)
                     && (is_first || !culprits.is_listed(&name) || self.pace.take_copy(cx)))
             {
                 let has_room = self.waiting.admits(self.put_off.len());
-                self.put_off.extend(has_room.then_some((cx.now, link, asked)));
-                put_off.push(asked);
+                self.put_off.extend(has_room.then_some((cx.now, link, name)));
+                put_off.push(name);
             } else if is_waited_for
                 && self.pace.urgent.spend(cx.now, cx.interval / URGENT_PER_INTERVAL, urgent_max)
             {
@@ -347,7 +347,7 @@ impl Proofs {
         self.search(cx);
         self.refill(cx);
         for (link, name) in self.fetcher.forget_silent(cx) {
-            if is_news(culprits, &name) {
+            if !culprits.is_known(&name) {
                 cx.blame(link, Fault::Useless);
             } else if self.wanted.contains_key(&name) {
                 // It may be the only way to the proof, and may have failed to read it just then.
@@ -358,11 +358,6 @@ impl Proofs {
 }
 
 /// Without the proof we would not shut this peer out, or somebody wants it.
-fn is_needed(wanted: &BTreeMap<CulpritId, Urgency>, culprits: &Culprits, name: &CulpritId) -> bool {
-    wanted.contains_key(name) || is_news(culprits, name)
-}
-
-/// A short id never is: it comes from a log, which we read for ourselves.
-fn is_news(culprits: &Culprits, name: &CulpritId) -> bool {
-    name.key().is_some_and(|key| !culprits.is_known(&key))
+fn is_needed(wanted: &BTreeMap<PeerId, Urgency>, culprits: &Culprits, name: &PeerId) -> bool {
+    wanted.contains_key(name) || !culprits.is_known(name)
 }

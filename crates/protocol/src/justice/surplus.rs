@@ -123,11 +123,6 @@ impl Surplus {
         self.told.iter().take(TOLD_PER_INTERVAL as usize).map(|(&it, ())| it)
     }
 
-    /// Some come twice.
-    pub(super) fn keys(&self) -> impl Iterator<Item = PeerId> {
-        self.proofs.iter().map(|it| *it.0).chain(self.told.iter().map(|it| *it.0))
-    }
-
     pub(super) fn contains(&self, culprit: &PeerId) -> bool {
         self.proofs.contains(culprit) || self.told.contains(culprit)
     }

@@ -58,10 +58,6 @@ impl Suspects {
         self.debts.entry(sender).or_default().spend(cx.now, price(cx), price(cx) * FRUITLESS_MAX.1)
     }
 
-    pub(crate) fn signers(&self) -> impl Iterator<Item = PeerId> {
-        self.pending.iter().map(|&(_, signer)| signer)
-    }
-
     /// Clears one suspect of each sender's, since one was enough.
     pub(crate) fn convicted(&mut self, cx: &Context, culprit: PeerId) {
         let of_culprit = self.pending.iter().filter(|it| it.1 == culprit);

@@ -92,10 +92,6 @@ impl Book {
         self.entries.get(&(*peer, Slot::Main)).map(|entry| &entry.contact)
     }
 
-    pub(super) fn peers(&self) -> impl Iterator<Item = PeerId> {
-        self.entries.keys().map(|&(peer, _)| peer)
-    }
-
     pub(super) fn len(&self) -> usize {
         self.entries.len()
     }

@@ -307,11 +307,6 @@ impl Mesh {
         self.strangers.iter().map(|id| (*id, &self.links[id])).filter(|(_, link)| !link.dialled)
     }
 
-    /// All that we have a link to or an address for. Some come twice.
-    pub(crate) fn known_keys(&self) -> impl Iterator<Item = PeerId> {
-        self.by_peer.iter().map(|&(peer, _)| peer).chain(self.book.peers())
-    }
-
     fn admitted(&self) -> impl Iterator<Item = (LinkId, &Link)> {
         self.links.iter().filter(|(_, link)| link.role.is_some()).map(|(&id, link)| (id, link))
     }

@@ -1,8 +1,6 @@
 //! What follows from a new part of an origin's log.
 
-use std::collections::BTreeSet;
-
-use patchswarm_trust::{CulpritId, LogPart, PeerId, ShortPage};
+use patchswarm_trust::{LogPart, PeerId};
 
 use super::Node;
 use crate::LinkId;
@@ -13,28 +11,9 @@ impl Node {
         let names = evidence.logs.received(cx, link, part);
         let suspended = evidence.culprits.list(cx, &names);
         if !suspended.is_empty() {
-            let lacked = Vec::from_iter(suspended.iter().copied().map(CulpritId::Key));
-            evidence.proofs.listed(cx, &lacked, routes);
+            evidence.proofs.listed(cx, &suspended, routes);
             self.suspend(&suspended);
         }
-    }
-
-    /// Only the keys that we deal with are looked for now. Any other is, when it calls.
-    pub(super) fn on_short_page(&mut self, link: LinkId, page: &ShortPage) {
-        let (Self { cx, evidence, routes, mesh, .. }, ids) = (&mut *self, &page.culprits);
-        if !evidence.logs.received_short(cx, link, page) {
-            return;
-        }
-        let proven = evidence.culprits.list_short(cx, ids);
-        evidence.proofs.identified(&proven);
-        let proven = BTreeSet::from_iter(proven.into_iter().map(|(name, _)| name));
-        let lacked = Vec::from_iter(ids.iter().filter(|name| !proven.contains(name)));
-        evidence.proofs.listed(cx, &lacked, routes);
-
-        let accused = evidence.accusations.signers().chain(evidence.suspects.signers());
-        let met = mesh.known_keys().chain(accused).filter(|key| ids.find(key).is_some());
-        let suspended = evidence.culprits.recognise(cx, Vec::from_iter(BTreeSet::from_iter(met)));
-        self.suspend(&suspended);
     }
 
     fn suspend(&mut self, suspended: &[PeerId]) {

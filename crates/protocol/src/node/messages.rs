@@ -120,7 +120,6 @@ impl Node {
             Message::GetLog(log, from) => logs.serve(cx, link, log, from),
             Message::Log(part) => self.on_log(link, part),
             Message::HaveProofs(names) => proofs.offered(cx, link, &names, culprits),
-            Message::ShortPage(page) => self.on_short_page(link, &page),
             Message::GetProofs(names) => self.on_ask_proofs(link, &names, false),
             Message::HurryProofs(names) => self.on_ask_proofs(link, &names, true),
             Message::CollectProofs(names) if self.may_upload => {

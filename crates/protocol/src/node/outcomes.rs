@@ -58,7 +58,7 @@ impl Node {
             }
             Done::Compared { link, signer, salt, chunk } => {
                 if self.evidence.culprits.is_proven(&signer) {
-                    cx.send(link, Message::HaveProofs(vec![signer.into()]));
+                    cx.send(link, Message::HaveProofs(vec![signer]));
                 } else if let Some(chunk) = chunk {
                     cx.send(link, Message::WrongChunk { signer, salt, chunk });
                 }

@@ -87,7 +87,6 @@ impl Message {
             | Self::Proof(_)
             | Self::HaveProofs(_)
             | Self::Log(_)
-            | Self::ShortPage(_)
             | Self::Pages(_) => Lane::Evidence,
             _ => Lane::Control,
         }
@@ -166,7 +165,6 @@ impl Message {
                 part.offset() + part.culprits.len() <= LOG_PAGE_LEN as usize
                     && part.end() <= LOG_LEN_MAX
             }
-            Self::ShortPage(page) => page.culprits.is_well_formed() && page.end() <= LOG_LEN_MAX,
             // An origin keeps thousands of these waiting for its workers.
             Self::Proof(_) | Self::UrgentProof(_) | Self::Excerpt(_) => {
                 self.encoded_len() <= HEADER_MAX

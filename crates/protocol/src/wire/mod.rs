@@ -7,9 +7,9 @@ use std::net::SocketAddr;
 
 use patchswarm_coding::Coefficients;
 use patchswarm_trust::{
-    Answer, Audit, AuditId, Block, ChainId, CulpritId, Digest, Excerpt, Grounds, KeyRelease, LogId,
-    LogPart, NoncePath, PeerId, Proof, Review, ShortPage, Sketch, Stamp, Statement, Survey,
-    TagPage, Ticket, TripwireRelease,
+    Answer, Audit, AuditId, Block, ChainId, Digest, Excerpt, Grounds, KeyRelease, LogId, LogPart,
+    NoncePath, PeerId, Proof, Review, Sketch, Stamp, Statement, Survey, TagPage, Ticket,
+    TripwireRelease,
 };
 use serde::{Deserialize, Serialize};
 
@@ -91,11 +91,11 @@ pub enum Message {
     /// Entries that were asked for, or a few new ones.
     Log(LogPart),
     /// The sender has proofs against these peers: no log lists them, or it was asked for them.
-    HaveProofs(Vec<CulpritId>),
+    HaveProofs(Vec<PeerId>),
     /// Asks for the proofs against these peers.
-    GetProofs(Vec<CulpritId>),
+    GetProofs(Vec<PeerId>),
     /// The sender is looking for these proofs too, and will say when it has them.
-    LackProofs(Vec<CulpritId>),
+    LackProofs(Vec<PeerId>),
     /// A proof on the control lane: on its way up to an origin, or to a player that waits for it.
     UrgentProof(Box<Proof>),
     /// A proof that was asked for.
@@ -138,7 +138,7 @@ pub enum Message {
     /// Answers a statement: the sender has synced that one, or a better one.
     Receipt,
     /// Asks for those of these proofs that the receiver has, and has room to send. Nobody waits for them.
-    CollectProofs(Vec<CulpritId>),
+    CollectProofs(Vec<PeerId>),
     /// Blocks have waited too long for a key. A holder of their generation is asked whether they are good.
     Audit {
         /// What a random blend of them is like.
@@ -166,10 +166,8 @@ pub enum Message {
     Seconded,
     /// A newly disclosed tripwire, for neighbours that seal through the sender.
     Tripwire(Box<TripwireRelease>),
-    /// A page of short ids that was asked for.
-    ShortPage(ShortPage),
     /// [`Message::GetProofs`] for those that somebody waits for, from a source that lacks many others.
-    HurryProofs(Vec<CulpritId>),
+    HurryProofs(Vec<PeerId>),
     /// To an origin, in place of a hello: the sender has given up. That origin tells the others.
     Failed(Box<Failure>),
     /// From an origin: the file of a channel that it follows. It counts even before a hello.

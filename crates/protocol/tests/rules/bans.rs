@@ -128,7 +128,7 @@ fn saying_that_it_is_remote_does_not_spare_a_framer_for_long() {
             ..Hello::default()
         };
         rig.say(ATTACKER, Message::Hello(hello));
-        rig.say(ATTACKER, Message::HaveProofs(vec![crate::rig::id(HONEST).into()]));
+        rig.say(ATTACKER, Message::HaveProofs(vec![crate::rig::id(HONEST)]));
         while rig.link_to(ATTACKER).is_some() {
             rig.key_round(ORIGIN);
         }

@@ -7,7 +7,7 @@ use patchswarm_protocol::{Input, Role};
 
 use crate::owed_proofs::talk;
 use crate::pairs::claim_route;
-use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig, id, keys_in, named};
+use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER};
 
 const CULPRITS: Range<Name> = 100..110;
@@ -121,7 +121,7 @@ fn beside_culprits_while(meanwhile: impl Fn(&mut Rig)) -> Rig {
         meanwhile(&mut rig);
         rig.list(ORIGIN, first..first + 10);
         let wish = |it: &Message| {
-            if let Message::CollectProofs(it) = it { Some(keys_in(it)) } else { None }
+            if let Message::CollectProofs(it) = it { Some(it.clone()) } else { None }
         };
         while let Some(names) = rig.take(ORIGIN, wish).pop() {
             for culprit in (100..500).filter(|&it| names.contains(&id(it))) {
@@ -171,7 +171,7 @@ fn a_holder_saves_up_for_a_crowd_that_wants_a_new_proof() {
     let sent = [(); 10].map(|()| {
         let sent = (10..30).cycle().take(100).map(|name| {
             assert!(rig.link_to(name).is_some() || rig.link(name));
-            rig.say(name, Message::CollectProofs(vec![id(CULPRITS.start).into()]));
+            rig.say(name, Message::CollectProofs(vec![id(CULPRITS.start)]));
             proofs_sent(&mut rig, name)
         });
         let sent: usize = sent.sum();
@@ -202,7 +202,7 @@ fn nor_does_one_that_comes_before_the_line_could_carry_the_proofs() {
 fn a_collector_that_pretends_to_have_each_proof_at_once_gets_few_more() {
     let mut rig = holder();
     for culprit in CULPRITS.cycle().take(100) {
-        rig.say(TAKER, Message::CollectProofs(vec![id(culprit).into()]));
+        rig.say(TAKER, Message::CollectProofs(vec![id(culprit)]));
     }
     assert!((2..=17).contains(&proofs_sent(&mut rig, TAKER)));
 }
@@ -214,7 +214,7 @@ fn collectors_together_get_only_a_share_of_a_slow_uplink() {
     for _ in 0..10 {
         for name in 10..20 {
             assert!(rig.link_to(name).is_some() || rig.link(name));
-            rig.say(name, Message::CollectProofs(named(CULPRITS.map(id))));
+            rig.say(name, Message::CollectProofs(CULPRITS.map(id).collect()));
             sent += proofs_sent(&mut rig, name);
         }
         rig.wait(INTERVAL);
@@ -225,9 +225,9 @@ fn collectors_together_get_only_a_share_of_a_slow_uplink() {
 #[test]
 fn proofs_that_are_waited_for_use_up_that_share_first() {
     let mut rig = holder();
-    rig.say(TAKER, Message::GetProofs(named(CULPRITS.map(id))));
+    rig.say(TAKER, Message::GetProofs(CULPRITS.map(id).collect()));
     assert_eq!(proofs_sent(&mut rig, TAKER), CULPRITS.len());
-    rig.say(TAKER, Message::CollectProofs(named(CULPRITS.map(id))));
+    rig.say(TAKER, Message::CollectProofs(CULPRITS.map(id).collect()));
     assert_eq!(proofs_sent(&mut rig, TAKER), 0);
 }
 
@@ -237,10 +237,10 @@ fn a_wish_starts_no_search_and_a_paused_player_collects_nothing_that_is_old() {
     assert!(rig.link(ORIGIN) && rig.link(ATTACKER));
     rig.give(Input::Allow { download: false, upload: true });
     rig.list(ORIGIN, CULPRITS);
-    rig.say(ATTACKER, Message::CollectProofs(named(CULPRITS.map(id))));
+    rig.say(ATTACKER, Message::CollectProofs(CULPRITS.map(id).collect()));
     rig.wait(INTERVAL * 4);
     rig.sent.retain(|(_, it)| !matches!(it, Message::CollectProofs(_)));
-    rig.say(ATTACKER, Message::CollectProofs(named(CULPRITS.map(id))));
+    rig.say(ATTACKER, Message::CollectProofs(CULPRITS.map(id).collect()));
     rig.wait(INTERVAL * 5);
     let asks = |it: &Message| matches!(it, Message::GetProofs(_) | Message::CollectProofs(_));
     assert!(!rig.sent.iter().any(|(_, it)| asks(it)));
@@ -279,13 +279,13 @@ fn collected_beside(meddle: impl Fn(&mut Rig)) -> usize {
 #[test]
 fn a_neighbour_that_keeps_asking_a_holder_for_proofs_does_not_stop_others_collecting() {
     assert_eq!(collected_beside(|_| {}), CULPRITS.len());
-    let asks = Message::GetProofs(named(CULPRITS.take(2).map(id)));
+    let asks = Message::GetProofs(CULPRITS.take(2).map(id).collect());
     let collected = collected_beside(|holder| holder.say(ATTACKER, asks.clone()));
     assert_eq!(collected, CULPRITS.len());
 }
 
 #[test]
 fn nor_does_one_that_keeps_collecting() {
-    let wish = Message::CollectProofs(named(CULPRITS.map(id)));
+    let wish = Message::CollectProofs(CULPRITS.map(id).collect());
     assert_eq!(collected_beside(|holder| holder.say(ATTACKER, wish.clone())), CULPRITS.len());
 }

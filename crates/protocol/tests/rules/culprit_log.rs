@@ -4,7 +4,7 @@ use patchswarm_protocol::wire::{CloseReason, Message, Status};
 use patchswarm_protocol::{Event, Fault, Input, Role};
 use patchswarm_trust::{LOG_PAGE_LEN, LogId, LogPart, PeerId};
 
-use crate::rig::{Flaw, INTERVAL, LOG, Launch, Name, ORIGIN, Rig, id, keys_in};
+use crate::rig::{Flaw, INTERVAL, LOG, Launch, Name, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
 /// More culprits than two pages hold.
@@ -20,7 +20,7 @@ impl Rig {
 
     pub(crate) fn proofs_asked_of(&mut self, name: Name) -> Vec<PeerId> {
         let asked = self.take(name, |message| match message {
-            Message::GetProofs(culprits) => Some(keys_in(culprits)),
+            Message::GetProofs(culprits) => Some(culprits.clone()),
             _ => None,
         });
         asked.concat()
@@ -146,7 +146,7 @@ fn proofs_that_cannot_be_had_do_not_hold_up_the_rest_when_every_culprit_calls() 
         for culprit in asked {
             let proof = proofs.iter().find(|proof| proof.accused() == culprit).unwrap();
             match lost.contains(&culprit) {
-                true => rig.say(ORIGIN, Message::LackProofs(vec![culprit.into()])),
+                true => rig.say(ORIGIN, Message::LackProofs(vec![culprit])),
                 false => rig.say(ORIGIN, Message::Proof(Box::new(proof.clone()))),
             }
         }

@@ -4,7 +4,7 @@ use patchswarm_protocol::wire::{Message, Tally};
 use patchswarm_protocol::{Event, Node, Role};
 use patchswarm_trust::{Digest, PeerId};
 
-use crate::rig::{BLOCK_LEN, Flaw, INTERVAL, Launch, Name, Rig, id, keys_in};
+use crate::rig::{BLOCK_LEN, Flaw, INTERVAL, Launch, Name, Rig, id};
 use crate::{ATTACKER, HONEST, ORIGIN, TAKER};
 
 /// The limits that the specification declares.
@@ -76,7 +76,7 @@ fn later_culprits_of_an_open_patch_take_each_others_places_and_leave_the_tally_a
     assert_eq!(rig.node.progress().expelled, OPEN_KEPT_MAX + SURPLUS_MAX + TOLD_PER_INTERVAL);
     assert_eq!(rig.proofs.len() as u32, TOLD_PER_INTERVAL);
     assert!(!rig.link(2_000));
-    rig.say(HONEST, Message::GetProofs(vec![id(2_000).into()]));
+    rig.say(HONEST, Message::GetProofs(vec![id(2_000)]));
     assert_eq!(proofs_sent(&mut rig, HONEST), [id(2_000)]);
     assert_eq!(last_tally(&mut rig), before);
     assert!([ORIGIN, HONEST].into_iter().all(|it| proofs_sent(&mut rig, it).is_empty()));
@@ -85,7 +85,7 @@ fn later_culprits_of_an_open_patch_take_each_others_places_and_leave_the_tally_a
 fn told(rig: &mut Rig, name: Name) -> Vec<PeerId> {
     rig.wait(INTERVAL / 4);
     let names =
-        |it: &Message| if let Message::HaveProofs(it) = it { Some(keys_in(it)) } else { None };
+        |it: &Message| if let Message::HaveProofs(it) = it { Some(it.clone()) } else { None };
     rig.take(name, names).concat()
 }
 
@@ -112,7 +112,7 @@ fn a_flood_does_not_make_us_forget_one_that_we_have_named() {
     assert!(told(&mut rig, HONEST).contains(&id(100)));
     (101..=2_000).for_each(|name| burn(&mut rig, name));
     assert!(!rig.link(100));
-    rig.say(HONEST, Message::GetProofs(vec![id(100).into(), id(3_000).into()]));
+    rig.say(HONEST, Message::GetProofs(vec![id(100), id(3_000)]));
     assert_eq!(proofs_sent(&mut rig, HONEST), [id(100)]);
     assert!(!rig.sent.iter().any(|(_, it)| matches!(it, Message::LackProofs(_))));
 }

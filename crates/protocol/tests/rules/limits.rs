@@ -5,7 +5,7 @@ use patchswarm_protocol::wire::{Home, LIST_MAX, Message};
 use patchswarm_protocol::{Event, Fault, Role};
 use patchswarm_trust::{Digest, PeerId};
 
-use crate::rig::{BLOCK_LEN, Flaw, INTERVAL, Launch, Name, Rig, named};
+use crate::rig::{BLOCK_LEN, Flaw, INTERVAL, Launch, Name, Rig};
 use crate::{ATTACKER, HONEST, ORIGIN, keyed_player};
 
 /// The limits that the specification declares. With blocks of 1 MiB, the first is a count too.
@@ -111,8 +111,8 @@ fn lists_that_come_to_nothing_cost_the_link_but_a_few_do_not() {
     let strangers = || (0..=127).map(|name| PeerId([name; 32])).collect::<Vec<_>>();
     let lists = [
         Message::Peers(Vec::new()),
-        Message::GetProofs(named(strangers())),
-        Message::HaveProofs(named(strangers())),
+        Message::GetProofs(strangers()),
+        Message::HaveProofs(strangers()),
     ];
     for list in lists {
         let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
@@ -133,9 +133,9 @@ fn so_do_shorter_lists_and_repeats() {
     let lists = [
         Message::Log(part),
         page,
-        Message::HaveProofs(named(names.clone())),
-        Message::GetProofs(named(names.clone())),
-        Message::LackProofs(named(names)),
+        Message::HaveProofs(names.clone()),
+        Message::GetProofs(names.clone()),
+        Message::LackProofs(names),
     ];
     for (flooder, list) in (10..).zip(lists) {
         rig.link(flooder);

@@ -8,7 +8,7 @@ use patchswarm_trust::{Digest, KeyRelease, PeerId, TagPage};
 
 use crate::audits::{INJECTOR, player};
 use crate::pairs::pump;
-use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, OWN_ORIGIN, Rig, id, identity, keys_in, named};
+use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, OWN_ORIGIN, Rig, id, identity};
 use crate::{ATTACKER, HONEST, TAKER};
 
 impl Rig {
@@ -91,9 +91,7 @@ fn a_crowd_that_names_the_same_culprits_is_asked_for_each_once() {
     let culprits: Vec<PeerId> = (0..200).map(|name| PeerId([name; 32])).collect();
     for name in 10..110 {
         rig.link(name);
-        culprits
-            .chunks(100)
-            .for_each(|part| rig.say(name, Message::HaveProofs(named(part.to_vec()))));
+        culprits.chunks(100).for_each(|part| rig.say(name, Message::HaveProofs(part.to_vec())));
     }
     rig.wait(INTERVAL / 10);
     let asked = rig.sent.iter().flat_map(|(_, message)| match message {
@@ -101,7 +99,7 @@ fn a_crowd_that_names_the_same_culprits_is_asked_for_each_once() {
         _ => &[],
     });
     assert_eq!(asked.clone().count(), culprits.len());
-    assert_eq!(BTreeSet::from_iter(asked), BTreeSet::from_iter(&named(culprits)));
+    assert_eq!(BTreeSet::from_iter(asked), BTreeSet::from_iter(&culprits));
 }
 
 #[test]
@@ -114,12 +112,12 @@ fn no_culprit_is_lost_among_the_many_that_one_forwarder_names() {
     }
     rig.link(TAKER);
     for part in Vec::from_iter(proofs.keys().copied()).chunks(LIST_MAX) {
-        rig.say(TAKER, Message::HaveProofs(named(part.to_vec())));
+        rig.say(TAKER, Message::HaveProofs(part.to_vec()));
     }
     for _ in 0..100 {
         rig.wait(INTERVAL / 100);
         let asked = rig.take(TAKER, |message| match message {
-            Message::GetProofs(culprits) => Some(keys_in(culprits)),
+            Message::GetProofs(culprits) => Some(culprits.clone()),
             _ => None,
         });
         for culprit in asked.concat() {
@@ -137,7 +135,7 @@ fn a_proof_that_waits_for_the_workers_is_not_owed_again() {
     rig.link(HONEST);
     rig.holds_jobs = true;
     rig.say(HONEST, Message::Proof(Box::new(proof)));
-    rig.say(HONEST, Message::HaveProofs(vec![id(ATTACKER).into()]));
+    rig.say(HONEST, Message::HaveProofs(vec![id(ATTACKER)]));
     rig.wait(INTERVAL / 10);
     rig.finish_jobs();
     rig.wait(INTERVAL * 8);

@@ -3,7 +3,7 @@
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{Lane, Message, Status, Tally};
 
-use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id, keys_in, named};
+use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
 const CULPRIT: Name = 50;
@@ -98,7 +98,7 @@ fn a_witness_keeps_its_block_until_it_holds_a_proof() {
 
 fn named_to(rig: &mut Rig, name: Name) -> Vec<patchswarm_trust::PeerId> {
     let named = rig.take(name, |message| match message {
-        Message::HaveProofs(culprits) => Some(keys_in(culprits)),
+        Message::HaveProofs(culprits) => Some(culprits.clone()),
         _ => None,
     });
     named.concat()
@@ -141,11 +141,11 @@ fn a_busy_origin_serves_a_player_that_waits_ahead_of_seeders_that_stock_up() {
     for seeder in 10..40 {
         origin.connect(seeder, false);
         origin.say(seeder, Message::Hello(origin.hello(Some(origin.launch.ticket(seeder)), true)));
-        origin.say(seeder, Message::GetProofs(named((100..164).map(id))));
+        origin.say(seeder, Message::GetProofs((100..164).map(id).collect()));
     }
     origin.link(TAKER);
     // More than may go on the control lane, so some must overtake the seeders' in the queue.
-    origin.say(TAKER, Message::GetProofs(named((111..119).map(id))));
+    origin.say(TAKER, Message::GetProofs((111..119).map(id).collect()));
     origin.wait(INTERVAL / 10);
     let mut sent = |name| origin.take(name, |it| is_proof(it).then_some(())).len();
     assert_eq!((sent(TAKER), sent(39)), (8, 0));
@@ -155,7 +155,7 @@ fn a_busy_origin_serves_a_player_that_waits_ahead_of_seeders_that_stock_up() {
 fn evidence_that_overtakes_its_senders_hello_is_not_lost() {
     let mut rig = keyed_player(1);
     rig.connect(HONEST, false);
-    rig.say(HONEST, Message::HaveProofs(named((100..200).map(id))));
+    rig.say(HONEST, Message::HaveProofs((100..200).map(id).collect()));
     assert_eq!(rig.proofs_asked_of(HONEST), []);
     rig.greet(HONEST);
     assert_eq!(rig.proofs_asked_of(HONEST)[0], id(100));
@@ -205,7 +205,7 @@ fn a_crowd_that_wants_one_proof_is_left_to_share_the_first_copies_and_then_serve
     origin.inject(CULPRIT);
     origin.wait(INTERVAL);
     let ask = |origin: &mut Rig, name| {
-        origin.say(name, Message::GetProofs(vec![id(CULPRIT).into()]));
+        origin.say(name, Message::GetProofs(vec![id(CULPRIT)]));
         origin.take(name, |it| is_proof(it).then(|| it.lane()))
     };
     (10..40).for_each(|name| _ = origin.link(name));
@@ -213,7 +213,7 @@ fn a_crowd_that_wants_one_proof_is_left_to_share_the_first_copies_and_then_serve
     assert_eq!(first, [Lane::Control; 4]);
     origin.wait(INTERVAL * 5 / 8);
     for name in 14..40 {
-        assert!(origin.sent.contains(&(name, Message::HaveProofs(vec![id(CULPRIT).into()]))));
+        assert!(origin.sent.contains(&(name, Message::HaveProofs(vec![id(CULPRIT)]))));
         assert_eq!(ask(&mut origin, name).len(), 1);
     }
 }

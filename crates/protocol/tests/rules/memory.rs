@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{LIST_MAX, Message};
-use patchswarm_trust::{CulpritId, Digest, PeerId};
+use patchswarm_trust::{Digest, PeerId};
 
 use crate::heap::Gauge;
 use crate::rig::{Flaw, INTERVAL, LOG, Launch, Name, Rig, id};
@@ -33,20 +33,20 @@ fn suspects_that_come_faster_than_they_are_judged_wait_only_in_so_much_memory() 
 }
 
 /// Each link sends so many of these messages. An honest neighbour's offer must still be taken up.
-fn mib_held_for(count: usize, message: impl Fn(Vec<CulpritId>) -> Message) -> isize {
+fn mib_held_for(count: usize, message: impl Fn(Vec<PeerId>) -> Message) -> isize {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
     assert!(rig.link(HONEST) && CROWD.into_iter().all(|name| rig.link(name)));
     let mut invented = (0u32..).map(|number| PeerId(Digest::of(&number.to_le_bytes()).0));
     let gauge = Gauge::new();
     for name in CROWD {
         for _ in 0..count {
-            rig.say(name, message(invented.by_ref().take(LIST_MAX).map(Into::into).collect()));
+            rig.say(name, message(invented.by_ref().take(LIST_MAX).collect()));
         }
         assert!(rig.link_to(name).is_some(), "it kept to its budget");
     }
     rig.wait(INTERVAL / 4);
-    rig.say(HONEST, Message::HaveProofs(vec![id(CULPRIT).into()]));
-    assert!(rig.sent.contains(&(HONEST, Message::GetProofs(vec![id(CULPRIT).into()]))));
+    rig.say(HONEST, Message::HaveProofs(vec![id(CULPRIT)]));
+    assert!(rig.sent.contains(&(HONEST, Message::GetProofs(vec![id(CULPRIT)]))));
     gauge.kib() >> 10
 }
 

@@ -6,7 +6,7 @@ use patchswarm_protocol::wire::{LIST_MAX, Message};
 use patchswarm_protocol::{Fault, Role};
 use patchswarm_trust::{Digest, PeerId, Proof};
 
-use crate::rig::{Flaw, INTERVAL, LOG, Launch, Name, Rig, id, named};
+use crate::rig::{Flaw, INTERVAL, LOG, Launch, Name, Rig, id};
 use crate::{ATTACKER, HONEST, ORIGIN, keyed_player};
 
 const CULPRIT: Name = 5;
@@ -46,7 +46,7 @@ fn whatever_is_repeated_costs_the_link_but_a_few_times_do_not() {
         proof,
         Message::HaveSuspect(id(CULPRIT)),
         Message::HaveProofs(Vec::new()),
-        Message::GetProofs(vec![id(CULPRIT).into()]),
+        Message::GetProofs(vec![id(CULPRIT)]),
         Message::Log(rig.sign_log([CULPRIT]).remove(0)),
         Message::Pages(vec![page]),
         Message::Pages(Vec::new()),
@@ -102,7 +102,7 @@ fn a_late_suspect_or_proof_now_and_then_costs_nothing() {
 fn a_source_takes_a_launch_of_names_on_trust_but_not_for_ever() {
     for role in [Role::Origin, Role::Seeder] {
         let mut rig = Rig::new(&Launch::of_generations(1), role);
-        let names = Message::HaveProofs(named((0..=127).map(|name| PeerId([name; 32]))));
+        let names = Message::HaveProofs((0..=127).map(|name| PeerId([name; 32])).collect());
         rig.link(ATTACKER);
         (0..200).for_each(|_| rig.say(ATTACKER, names.clone()));
         assert_eq!(rig.fault_of(ATTACKER), None);
@@ -114,7 +114,7 @@ fn a_source_takes_a_launch_of_names_on_trust_but_not_for_ever() {
 #[test]
 fn a_player_takes_few_lists_that_it_did_not_ask_for_and_that_no_proof_bears_out() {
     let mut rig = keyed_player(1);
-    let names = Message::HaveProofs(named((0..=127).map(|name| PeerId([name; 32]))));
+    let names = Message::HaveProofs((0..=127).map(|name| PeerId([name; 32])).collect());
     rig.link(ATTACKER);
     for _ in 0..4 {
         (0..8).for_each(|_| rig.say(ATTACKER, names.clone()));
@@ -126,7 +126,7 @@ fn a_player_takes_few_lists_that_it_did_not_ask_for_and_that_no_proof_bears_out(
 #[test]
 fn nor_a_short_one_again_and_again_though_its_bytes_alone_are_within_the_budget() {
     let mut rig = keyed_player(1);
-    let names = Message::HaveProofs(named((0..32).map(|name| PeerId([name; 32]))));
+    let names = Message::HaveProofs((0..32).map(|name| PeerId([name; 32])).collect());
     rig.link(ATTACKER);
     for _ in 0..5 {
         (0..40).for_each(|_| rig.say(ATTACKER, names.clone()));

@@ -8,7 +8,7 @@ use patchswarm_protocol::{Input, Role};
 use patchswarm_trust::PeerId;
 
 use crate::pairs::claim_route;
-use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig, id, named};
+use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
 const CULPRIT: Name = 50;
@@ -18,7 +18,7 @@ pub(crate) fn talk(asker: &mut Rig, neighbour: &mut Rig) {
     let evidence = |it: &Message| {
         use Message::*;
         let asks = matches!(it, GetProofs(_) | HurryProofs(_) | CollectProofs(_) | GetLog(..));
-        let tells = matches!(it, HaveProofs(_) | LackProofs(_) | LogLengths(_) | ShortPage(_));
+        let tells = matches!(it, HaveProofs(_) | LackProofs(_) | LogLengths(_));
         (asks || tells || matches!(it, Proof(_) | UrgentProof(_) | Log(_))).then(|| it.clone())
     };
     loop {
@@ -48,7 +48,7 @@ impl Player {
     fn is_asked_for(&mut self, by: Name, culprits: Range<Name>) {
         assert!(self.rig.link(by));
         for part in Vec::from_iter(culprits.map(id)).chunks(LIST_MAX) {
-            self.rig.say(by, Message::GetProofs(named(part.to_vec())));
+            self.rig.say(by, Message::GetProofs(part.to_vec()));
         }
     }
 
@@ -108,7 +108,7 @@ fn a_neighbour_that_was_asked_before_it_had_heard_of_the_culprit_hands_the_proof
     assert!(!asker.link(CULPRIT));
     asker.wait(INTERVAL);
     assert!(asker.link(HONEST) && neighbour.link(TAKER));
-    neighbour.say(TAKER, Message::GetProofs(named(asker.proofs_asked_of(HONEST))));
+    neighbour.say(TAKER, Message::GetProofs(asker.proofs_asked_of(HONEST)));
 
     let proof = neighbour.proof_against(CULPRIT);
     neighbour.say(ATTACKER, Message::UrgentProof(Box::new(proof)));
@@ -129,8 +129,8 @@ fn an_offer_counts_though_it_overtakes_the_refusal_that_was_sent_before_it() {
     rig.wait(INTERVAL);
     assert!(rig.link(HONEST));
     assert_eq!(rig.proofs_asked_of(HONEST), [id(CULPRIT)]);
-    rig.say(HONEST, Message::HaveProofs(vec![id(CULPRIT).into()]));
-    rig.say(HONEST, Message::LackProofs(vec![id(CULPRIT).into()]));
+    rig.say(HONEST, Message::HaveProofs(vec![id(CULPRIT)]));
+    rig.say(HONEST, Message::LackProofs(vec![id(CULPRIT)]));
     assert_eq!(rig.proofs_asked_of(HONEST), [id(CULPRIT)]);
 }
 
@@ -143,7 +143,7 @@ fn colluders_that_take_the_first_copies_keep_no_new_proof_from_another_way_up() 
     rig.say(HONEST, Message::Status(Status { distance: Some(9), ..rig.plain_status() }));
     for name in (10..20).chain([HONEST]) {
         assert!(name == HONEST || rig.link(name));
-        rig.say(name, Message::GetProofs(vec![id(CULPRIT).into()]));
+        rig.say(name, Message::GetProofs(vec![id(CULPRIT)]));
     }
     let is_proof = |it: &Message| matches!(it, Message::Proof(_) | Message::UrgentProof(_));
     assert_eq!(rig.take(HONEST, |it| is_proof(it).then_some(())).len(), 1);
@@ -157,7 +157,7 @@ fn claiming_a_route_buys_one_more_copy_of_a_new_proof_and_not_a_stream_of_them()
     assert!(rig.link(ATTACKER));
     rig.say(ATTACKER, Message::Status(Status { distance: Some(9), ..rig.plain_status() }));
     for _ in 0..8 {
-        rig.say(ATTACKER, Message::GetProofs(vec![id(CULPRIT).into(); LIST_MAX]));
+        rig.say(ATTACKER, Message::GetProofs(vec![id(CULPRIT); LIST_MAX]));
         rig.wait(INTERVAL / 20);
     }
     let is_proof = |it: &Message| matches!(it, Message::Proof(_) | Message::UrgentProof(_));
@@ -174,7 +174,7 @@ fn after_a_partition() -> Player {
     for _ in 0..20 * 8 {
         for name in [TAKER, ATTACKER] {
             let asked = player.rig.proofs_asked_of(name);
-            player.rig.say(name, Message::LackProofs(named(asked)));
+            player.rig.say(name, Message::LackProofs(asked));
         }
         player.rig.wait(INTERVAL / 8);
     }

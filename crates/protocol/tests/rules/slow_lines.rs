@@ -6,7 +6,7 @@ use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Input, Role};
 
 use crate::pairs::claim_route;
-use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id, named};
+use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
 use crate::{HONEST, TAKER, audits};
 
 const INJECTORS: Range<Name> = 100..112;
@@ -115,7 +115,7 @@ fn further_copies_of_proofs_leave_most_of_a_slow_uplink_and_are_put_off_only_onc
     let sent = |rig: &Rig| rig.sent.iter().filter(|it| is_proof(&it.1)).count();
     for name in 120..124 {
         assert!(rig.link(name));
-        rig.say(name, Message::GetProofs(named(INJECTORS.map(id))));
+        rig.say(name, Message::GetProofs(INJECTORS.map(id).collect()));
     }
     assert!((12..=20).contains(&sent(&rig)), "{}", sent(&rig));
     rig.wait(INTERVAL * 11 / 10);
@@ -240,7 +240,7 @@ fn a_proof_that_a_busy_origin_owes_is_not_asked_of_everyone_for_an_interval() {
     rig.list(ORIGIN, [100, 101]);
     [100, 101].into_iter().for_each(|name| rig.give(Input::FetchProof(id(name))));
     assert_eq!(rig.proofs_asked_of(ORIGIN).len(), 2);
-    rig.say(ORIGIN, Message::LackProofs(vec![id(101).into()]));
+    rig.say(ORIGIN, Message::LackProofs(vec![id(101)]));
     rig.wait(INTERVAL * 3 / 4);
     assert_eq!(rig.proofs_asked_of(HONEST), [id(101)]);
     rig.wait(INTERVAL / 2);
@@ -256,7 +256,7 @@ fn further_copies_of_one_proof_leave_the_control_lane_to_the_first_copies_of_oth
         rig.say(ORIGIN, Message::Proof(Box::new(proof)));
         for name in 120..124 {
             rig.link_to(name).is_none().then(|| rig.link(name));
-            rig.say(name, Message::GetProofs(vec![id(culprit).into()]));
+            rig.say(name, Message::GetProofs(vec![id(culprit)]));
         }
     }
     assert_eq!(rig.take(120, |it| matches!(it, Message::UrgentProof(_)).then_some(())).len(), 3);

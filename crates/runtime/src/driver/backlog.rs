@@ -47,8 +47,7 @@ impl Backlog {
                 | Message::Review { .. }
                 | Message::LogLengths(_)
                 | Message::GetLog(..)
-                | Message::Log(_)
-                | Message::ShortPage(_),
+                | Message::Log(_),
             ) if !self.greeting.contains(&link) => {
                 return Some(input);
             }

@@ -21,11 +21,8 @@ impl Default for Frames {
 
 impl Frames {
     pub(super) fn of(&mut self, message: &Message) -> [Bytes; 2] {
-        let name = match message {
-            Message::Log(part) => (part.signature.0, part.from),
-            Message::ShortPage(page) => (page.signature.0, page.page),
-            _ => return message.encode_parts(),
-        };
+        let Message::Log(part) = message else { return message.encode_parts() };
+        let name = (part.signature.0, part.from);
         self.0.get_or_insert(name, || message.encode_parts()).clone()
     }
 }
@@ -33,24 +30,20 @@ impl Frames {
 #[cfg(test)]
 mod tests {
     use patchswarm_trust::{
-        Identity, Layout, LogId, LogPart, Manifest, PeerId, ShortIds, ShortPage, Terms,
+        Identity, LOG_PAGE_LEN, Layout, LogId, LogPart, Manifest, PeerId, Terms,
     };
 
     use super::*;
 
     #[test]
-    fn all_links_get_one_copy_of_each_kind_of_page() {
+    fn all_links_get_one_copy_of_each_page() {
         let origin = Identity::from_bytes(&[1; 32]);
         let (layout, terms) = (Layout::new(1, 64).unwrap(), Terms::example(origin.id()));
         let manifest = Manifest::publish(&[0][..], layout, terms, &origin).unwrap();
         let (log, culprits) = (LogId { origin: 0, run: [0; 8] }, vec![PeerId([2; 32])]);
-        let short = |page| {
-            let ids = ShortIds::of(&culprits, &mut rand::rng());
-            Message::ShortPage(ShortPage::issue(&manifest, &origin, (log, page), ids))
-        };
-        let named = LogPart::issue(&manifest, &origin, (log, 0), &[], culprits.clone());
+        let page = |from| LogPart::issue(&manifest, &origin, (log, from), &[], culprits.clone());
         let mut frames = Frames::default();
-        for message in [short(0), short(1), Message::Log(named)] {
+        for message in [0, LOG_PAGE_LEN].map(page).map(Message::Log) {
             let ([first, _], [second, _]) = (frames.of(&message), frames.of(&message));
             assert_eq!((first.as_ptr(), &first), (second.as_ptr(), &message.encode()));
         }

@@ -155,6 +155,9 @@ fn first_entry<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
 
 #[cfg(test)]
 mod tests {
+    use patchswarm_protocol::Memo;
+    use patchswarm_trust::PeerId;
+
     use super::*;
 
     #[test]
@@ -167,6 +170,17 @@ mod tests {
         std::io::Write::write_all(&mut file, &[1, 0, 0]).unwrap();
         journal.append(&[2]).unwrap();
         assert_eq!(open().1, [1, 2]);
+    }
+
+    #[test]
+    fn an_earlier_programs_page_of_short_ids_hides_no_later_memo() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, later) = (folder.path().join("journal"), Memo::Reprieved(PeerId([1; 32])));
+        // Its variant, origin, run, page, salt, one id and signature.
+        let page = (3u8, 0u8, [2u8; 8], 0u8, [3u8; 8], vec![4u8; 8], [[5u8; 32]; 2]);
+        Journal::open(&path).unwrap().0.append(&[page]).unwrap();
+        Journal::open(&path).unwrap().0.append([&later]).unwrap();
+        assert_eq!(Journal::<Memo>::open(&path).unwrap().1, [Memo::ShortPage, later]);
     }
 
     #[test]

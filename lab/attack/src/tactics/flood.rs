@@ -9,8 +9,7 @@ use patchswarm_coding::GENERATION_BLOCKS;
 use patchswarm_protocol::LinkId;
 use patchswarm_protocol::wire::{LIST_MAX, Lane, Message, Request, Suspect};
 use patchswarm_trust::{
-    Block, CHAIN_LEN_MAX, ChainId, CulpritId, Digest, Identity, KeyRelease, LogId, PeerId, Proof,
-    Ticket,
+    Block, CHAIN_LEN_MAX, ChainId, Digest, Identity, KeyRelease, LogId, PeerId, Proof, Ticket,
 };
 use rand::RngExt;
 
@@ -195,8 +194,8 @@ fn oversized(stage: &mut Stage, generation: u32) -> (Deed, Message) {
     ("flood: oversized blocks", Message::Block(stage.sign(generation, vector, payload)))
 }
 
-fn strangers(stage: &mut Stage) -> Vec<CulpritId> {
-    (0..LIST_MAX).map(|_| PeerId(stage.rng.random()).into()).collect()
+fn strangers(stage: &mut Stage) -> Vec<PeerId> {
+    (0..LIST_MAX).map(|_| PeerId(stage.rng.random())).collect()
 }
 
 /// The newest true chain and key, or made-up ones if none is known.

@@ -55,7 +55,7 @@ impl Tactic for Frame {
     fn hear(&mut self, stage: &mut Stage, id: LinkId, message: Message) -> Option<Message> {
         let answer = match (&message, stage.variant(id, &CHARGES)) {
             (Message::GetProofs(accused), Charge::BackedList) => {
-                accused.first().and_then(|&accused| proof(stage, id, accused.key()?))
+                accused.first().and_then(|&accused| proof(stage, id, accused))
             }
             (&Message::WrongChunk { signer, chunk, .. }, Charge::BackedList) => {
                 false_inquiry::excerpt(stage, signer, chunk)
@@ -121,8 +121,7 @@ fn innocents(stage: &mut Stage, count: usize) -> Vec<PeerId> {
 }
 
 fn list(stage: &mut Stage) -> (Deed, Message) {
-    let accused = innocents(stage, LIST_MAX).into_iter().map(Into::into);
-    ("frame: false list of culprits", Message::HaveProofs(accused.collect()))
+    ("frame: false list of culprits", Message::HaveProofs(innocents(stage, LIST_MAX)))
 }
 
 fn log(stage: &mut Stage, accused: PeerId) -> (Deed, Message) {

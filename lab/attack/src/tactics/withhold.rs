@@ -102,7 +102,7 @@ impl Tactic for Withhold {
             if self.pace.take(stage.time()) {
                 stage.commit(
                     id,
-                    ("withhold: proof that it touted", Message::HaveProofs(vec![culprit.into()])),
+                    ("withhold: proof that it touted", Message::HaveProofs(vec![culprit])),
                 );
             }
         }

@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use patchswarm_trust::{PeerId, Proof, ShortIds};
+use patchswarm_trust::{PeerId, Proof};
 
 use super::{Case, Findings};
 use crate::Promise;
 use crate::life::Life;
 use crate::records::Proofs;
 use crate::spans::{NEVER, Span, Spans, Time};
-use crate::summary::{self, Expulsion, HeldPage};
+use crate::summary::{self, Expulsion};
 
 /// The key intervals in which a proof that a peer says it has verified must be written, for a
 /// stranger to verify.
@@ -22,8 +22,6 @@ const SYNC_INTERVALS: Time = 16;
 pub(super) struct Expulsions<'a> {
     life: &'a Life,
     culprits: BTreeMap<PeerId, File>,
-    /// A key that one of these lists gets a file only once the record names it.
-    pages: Vec<HeldPage>,
 }
 
 /// What a peer has recorded about one culprit.
@@ -47,41 +45,27 @@ pub(super) enum Standing {
 
 impl<'a> Expulsions<'a> {
     pub(super) fn new(life: &'a Life) -> Self {
-        Self { life, culprits: BTreeMap::new(), pages: Vec::new() }
+        Self { life, culprits: BTreeMap::new() }
     }
 
     /// A standing outlasts restarts. Only a later one, a wipe or a rollback ends it.
     pub(super) fn write(&mut self, time: Time, culprits: &[PeerId], standing: Standing) {
-        let life = self.life;
         for &culprit in culprits {
-            let file = self.file(culprit);
+            let file = self.culprits.entry(culprit).or_default();
             file.first.get_or_insert(time);
             let before = file.standing(time);
             if standing == Standing::Reprieved && before == Some(Standing::Suspended) {
                 file.reprieves.push(time);
             }
             if before != Some(standing) && before != Some(Standing::Expelled) {
-                file.writes.push((standing, life.keeps(time)));
+                file.writes.push((standing, self.life.keeps(time)));
             }
         }
     }
 
-    /// A page suspends every key that has one of its ids, and no standing yet.
-    pub(super) fn write_page(&mut self, time: Time, ids: &ShortIds) {
-        let page = HeldPage { ids: ids.clone(), time, kept: self.life.keeps(time) };
-        for range in ids.ranges() {
-            self.culprits.range_mut(range).for_each(|(key, file)| file.apply(key, &page));
-        }
-        self.pages.push(page);
-    }
-
-    fn file(&mut self, key: PeerId) -> &mut File {
-        self.culprits.entry(key).or_insert_with(|| File::from_pages(&key, &self.pages))
-    }
-
     pub(super) fn verify(&mut self, time: Time, culprit: PeerId) {
         let end = self.life.process_at(time).map_or(time, |process| process.span.until);
-        let file = self.file(culprit);
+        let file = self.culprits.entry(culprit).or_default();
         file.first.get_or_insert(time);
         file.verified.push(Span::new(time, end));
     }
@@ -92,7 +76,6 @@ impl<'a> Expulsions<'a> {
             match self.culprits.get_mut(culprit) {
                 Some(file) if file.standing(time) == Some(Standing::Expelled) => {
                     file.vouched.get_or_insert(time);
-                    out.conduct.vouched.push(*culprit);
                 }
                 _ => {
                     let what = format!("vouched for {} with no synced proof", culprit.short());
@@ -104,10 +87,7 @@ impl<'a> Expulsions<'a> {
 
     /// Finds a breach if the peer `did` something with one that it had shut out by `time`.
     pub(super) fn forbid(&self, out: &mut Findings, time: Time, peer: PeerId, did: &str) {
-        let file = match self.culprits.get(&peer) {
-            Some(file) => file,
-            None => &File::from_pages(&peer, &self.pages),
-        };
+        let Some(file) = self.culprits.get(&peer) else { return };
         if matches!(file.standing(time), Some(Standing::Suspended | Standing::Expelled))
             || file.verified.iter().any(|span| span.contains(time))
         {
@@ -153,25 +133,11 @@ impl<'a> Expulsions<'a> {
             all.insert(culprit.into(), expulsion);
         }
         out.conduct.expulsions = summary::Expulsions::new(all);
-        out.conduct.pages = self.pages;
         out.conduct.proofs = kept.union(&erased).map(|&culprit| culprit.into()).collect();
     }
 }
 
 impl File {
-    fn from_pages(key: &PeerId, pages: &[HeldPage]) -> Self {
-        let mut file = Self::default();
-        pages.iter().for_each(|page| file.apply(key, page));
-        file
-    }
-
-    fn apply(&mut self, key: &PeerId, page: &HeldPage) {
-        if page.ids.find(key).is_some() && self.standing(page.time).is_none() {
-            self.first.get_or_insert(page.time);
-            self.writes.push((Standing::Suspended, page.kept.clone()));
-        }
-    }
-
     fn standing(&self, time: Time) -> Option<Standing> {
         let on_disk = self.writes.iter().rfind(|(_, kept)| kept.contains(time));
         on_disk.map(|&(standing, _)| standing)

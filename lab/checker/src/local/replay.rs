@@ -99,7 +99,6 @@ impl Replay<'_> {
             Event::Verified { culprit } => self.expulsions.verify(time, culprit),
             Event::Listed { ref culprits } => self.expulsions.vouch(&mut self.out, time, culprits),
             Event::Suspended { ref culprits } => self.expulsions.write(time, culprits, Suspended),
-            Event::SuspendedByIds { ref culprits } => self.expulsions.write_page(time, culprits),
             Event::Reprieved { ref culprits } => self.expulsions.write(time, culprits, Reprieved),
             Event::TurnedAway { expelled } => {
                 let promise = if expelled { Promise::HonestStay } else { Promise::BansLapse };

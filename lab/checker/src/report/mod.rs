@@ -27,7 +27,7 @@ pub use waits::{Group, Quantiles, Waits};
 
 use crate::spans::seconds;
 use crate::summary::Keys;
-use crate::swarm::{Swarm, clocks, expulsion, innocence, keys, proofs, short_ids, withdrawal};
+use crate::swarm::{Swarm, clocks, expulsion, innocence, keys, proofs, withdrawal};
 use crate::violation::Breaches;
 use crate::{Summary, Violation};
 
@@ -152,19 +152,13 @@ pub struct Report {
 
 impl Report {
     /// Judges the promises that span peers, and adds the breaches that each machine found.
-    pub fn merge(
-        plan: &Plan,
-        bound: &Bound,
-        manifest: &Manifest,
-        mut summaries: Vec<Summary>,
-    ) -> Self {
+    pub fn merge(plan: &Plan, bound: &Bound, manifest: &Manifest, summaries: Vec<Summary>) -> Self {
+        let summaries = &summaries[..];
         let (mut breaches, mut all_keys) = (Breaches::default(), Keys::default());
-        for summary in &summaries {
+        for summary in summaries {
             breaches.merge(&summary.breaches);
             all_keys.merge(&summary.keys);
         }
-        short_ids::spell_out(&mut summaries, &mut breaches);
-        let summaries = &summaries[..];
         let (swarm, out) = (&Swarm::new(plan, summaries), &mut breaches);
         let time_error = Summary::time_error(summaries);
         swarm.judge_finishing(out);

@@ -11,7 +11,6 @@ pub(crate) mod keys;
 mod network;
 pub(crate) mod proofs;
 mod reach;
-pub(crate) mod short_ids;
 pub(crate) mod withdrawal;
 
 use std::collections::BTreeMap;

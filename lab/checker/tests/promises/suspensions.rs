@@ -3,9 +3,6 @@
 use patchswarm_protocol::Event;
 use patchswarm_scenario::PeerIndex;
 use patchswarm_scenario::timeline::{self, Bytes32};
-use patchswarm_trust::{PeerId, ShortIds};
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
 
 use crate::launch::{ANN, BOB, EVE, HONEST, Launch, ORIGIN, SEEDER, at, id};
 
@@ -241,43 +238,4 @@ fn a_peer_that_says_it_has_verified_a_proof_must_keep_it() {
         launch.kill(ANN, killed);
         launch.breaks(broken);
     }
-}
-
-fn page(keys: &[PeerId]) -> Event {
-    Event::SuspendedByIds { culprits: ShortIds::of(keys, &mut ChaCha8Rng::seed_from_u64(1)) }
-}
-
-/// Ann's record has a page with these keys' short ids, in place of Eve's name.
-fn by_short_ids(mut launch: Launch, time: f64, keys: &[PeerId]) -> Launch {
-    launch.unsay(ANN, |event| matches!(event, Event::Suspended { .. }));
-    launch.say(ANN, time, page(keys));
-    launch
-}
-
-#[test]
-fn a_short_id_needs_an_origin_s_word_and_must_fit_no_honest_key() {
-    by_short_ids(suspended(10), 2.0, &[id(EVE)]).breaks(&[]);
-    by_short_ids(suspended(10), 1.55, &[id(EVE)]).breaks(&["3b"]);
-    by_short_ids(suspended(10), 2.0, &[id(EVE), PeerId([9; 32])]).breaks(&["3b"]);
-    by_short_ids(suspended(10), 2.0, &[id(EVE), id(BOB)]).breaks(&["3a", "3b"]);
-}
-
-#[test]
-fn a_short_id_forbids_dealings_and_obliges_to_fetch_as_a_name_does() {
-    let mut launch = by_short_ids(suspended(10), 2.0, &[id(EVE)]);
-    launch.say(ANN, 5.0, Event::Linked { peer: id(EVE) });
-    launch.breaks(&["4b"]);
-
-    let mut launch = by_short_ids(suspended(10), 2.0, &[id(EVE)]);
-    call(&mut launch, ANN, 4.0);
-    launch.breaks(&["3b"]);
-}
-
-#[test]
-fn a_short_id_must_lapse_and_its_page_does_not_undo_that() {
-    let mut launch = by_short_ids(stranded(), 2.0, &[id(EVE)]);
-    launch.breaks(&["3b"]);
-    reprieve(&mut launch, 19.5);
-    launch.say(ANN, 21.0, page(&[id(EVE)]));
-    launch.breaks(&[]);
 }

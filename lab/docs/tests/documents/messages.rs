@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use patchswarm_protocol::wire::{CloseReason, Message, Request};
-use patchswarm_trust::{Change, CulpritId, Disclosed, Grant, NonceStep, Review, Scope};
+use patchswarm_trust::{Change, Disclosed, NonceStep, Review, Scope};
 use serde_reflection::{ContainerFormat, Format, Named, Registry, Tracer, VariantFormat};
 
 use crate::markdown::{Cell, Page};
@@ -18,8 +18,7 @@ fn trace() -> (Registry, Vec<Message>) {
     let mut tracer = Tracer::new(Default::default());
     // The tracer tries every variant only of an enum that it is given by itself.
     tracer.trace_simple_type::<CloseReason>().unwrap();
-    tracer.trace_simple_type::<Grant>().unwrap();
-    tracer.trace_simple_type::<CulpritId>().unwrap();
+    tracer.trace_simple_type::<patchswarm_trust::Grant>().unwrap();
     tracer.trace_simple_type::<SocketAddr>().unwrap();
     tracer.trace_simple_type::<NonceStep>().unwrap();
     tracer.trace_simple_type::<Change>().unwrap();

@@ -23,11 +23,6 @@ impl Host {
             Event::Suspended { culprits } => {
                 self.audit.suspended(now_us, culprits.iter().map(|culprit| Bytes32(culprit.0)));
             }
-            Event::Listed { culprits } => self.launch.listed.add(culprits),
-            Event::SuspendedByIds { culprits } => {
-                let keys = self.launch.listed.keys_of(culprits);
-                self.audit.suspended(now_us, keys.iter().map(|culprit| Bytes32(culprit.0)));
-            }
             Event::Expelled { culprit } => self.audit.proved(Bytes32(culprit.0)),
             _ => {}
         }

@@ -1,7 +1,6 @@
 """Promise 3: nobody honest is shut out, and every expulsion has its proof."""
 
 from .history import stretches
-from .maths import short_id
 
 
 def proofs(h):
@@ -21,23 +20,13 @@ def proofs(h):
             h.check("K3", entry["code"] == 0 and culprit in entry["out"], None, entry["t"], "`evidence verify` refuses a true proof")
 
 
-def spelled_out(h, node, line):
-    """A page of short ids as a `suspended` event, with every key of the launch that fits one."""
-    salt, joined = bytes(line["culprits"]["salt"]), bytes(line["culprits"]["ids"])
-    ids = {joined[at : at + 8] for at in range(0, len(joined), 8)}
-    fitting = {key: it for key in h.owner if (it := short_id(bytes.fromhex(key), salt)) in ids}
-    h.check("3b", ids == set(fitting.values()), node, line["t"], "it suspended a short id that fits nobody")
-    return {"event": "suspended", "culprits": list(fitting)}
-
-
 def who_is_shut_out(h, run):
     """Fills in the node's `shut` and `proved`. What is only `verified` is not on disk yet, and may end with the run."""
     node = run.node
     run.verified = {line["culprit"]: line["t"] for line in reversed(run.recorded("verified"))}
     for key, t in run.verified.items():
         h.check("3a", not h.is_innocent(key, t), node, t, "it shut out an honest peer", key[:8])
-    pages = [(it["t"], spelled_out(h, node, it)) for it in run.recorded("suspended_by_ids")]
-    for t, event in run.said("suspended", "expelled") + [(it["t"], it) for it in run.recorded("suspended", "expelled")] + pages:
+    for t, event in run.said("suspended", "expelled") + [(it["t"], it) for it in run.recorded("suspended", "expelled")]:
         for key in event["culprits"] if event["event"] == "suspended" else [event["culprit"]]:
             h.check("3a", not h.is_innocent(key, t), node, t, "it shut out an honest peer", key[:8])
             node.shut[key].append(t)

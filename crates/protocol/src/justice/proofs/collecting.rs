@@ -6,7 +6,7 @@
 //! A few new proofs cannot wait for that, since so few disks hold them. They are collected eagerly.
 //! A request is only a wish: nothing is owed or searched for on its account.
 
-use patchswarm_trust::CulpritId;
+use patchswarm_trust::PeerId;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -43,7 +43,7 @@ pub(super) struct Collection {
     lacked: Lacked,
     ask_at: Time,
     /// The neighbour that we last asked, and the last proof that we named to it.
-    asked: Option<(LinkId, CulpritId)>,
+    asked: Option<(LinkId, PeerId)>,
     /// That proof has come.
     is_answered: bool,
     /// Requests in a row that have not been answered, counted from the last to a nearer neighbour.
@@ -55,7 +55,7 @@ pub(super) struct Collection {
 
 impl Collection {
     /// The newest go first: theirs are the proofs that few disks hold yet.
-    pub(super) fn listed(&mut self, cx: &Context, names: &[CulpritId]) {
+    pub(super) fn listed(&mut self, cx: &Context, names: &[PeerId]) {
         self.eager_until = cx.now + cx.interval * EAGER_INTERVALS;
         if self.lacked.len() == 0 || self.is_eager(cx) {
             self.ask_at = cx.now;
@@ -69,9 +69,9 @@ impl Collection {
     }
 
     /// Only a new proof counts, or a neighbour could use up the share by repeating one.
-    pub(super) fn received(&mut self, cx: &Context, link: LinkId, names: &[CulpritId]) {
+    pub(super) fn received(&mut self, cx: &Context, link: LinkId, culprit: PeerId) {
         self.downlink.charge(cx);
-        self.is_answered |= self.asked.is_some_and(|it| it.0 == link && names.contains(&it.1));
+        self.is_answered |= self.asked == Some((link, culprit));
     }
 }
 
@@ -103,7 +103,7 @@ impl Proofs {
         while names.len() < room.min(WISHES_MAX)
             && let Some(name) = lacked.pop_due(cx)
         {
-            if culprits.proven_key(&name).is_none() {
+            if !culprits.is_proven(&name) {
                 // It may be on its way for an interval, but hardly ever is.
                 lacked.push_back(cx, name, cx.now + cx.interval / if is_eager { 4 } else { 1 });
                 names.extend((!self.wanted.contains_key(&name)).then_some(name));

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use patchswarm_trust::{CulpritId, PeerId};
+use patchswarm_trust::PeerId;
 
 use super::Proofs;
 use super::collecting::WISHES_MAX;
@@ -84,13 +84,14 @@ impl Proofs {
         &mut self,
         cx: &mut Context,
         link: LinkId,
-        names: &[CulpritId],
+        names: &[PeerId],
         culprits: &Culprits,
         (blocks, is_uplink_busy): (u32, bool),
     ) {
         let collectors = &mut self.collectors;
         collectors.uplink.set_carried(cx, blocks);
-        let mut held: VecDeque<_> = names.iter().filter_map(|it| culprits.proven_key(it)).collect();
+        let mut held: VecDeque<_> =
+            names.iter().copied().filter(|it| culprits.is_proven(it)).collect();
         let is_idle =
             !is_uplink_busy && self.to_send.is_empty() && cx.now >= collectors.needed_until;
         // The last proof has crossed, so the next makes no queue on however slow a line.

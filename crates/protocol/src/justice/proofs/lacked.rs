@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use patchswarm_trust::CulpritId;
+use patchswarm_trust::PeerId;
 
 use crate::Time;
 use crate::context::Context;
@@ -26,7 +26,7 @@ impl Lacked {
     }
 
     /// It is due at once.
-    pub(super) fn push_front(&mut self, cx: &Context, name: CulpritId) {
+    pub(super) fn push_front(&mut self, cx: &Context, name: PeerId) {
         digits(cx.register.number(name)).rev().for_each(|it| self.numbers.push_front(it));
         self.len += 1;
         match self.batches.front_mut() {
@@ -35,7 +35,7 @@ impl Lacked {
         }
     }
 
-    pub(super) fn push_back(&mut self, cx: &Context, name: CulpritId, due_at: Time) {
+    pub(super) fn push_back(&mut self, cx: &Context, name: PeerId, due_at: Time) {
         self.numbers.extend(digits(cx.register.number(name)));
         self.len += 1;
         match self.batches.back_mut() {
@@ -45,7 +45,7 @@ impl Lacked {
     }
 
     /// The first, if it is due.
-    pub(super) fn pop_due(&mut self, cx: &Context) -> Option<CulpritId> {
+    pub(super) fn pop_due(&mut self, cx: &Context) -> Option<PeerId> {
         let (_, count) = self.batches.front_mut().filter(|(due, _)| *due <= cx.now)?;
         *count -= 1;
         if *count == 0 {

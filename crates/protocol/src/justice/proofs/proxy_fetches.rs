@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use patchswarm_trust::CulpritId;
+use patchswarm_trust::PeerId;
 
 use super::WAITING_MAX;
 use crate::context::Context;
@@ -21,15 +21,15 @@ const OVERDUE_MAX: usize = 32;
 #[derive(Default)]
 pub(super) struct ProxyFetches {
     /// None of these queues is empty.
-    waiting: BTreeMap<LinkId, VecDeque<CulpritId>>,
+    waiting: BTreeMap<LinkId, VecDeque<PeerId>>,
     turns: VecDeque<LinkId>,
-    running: BTreeMap<CulpritId, Time>,
+    running: BTreeMap<PeerId, Time>,
     /// Oldest first.
-    overdue: Vec<CulpritId>,
+    overdue: Vec<PeerId>,
 }
 
 impl ProxyFetches {
-    pub(super) fn add(&mut self, link: LinkId, names: &[CulpritId]) {
+    pub(super) fn add(&mut self, link: LinkId, names: &[PeerId]) {
         let queue = self.waiting.entry(link).or_insert_with(|| {
             self.turns.push_back(link);
             VecDeque::new()
@@ -45,14 +45,14 @@ impl ProxyFetches {
     }
 
     /// The proof has come, or we now want it ourselves.
-    pub(super) fn done(&mut self, culprit: &CulpritId) {
+    pub(super) fn done(&mut self, culprit: &PeerId) {
         self.running.remove(culprit);
         self.overdue.retain(|other| other != culprit);
     }
 
     /// A proof that does not come may be lost, and must not keep its place. The last came at `got_at`.
     /// Returns those that are to be looked for no longer.
-    pub(super) fn tick(&mut self, cx: &Context, got_at: Time) -> Vec<CulpritId> {
+    pub(super) fn tick(&mut self, cx: &Context, got_at: Time) -> Vec<PeerId> {
         let late = self.running.extract_if(.., |_, &mut since| {
             cx.now - since >= cx.interval || cx.now - since.max(got_at) >= cx.interval / 4
         });
@@ -61,11 +61,7 @@ impl ProxyFetches {
     }
 
     /// Returns the proofs to hurry for now, of those that `need` it.
-    pub(super) fn start(
-        &mut self,
-        cx: &Context,
-        need: impl Fn(&CulpritId) -> bool,
-    ) -> Vec<CulpritId> {
+    pub(super) fn start(&mut self, cx: &Context, need: impl Fn(&PeerId) -> bool) -> Vec<PeerId> {
         let most = if cx.is_source() { RUNNING_MAX.1 } else { RUNNING_MAX.0 };
         let mut started = Vec::new();
         while self.running.len() < most

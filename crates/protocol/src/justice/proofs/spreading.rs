@@ -1,6 +1,6 @@
 //! Passing on a new proof, or word of it, until a log lists its culprit.
 
-use patchswarm_trust::{CulpritId, PeerId};
+use patchswarm_trust::PeerId;
 
 use super::{BACKLOG, PUSHES_PER_INTERVAL, Proofs};
 use crate::context::Context;
@@ -33,21 +33,20 @@ impl Proofs {
         culprits: &Culprits,
         routes: &Routes,
     ) {
-        let name = CulpritId::Key(culprit);
         let is_listed = culprits.is_listed(&culprit);
         for (&link, neighbour) in self.links.iter_mut().filter(|_| !is_listed) {
             // We have not answered its request, so it would take no notice of an offer.
-            if neighbour.waits_for.remove(&name) && Some(link) != from {
+            if neighbour.waits_for.remove(&culprit) && Some(link) != from {
                 neighbour.queued += 1;
                 self.to_send.push_front((link, culprit));
                 informed.push(link);
             }
         }
-        self.obtained(cx, &culprits.names_of(culprit), from);
+        self.obtained(cx, culprit, from);
         if is_listed {
             return;
         }
-        informed.extend(self.fetcher.candidates(&name).into_iter().chain(from));
+        informed.extend(self.fetcher.candidates(&culprit).into_iter().chain(from));
         let mut parents = parents(cx, routes);
         // One that has come from a parent is on its way already.
         let has_come_down = cx.role != Role::Origin && from.is_some_and(|it| parents.contains(&it));
@@ -56,7 +55,7 @@ impl Proofs {
         let pushes = !parents.is_empty() && self.pace.pushes.take(cx.now, most, cx.interval);
         for &link in &parents {
             match self.links.get_mut(&link) {
-                Some(neighbour) if !pushes => neighbour.news.push(culprit.into()),
+                Some(neighbour) if !pushes => neighbour.news.push(culprit),
                 _ => cx.outputs.push_back(Output::SendUrgentProof(link, culprit)),
             }
         }
@@ -68,29 +67,17 @@ impl Proofs {
         }
     }
 
-    /// We now have the proof that goes by these `names`, and offer it to those who wait for it.
-    pub(crate) fn obtained(&mut self, cx: &Context, names: &[CulpritId], from: Option<LinkId>) {
-        if let Some(link) = from.filter(|_| !names.is_empty()) {
-            self.collection.received(cx, link, names);
+    /// We now have this proof, and offer it to those who wait for it.
+    fn obtained(&mut self, cx: &Context, culprit: PeerId, from: Option<LinkId>) {
+        if let Some(link) = from {
+            self.collection.received(cx, link, culprit);
         }
-        for name in names {
-            self.wanted.remove(name);
-            self.proxy_fetches.done(name);
-            (self.got_at, self.has_news) = (cx.now, true);
-            for (&link, neighbour) in &mut self.links {
-                let waits = neighbour.waits_for.remove(name) && Some(link) != from;
-                neighbour.news.extend(waits.then_some(*name));
-            }
-        }
-    }
-
-    /// A page shows that these ids name proofs that we have. Some may have been asked for before it came.
-    pub(crate) fn identified(&mut self, proven: &[(CulpritId, PeerId)]) {
-        for (&link, neighbour) in self.links.iter_mut().filter(|it| !it.1.waits_for.is_empty()) {
-            for &(_, culprit) in proven.iter().filter(|it| neighbour.waits_for.remove(&it.0)) {
-                neighbour.queued += 1;
-                self.to_send.push_back((link, culprit));
-            }
+        self.wanted.remove(&culprit);
+        self.proxy_fetches.done(&culprit);
+        (self.got_at, self.has_news) = (cx.now, true);
+        for (&link, neighbour) in &mut self.links {
+            let waits = neighbour.waits_for.remove(&culprit) && Some(link) != from;
+            neighbour.news.extend(waits.then_some(culprit));
         }
     }
 
@@ -99,19 +86,19 @@ impl Proofs {
         self.announced.push(culprit);
         self.has_news = true;
         let others = self.links.iter_mut().filter(|(link, _)| !informed.contains(link));
-        others.for_each(|(_, neighbour)| neighbour.news.push(culprit.into()));
+        others.for_each(|(_, neighbour)| neighbour.news.push(culprit));
     }
 
     /// Names a culprit once, and to those alone who are linked now. No log will list it.
     pub(crate) fn tell_all(&mut self, culprit: PeerId, but: Option<LinkId>) {
         let others = self.links.iter_mut().filter(|(link, _)| Some(**link) != but);
-        others.for_each(|(_, neighbour)| neighbour.news.push(culprit.into()));
+        others.for_each(|(_, neighbour)| neighbour.news.push(culprit));
         self.has_news = true;
     }
 
     pub(crate) fn tell(&mut self, link: LinkId, culprits: impl Iterator<Item = PeerId>) {
         let Some(neighbour) = self.links.get_mut(&link) else { return };
-        neighbour.news.extend(culprits.map(CulpritId::Key));
+        neighbour.news.extend(culprits);
         self.has_news |= !neighbour.news.is_empty();
     }
 
@@ -119,9 +106,7 @@ impl Proofs {
         let Some(neighbour) = self.links.get_mut(&link) else { return };
         let backlog =
             self.announced[..neighbour.backlog].iter().rev().inspect(|_| neighbour.backlog -= 1);
-        neighbour.news.extend(
-            backlog.filter(|it| !culprits.is_listed(it)).take(count).map(|&it| CulpritId::Key(it)),
-        );
+        neighbour.news.extend(backlog.filter(|it| !culprits.is_listed(it)).take(count));
         self.has_news |= !neighbour.news.is_empty();
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use patchswarm_coding::{Coefficients, Span, encode};
 use patchswarm_protocol::wire::{Message, Suspect};
 use patchswarm_trust::{
-    Block, Chain, CulpritId, Disclosed, Excerpt, Grounds, Identity, Layout, MacKey, Manifest,
-    Origin, PeerId, Proof, SignedHeader, Sketch, TagPage, Terms, Ticket,
+    Block, Chain, Disclosed, Excerpt, Grounds, Identity, Layout, MacKey, Manifest, Origin, PeerId,
+    Proof, SignedHeader, Sketch, TagPage, Terms, Ticket,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -202,13 +202,4 @@ impl Launch {
     pub(crate) fn page(&self, key: &MacKey, generation: u32, bytes: &[u8]) -> TagPage {
         TagPage::issue(&self.manifest, &identity(ORIGIN), key, generation, bytes).signed().clone()
     }
-}
-
-/// As messages about proofs have them.
-pub(crate) fn named(keys: impl IntoIterator<Item = PeerId>) -> Vec<CulpritId> {
-    keys.into_iter().map(CulpritId::Key).collect()
-}
-
-pub(crate) fn keys_in(names: &[CulpritId]) -> Vec<PeerId> {
-    names.iter().map(|name| name.key().expect("no short id was listed")).collect()
 }

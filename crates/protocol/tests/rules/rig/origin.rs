@@ -2,9 +2,7 @@
 //! script likes, and as late.
 
 use patchswarm_protocol::wire::{Message, StampReply};
-use patchswarm_trust::{
-    Digest, LOG_PAGE_LEN, LogId, LogPart, MacKey, NoncePath, PeerId, ShortIds, ShortPage, Stamp,
-};
+use patchswarm_trust::{Digest, LOG_PAGE_LEN, LogId, LogPart, MacKey, NoncePath, Stamp};
 
 use super::{Flaw, INTERVAL, Name, ORIGIN, Rig, id, identity};
 
@@ -97,13 +95,6 @@ impl Rig {
             from = end;
         }
         parts
-    }
-
-    /// This page of the scripted origin's other log, which lists these keys by short ids.
-    pub(crate) fn sign_short(&mut self, page: u32, culprits: &[PeerId]) -> ShortPage {
-        self.referee.guilty.extend(culprits);
-        let (log, ids) = (LogId { run: [9; 8], ..LOG }, ShortIds::of(culprits, &mut self.rng));
-        ShortPage::issue(&self.launch.manifest, &identity(ORIGIN), (log, page), ids)
     }
 
     /// The same, and this neighbour delivers them.

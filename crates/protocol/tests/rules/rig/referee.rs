@@ -43,11 +43,6 @@ impl Referee {
                 let guilty = culprits.iter().all(|culprit| self.guilty.contains(culprit));
                 assert!(guilty, "an honest peer was suspended");
             }
-            Event::SuspendedByIds { culprits } => {
-                let near = culprits.ranges().flat_map(|range| self.guilty.range(range));
-                let guilty = BTreeSet::from_iter(near.filter_map(|key| culprits.find(key)));
-                assert!(culprits.iter().eq(guilty), "an id that is no culprit's was suspended");
-            }
             Event::Unlinked { banned_ms, .. } => {
                 assert!(u128::from(*banned_ms) <= 16 * INTERVAL.as_millis(), "a ban is too long");
             }
