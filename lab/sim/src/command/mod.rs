@@ -61,6 +61,9 @@ pub struct SimArgs {
     #[arg(long, value_name = "COUNT", default_value_t = 1, conflicts_with = "scenario")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..))]
     salts: u8,
+    /// End the launch at this second, to look at its start. Players who have not finished then break 5a
+    #[arg(long, value_name = "SECONDS", conflicts_with = "random", value_parser = seconds)]
+    until: Option<f64>,
     /// [default: messages for up to 2,000 peers, else flows]
     #[arg(long, conflicts_with = "random")]
     engine: Option<Engine>,
@@ -119,6 +122,7 @@ impl SimArgs {
     fn run_file(&self, path: &Path) -> Result<bool> {
         let mut scenario = Scenario::load(path)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
+        scenario.deadline_s = scenario.deadline_s.min(self.until.unwrap_or(f64::MAX));
         if self.no_attacks {
             scenario = scenario.without_attacks();
         }
@@ -176,6 +180,10 @@ impl SimArgs {
         println!("Report: {}", page.write_beside(path)?.display());
         Ok(())
     }
+}
+
+fn seconds(text: &str) -> Result<f64> {
+    text.parse().ok().filter(|&it| it > 0.0).context("give a number of seconds above 0")
 }
 
 fn read_waits(path: &Path, scenario: &Scenario) -> Result<Waits> {
