@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use super::{
     datagram::{Body, Datagram, Refusal},
-    steps::{Calls, Repeats, Step},
+    steps::{Calls, Repeats},
     tls::{Agreement, Identity, Session},
 };
 use crate::cookies::Cookie;
@@ -78,7 +78,7 @@ impl Caller {
         Ok(self.calls.take(now).map(|(step, count)| {
             let body = Body::Call(self.cookie.unwrap_or_default(), &self.hello);
             let call = Datagram { call: self.call, count, body };
-            if step == Step::UnprovedCall { call.encode_padded() } else { call.encode() }
+            if self.calls.is_padded(step) { call.encode_padded() } else { call.encode() }
         }))
     }
 

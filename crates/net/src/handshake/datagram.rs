@@ -27,7 +27,7 @@ const FINISH: u8 = 3;
 const REFUSAL: u8 = 4;
 
 /// By UDP, each end pads one datagram to this. So no link opens on a path that cannot carry its
-/// smallest packets, and the answer to a forged call is a small part of the call.
+/// smallest packets.
 pub const PADDED_LEN: usize = 1200;
 
 /// One datagram of a handshake.

@@ -16,13 +16,18 @@ const FIRST_PAUSE: Duration = Duration::from_millis(400);
 const PAUSE_MIN: Duration = Duration::from_millis(200);
 /// A callee that sends new cookies without end gets only so many calls for them.
 const CALLS_MAX: usize = 12;
+/// And by UDP only so many that are padded, as does one that ignores its own cookie.
+const PADDED_CALLS_MAX: u8 = 4;
 
 /// A datagram of a handshake that succeeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    /// A call by UDP that has no cookie yet.
+    /// A call by UDP that has no cookie yet. It is short, since most such calls go to dead addresses.
     UnprovedCall,
-    /// The answer to that.
+    /// The first repeat of that. Only a padded call is answered by a callee of another version, or by
+    /// one whose limit on uploads is spent on forged calls.
+    PaddedUnprovedCall,
+    /// The answer to either.
     Cookie,
     /// A call with its cookie, or by TCP.
     Call,
@@ -34,7 +39,9 @@ pub enum Step {
 
 /// The times of one handshake's calls.
 pub struct Calls<T> {
+    by_udp: bool,
     is_proved: bool,
+    padded: u8,
     /// When each call was sent, by its count.
     sent_at: Vec<T>,
     round_trip: Option<Duration>,
@@ -53,10 +60,10 @@ impl Step {
     /// The datagram's length, in a swarm whose name has the usual 45 bytes.
     pub const fn datagram_len(self, by_udp: bool) -> usize {
         match self {
-            Self::UnprovedCall => PADDED_LEN,
+            Self::PaddedUnprovedCall => PADDED_LEN,
+            Self::Call | Self::Answer if by_udp => PADDED_LEN,
+            Self::UnprovedCall | Self::Call => 264,
             Self::Cookie => 24,
-            Self::Call => 264,
-            Self::Answer if by_udp => PADDED_LEN,
             Self::Answer => 421,
             Self::Finish => 211,
         }
@@ -67,7 +74,14 @@ impl<T: Reading> Calls<T> {
     /// The first is due at once.
     pub fn new(by_udp: bool, now: T) -> Self {
         let repeats = Repeats::new(None, now + HANDSHAKE_MAX, now);
-        Self { is_proved: !by_udp, sent_at: Vec::new(), round_trip: None, repeats }
+        Self {
+            by_udp,
+            is_proved: !by_udp,
+            padded: 0,
+            sent_at: Vec::new(),
+            round_trip: None,
+            repeats,
+        }
     }
 
     /// When the next call is due, or the handshake is over.
@@ -84,8 +98,20 @@ impl<T: Reading> Calls<T> {
     pub fn take(&mut self, now: T) -> Option<(Step, u8)> {
         self.repeats.take(now).filter(|()| self.sent_at.len() < CALLS_MAX)?;
         let count = self.sent_at.len() as u8;
+        let step = match count {
+            _ if self.is_proved => Step::Call,
+            1 => Step::PaddedUnprovedCall,
+            _ => Step::UnprovedCall,
+        };
+        if self.is_padded(step) {
+            self.padded = Some(self.padded + 1).filter(|&it| it <= PADDED_CALLS_MAX)?;
+        }
         self.sent_at.push(now);
-        Some((if self.is_proved { Step::Call } else { Step::UnprovedCall }, count))
+        Some((step, count))
+    }
+
+    pub(super) fn is_padded(&self, step: Step) -> bool {
+        step.datagram_len(self.by_udp) == PADDED_LEN
     }
 
     /// The round trip that a reply to this call shows. `None` if no such call was sent.

@@ -57,8 +57,22 @@ fn any_two_datagrams_may_be_lost() {
 
 #[test]
 fn a_caller_that_nobody_answers_gives_up_after_five_calls() {
-    let Outcome { caller, sent, .. } = honest(50, |_| None);
-    assert_eq!((caller.err(), sent[0]), (Some(Failure::Unanswered), 5 * PADDED_LEN));
+    let mut lens = Vec::new();
+    let outcome = honest(50, |bytes| {
+        lens.push(bytes.len());
+        None
+    });
+    assert_eq!(outcome.caller.err(), Some(Failure::Unanswered));
+    assert_eq!(lens, [264, PADDED_LEN, 264, 264, 264]);
+}
+
+#[test]
+fn no_link_opens_on_a_path_that_drops_the_callers_long_datagrams() {
+    let outcome = honest(50, |bytes| {
+        let is_call = matches!(Datagram::decode(&bytes)?.body, Body::Call(..));
+        (!is_call || bytes.len() < PADDED_LEN).then_some(bytes)
+    });
+    assert!(outcome.caller.err() == Some(Failure::Unanswered) && outcome.callee.is_none());
 }
 
 #[test]

@@ -110,7 +110,7 @@ impl Net {
         if !self.holds_key(&call.callee) || (self.shuns(from, now) && call.relay.is_none()) {
             return;
         }
-        if let (Step::UnprovedCall, count) = call.step {
+        if let (Step::UnprovedCall | Step::PaddedUnprovedCall, count) = call.step {
             let cookie = Body::OnLink(call.callers_link, Ack::default(), Signal::Cookie(count));
             self.set_home_of(from, None);
             self.transmit(from, cookie, wire_len(Step::Cookie, false), 0, now);
