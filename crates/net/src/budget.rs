@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use patchswarm_pacing::{Bucket, Sample, Uplink};
+use patchswarm_pacing::{Bucket, HandshakeRoom, Sample, Uplink};
 
 use crate::{
     Lane,
@@ -36,6 +36,7 @@ pub const HANDSHAKE_BYTES: f64 = 2_700.0;
 pub(crate) struct Budget {
     estimator: Uplink,
     bucket: Bucket<Instant>,
+    handshakes: HandshakeRoom<Instant>,
     /// When the budget was last brought up to date, and the bytes a second since.
     now: Instant,
     rate: f64,
@@ -50,7 +51,17 @@ impl Budget {
     pub(crate) fn new(now: Instant) -> Self {
         let estimator = Uplink::default();
         let (bucket, rate) = (Bucket::new(now), estimator.rate());
-        Self { estimator, bucket, now, rate, prepaid: 0, draining_until: None, epoch: now }
+        let handshakes = HandshakeRoom::new(now);
+        Self {
+            estimator,
+            bucket,
+            handshakes,
+            now,
+            rate,
+            prepaid: 0,
+            draining_until: None,
+            epoch: now,
+        }
     }
 
     /// A limit holds from `now`: time that was saved up before it cannot be spent under it.
@@ -129,14 +140,10 @@ impl Budget {
         Duration::from_secs_f64(HANDSHAKE_BYTES / self.estimator.speed())
     }
 
-    /// Makes room for a handshake, or says how long until there is some. A handshake's datagrams are not
-    /// paced, so it starts only when Control could still follow it. Otherwise a peer whose
-    /// messages are late dials more, and none ever leaves again.
-    pub(crate) fn begin_handshake(&mut self) -> Result<(), Duration> {
-        let wait = self.bucket.debt(self.now).saturating_sub(CONTROL_OVERDRAFT);
-        if !wait.is_zero() {
-            return Err(wait);
-        }
+    /// Makes room for a handshake, or says how long until there is some.
+    pub(crate) fn begin_handshake(&mut self, is_repeat: bool) -> Result<(), Duration> {
+        let (time, debt) = (self.handshake_time(), self.bucket.debt(self.now));
+        self.handshakes.begin((time, is_repeat), (debt, CONTROL_OVERDRAFT), self.now)?;
         // Half in advance, which is the first packet. The meter finds the rest.
         self.pay(HANDSHAKE_BYTES as usize / 2);
         Ok(())
@@ -249,12 +256,34 @@ mod tests {
         for _ in 0..1_000 {
             now += Duration::from_millis(10);
             uplink.advance(0, 0, now);
-            let dialled = uplink.begin_handshake().is_ok();
+            let dialled = uplink.begin_handshake(false).is_ok();
             dials += usize::from(dialled);
             uplink.advance(usize::from(dialled) * HANDSHAKE_BYTES as usize, 0, now);
             assert_eq!(uplink.wait(Lane::Control, now), Duration::ZERO);
         }
         assert!(dials > 50, "{dials}");
+    }
+
+    #[test]
+    fn ceaseless_control_and_ceaseless_dialling_share_the_line() {
+        let mut now = Instant::now();
+        let (mut uplink, mut control, mut handshakes) = (Budget::new(now), 0, 0);
+        uplink.set_limit(Some(480_000), now);
+        for _ in 0..1_000 {
+            now += Duration::from_millis(10);
+            uplink.advance(0, 0, now);
+            while uplink.wait(Lane::Control, now).is_zero() {
+                uplink.pay(1_200);
+                uplink.advance(1_200, 0, now);
+                control += 1_200;
+            }
+            assert!(uplink.begin_handshake(true).is_err());
+            if uplink.begin_handshake(false).is_ok() {
+                uplink.advance(HANDSHAKE_BYTES as usize, 0, now);
+                handshakes += HANDSHAKE_BYTES as usize;
+            }
+        }
+        assert!(control > 400_000 && handshakes > 120_000, "{control} and {handshakes}");
     }
 
     #[test]

@@ -344,9 +344,13 @@ impl Pacer {
     }
 
     /// See [`Budget::begin_handshake`].
-    pub(crate) fn begin_handshake(&mut self, now: Instant) -> Result<(), Duration> {
+    pub(crate) fn begin_handshake(
+        &mut self,
+        is_repeat: bool,
+        now: Instant,
+    ) -> Result<(), Duration> {
         self.advance_budget(now);
-        self.budget.begin_handshake()
+        self.budget.begin_handshake(is_repeat)
     }
 
     /// Whether answering another caller would keep Control from the links that we have.

@@ -1,4 +1,4 @@
-//! The part of an uplink that callers' handshakes may take while blocks wait for it.
+//! The part of an uplink that handshakes may take while other things wait for it.
 //!
 //! Handshakes go ahead of all blocks, and a caller's key is known only afterwards. So without a
 //! limit, anyone who calls often enough would stop a slow peer from serving at all.
@@ -17,6 +17,13 @@ const SAVED: u32 = 16;
 const SAVED_AT_SOURCE: Duration = Duration::from_secs(2);
 /// One address then gets one part in so many of the callers' part.
 const ADDRESS_PARTS: u32 = 4;
+
+/// While control messages keep an uplink full, handshakes still get one part in so many of it.
+const PARTS_BESIDE_CONTROL: u32 = 4;
+
+/// That part is for our own dials, and for addresses that we have not answered for this long. Culprits
+/// who return under new keys would otherwise take it, and bring yet more control messages.
+pub const CALLER_REMEMBERED: Duration = Duration::from_secs(30);
 
 /// What one handshake costs, and how much of that callers may owe.
 #[derive(Clone, Copy)]
@@ -53,6 +60,41 @@ impl HandshakePrice {
         }
         self.charge(all, now);
         true
+    }
+}
+
+/// When an uplink has room to begin a handshake, whose datagrams are not paced.
+///
+/// With too much room, a peer whose messages are late dials more, and none ever leaves again. With
+/// none while control messages fill the line, it could never link to whoever would relieve it.
+pub struct HandshakeRoom<T> {
+    turn_at: T,
+}
+
+impl<T: Reading> HandshakeRoom<T> {
+    /// The first has its turn at once.
+    pub fn new(now: T) -> Self {
+        Self { turn_at: now }
+    }
+
+    /// Begins one that takes this `time`, or says how long it must wait. The uplink is so far in `debt`,
+    /// and control messages can follow any handshake that begins within the `overdraft`. Beyond that, one
+    /// that `is_repeat` gets no room: see [`CALLER_REMEMBERED`].
+    pub fn begin(
+        &mut self,
+        (time, is_repeat): (Duration, bool),
+        (debt, overdraft): (Duration, Duration),
+        now: T,
+    ) -> Result<(), Duration> {
+        let beyond_control = debt.saturating_sub((overdraft + time) * 2);
+        let for_turn = (self.turn_at.max(now) - now).max(beyond_control);
+        let wait =
+            debt.saturating_sub(overdraft).min(if is_repeat { Duration::MAX } else { for_turn });
+        if !wait.is_zero() {
+            return Err(wait);
+        }
+        self.turn_at = now + time * PARTS_BESIDE_CONTROL;
+        Ok(())
     }
 }
 

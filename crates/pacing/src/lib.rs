@@ -29,7 +29,7 @@ mod window;
 pub use baseline::Baseline;
 pub use bucket::Bucket;
 pub use downlink::{Cap, Downlink};
-pub use handshakes::{HandshakePrice, Reading};
+pub use handshakes::{CALLER_REMEMBERED, HandshakePrice, HandshakeRoom, Reading};
 pub use scheduler::{Lane, Scheduler, Sent};
 pub use slim_map::SlimMap;
 pub use uplink::{Loss, QUEUE_TARGET, Sample, Uplink};

@@ -2,11 +2,13 @@
 
 use std::{
     collections::HashMap,
+    num::NonZeroUsize,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
-use patchswarm_pacing::HandshakePrice;
+use lru::LruCache;
+use patchswarm_pacing::{CALLER_REMEMBERED, HandshakePrice};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
@@ -31,6 +33,9 @@ const ANSWER_GAP: Duration = Duration::from_millis(1);
 /// No caller waits longer for its turn, since it gives up after [`HANDSHAKE_MAX`].
 const TURN_WAIT_MAX: Duration = Duration::from_secs(2);
 
+/// Addresses whose last answer we remember. A line that control can fill answers fewer in that time.
+const REMEMBERED_MAX: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+
 /// Takes every handshake's datagram that arrives.
 pub(crate) struct Door {
     host: Arc<Host>,
@@ -46,6 +51,7 @@ struct State {
     /// There is a task for each, which sleeps until a turn is due and then answers whichever is next.
     waiting: Turns<Source, Waiting>,
     free_at: Instant,
+    answered_at: LruCache<Source, Instant>,
 }
 
 /// A call that waits for its answer.
@@ -71,7 +77,8 @@ impl Door {
         let now = Instant::now();
         let callers = Callers::new(host.config.links_max, host.extras.clone(), now);
         let (calls, waiting) = Default::default();
-        let state = Mutex::new(State { callers, calls, waiting, free_at: now });
+        let answered_at = LruCache::sparse(REMEMBERED_MAX);
+        let state = Mutex::new(State { callers, calls, waiting, free_at: now, answered_at });
         let cookies = Cookies::new(rand::random(), COOKIE_PERIOD, now);
         Arc::new(Self { host, cookies, state, turns: Semaphore::new(1) })
     }
@@ -180,10 +187,15 @@ impl Door {
         let host = &self.host;
         // Only a known rate is worth waiting for. A guess would hold up a seeder's first callers.
         let is_paced = host.pacer().is_at_limit();
-        if is_paced && timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(host)).await.is_err() {
+        let answered_at = lock(&self.state).answered_at.peek(&path.source()).copied();
+        let is_repeat = answered_at.is_some_and(|it| it.elapsed() < CALLER_REMEMBERED);
+        if is_paced
+            && timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(host, is_repeat)).await.is_err()
+        {
             host.transport.on_turned_away(None);
             return None;
         }
+        lock(&self.state).answered_at.put(path.source(), Instant::now());
         let (call, line) = (Datagram::decode(&bytes)?, host.line_of(&path));
         let Body::Call(_, hello) = call.body else { return None };
         let asked = host.reporter.takes_others().then(|| handshake::only_name_in(hello)).flatten();

@@ -78,7 +78,7 @@ impl Dial<'_> {
         let turn = timeout(wait_max, host.dialling.acquire()).await;
         let room = async {
             let reserved = self.room_for_repeats(&remote).await;
-            room_for_handshake(host).await;
+            room_for_handshake(host, false).await;
             reserved
         };
         let reserved = timeout(HANDSHAKE_WAIT_MAX, room).await.ok()?;
@@ -131,7 +131,7 @@ impl Dial<'_> {
         };
         let by_tcp = async {
             let path = nat::open_tunnel(nat, self.id, at).await?;
-            timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(self.host)).await.ok()?;
+            timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(self.host, false)).await.ok()?;
             self.connect(path).await
         };
         tokio::select! {

@@ -8,7 +8,6 @@ use patchswarm_trust::PeerId;
 
 use super::link::State;
 use super::packet::{Call, HEADERS_LEN, Signal};
-use super::uplink::CONTROL_OVERDRAFT;
 use super::{Due, Net};
 use crate::time::{MILLISECOND, Nanos, SECOND};
 
@@ -83,10 +82,10 @@ impl Net {
             && self.links.values().all(|link| link.state != State::Open)
     }
 
-    /// Handshakes overtake the control lane, so one starts only when that could still follow it.
     pub(super) fn start_handshakes(&mut self, now: Nanos) {
-        while let Some(&(since, _)) = self.handshakes.front() {
-            let wait = self.uplink.line.queue(now).saturating_sub(CONTROL_OVERDRAFT);
+        while let Some(&(since, ref handshake)) = self.handshakes.front() {
+            let is_repeat = matches!(*handshake, Handshake::Answer(from, _) if self.has_lately_answered(from, now));
+            let wait = self.uplink.begin_handshake(is_repeat, now);
             let give_up_at = since + HANDSHAKE_WAIT_MAX;
             if wait > 0 && now < give_up_at {
                 return self.agenda.add(give_up_at.min(now + wait), Due::StartHandshakes);

@@ -5,10 +5,8 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use patchswarm_net::handshake::{
-    ANSWERS_MAX, Calls, HANDSHAKE_BYTES, HANDSHAKE_MAX, Repeats, Step,
-};
-use patchswarm_pacing::{Bucket, HandshakePrice};
+use patchswarm_net::handshake::{ANSWERS_MAX, Calls, HANDSHAKE_MAX, Repeats, Step};
+use patchswarm_pacing::{Bucket, CALLER_REMEMBERED, HandshakePrice};
 use patchswarm_protocol::{Input, LinkId, Time};
 use patchswarm_scenario::{PeerIndex, Role};
 use patchswarm_trust::PeerId;
@@ -32,6 +30,7 @@ pub(super) struct Opening {
     theirs: BTreeMap<(PeerIndex, LinkId), Option<Answered>>,
     /// What callers' handshakes have taken of the uplink: in all, and from each address.
     taken: (Bucket<Time>, BTreeMap<IpAddr, Bucket<Time>>),
+    answered_at: BTreeMap<IpAddr, Time>,
 }
 
 enum Caller {
@@ -128,13 +127,19 @@ impl Net {
         if is_player || self.uplink.scheduler.ready_links() == 0 {
             return true;
         }
-        let cost = Duration::from_nanos(self.uplink.line.time_for(HANDSHAKE_BYTES as usize));
+        let cost = self.uplink.handshake_time();
         let (all, by_address) = &mut self.opening.taken;
         let address = by_address.entry(self.map.address(from).ip()).or_default();
         HandshakePrice::new(cost, true).take(all, address, time(now))
     }
 
+    pub(super) fn has_lately_answered(&self, from: PeerIndex, now: Nanos) -> bool {
+        let at = self.opening.answered_at.get(&self.map.address(from).ip());
+        at.is_some_and(|&at| time(now) - at < CALLER_REMEMBERED)
+    }
+
     pub(super) fn answer(&mut self, from: PeerIndex, call: &Call, now: Nanos) {
+        self.opening.answered_at.insert(self.map.address(from).ip(), time(now));
         let link = Link {
             remote: call.callers_link,
             own: self.many_keys.is_some().then_some(call.callee),
