@@ -102,6 +102,8 @@ pub(super) struct Dialler {
     /// For this long we count on a dial. It is about twice what our handshakes take.
     pub(super) patience: Duration,
     pace: Allowance,
+    /// We are isolated, and lack a route.
+    is_cut_off: bool,
     turn: usize,
     /// The swarm is small, we lack players, and we know of none to dial. A peer that is far from the
     /// origins cannot call one behind a NAT, so we may be its only way in, and keep calling it.
@@ -117,6 +119,7 @@ impl Dialler {
             pending: BTreeMap::new(),
             patience: PATIENCE_MIN * 2,
             pace: Allowance::default(),
+            is_cut_off: false,
             turn: 0,
             is_lonely: false,
             full_seeders: FullSeeders::default(),
@@ -220,7 +223,13 @@ impl Mesh {
             (false, false) => Urgency::Calm,
         };
         let burst = if urgency == Urgency::Calm { DIALS } else { DIALS / 3 };
-        let span = gap(cx, urgency == Urgency::Isolated && needs.route) * burst;
+        let is_cut_off = urgency == Urgency::Isolated && needs.route;
+        let span = gap(cx, is_cut_off) * burst;
+        // The debt of a calm peer's larger burst would hold the search up for most of an interval.
+        if is_cut_off && !self.dialler.is_cut_off {
+            self.dialler.pace.forgive_beyond(cx.now, span);
+        }
+        self.dialler.is_cut_off = is_cut_off;
         let (mut is_short, mut passes) = (false, 0);
         while passes < TURNS.len() && self.dialler.pace.has(cx.now, burst, span) {
             // An isolated peer dials everyone for a route, which brings it the other links as well.
