@@ -11,7 +11,7 @@ impl Node {
         let names = evidence.logs.received(cx, link, part);
         let suspended = evidence.culprits.list(cx, &names);
         if !suspended.is_empty() {
-            evidence.proofs.listed(cx, &suspended, routes);
+            evidence.proofs.listed(cx, &suspended, Some(link), routes);
             self.suspend(&suspended);
         }
     }

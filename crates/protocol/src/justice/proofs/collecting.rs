@@ -48,6 +48,9 @@ pub(super) struct Collection {
     is_answered: bool,
     /// Requests in a row that have not been answered, counted from the last to a nearer neighbour.
     misses: u8,
+    /// The neighbour that brought the latest word of a culprit. Of the nearer ones it is asked first:
+    /// anyone can claim a short route, but this one has shown that evidence comes through it.
+    informant: Option<LinkId>,
     downlink: Share,
     eager: Allowance,
     eager_until: Time,
@@ -55,7 +58,10 @@ pub(super) struct Collection {
 
 impl Collection {
     /// The newest go first: theirs are the proofs that few disks hold yet.
-    pub(super) fn listed(&mut self, cx: &Context, names: &[PeerId]) {
+    pub(super) fn listed(&mut self, cx: &Context, names: &[PeerId], from: Option<LinkId>) {
+        if !names.is_empty() {
+            self.informant = from;
+        }
         self.eager_until = cx.now + cx.interval * EAGER_INTERVALS;
         if self.lacked.len() == 0 || self.is_eager(cx) {
             self.ask_at = cx.now;
@@ -91,8 +97,17 @@ impl Proofs {
         is_downlink_full: bool,
     ) {
         let is_eager = self.collection.is_eager(cx);
-        let Collection { lacked, ask_at, asked, is_answered, misses, downlink, eager, .. } =
-            &mut self.collection;
+        let Collection {
+            lacked,
+            ask_at,
+            asked,
+            is_answered,
+            misses,
+            informant,
+            downlink,
+            eager,
+            ..
+        } = &mut self.collection;
         downlink.set_carried(cx, blocks);
         let goes_on = *is_answered && (is_eager || !is_downlink_full) && self.wanted.is_empty();
         if (cx.now < *ask_at && !goes_on) || culprits.count_proven() >= COLLECTED_MAX {
@@ -122,7 +137,10 @@ impl Proofs {
         let sources = others.clone().filter(|(_, it)| it.is_source).map(|it| *it.0);
         let looks_up = is_eager && *misses >= MISSES_MAX;
         let nearer = others.map(|it| *it.0).filter(|&it| looks_up && routes.is_nearer(cx, it));
-        let nearer = Vec::from_iter(nearer);
+        let mut nearer = Vec::from_iter(nearer);
+        if let Some(informant) = informant.take_if(|it| giver.is_none() && nearer.contains(it)) {
+            nearer = vec![informant];
+        }
         let link = giver
             .or_else(|| origins.choose(&mut cx.rng))
             .or_else(|| nearer.choose(&mut cx.rng).copied())
