@@ -92,6 +92,10 @@ impl Download {
         }
         let missing = f64::from(inventory.missing().0);
         let capacity = self.outlook.capacity(cx.now);
+        // A step shows only once the spared have sent what they owe. Further ones meanwhile would overshoot.
+        if self.suppliers.values().any(|it| it.is_spared && it.owed() > 0 && !it.is_cancelled()) {
+            self.sparing.step_at = self.sparing.step_at.max(cx.now + STEP.0);
+        }
         self.sparing.follow_downlink(
             cx.now,
             missing,
