@@ -8,6 +8,10 @@ use rayon::prelude::*;
 /// Twelve `early` players have the patch, or say so, when two `late` ones come at 30 s. Alone, those
 /// would take about 14 s.
 fn launch(top: &str, early: &str, late: &str, faults: &str) -> Report {
+    salted(0, [top, early, late, faults])
+}
+
+fn salted(salt: u8, [top, early, late, faults]: [&str; 4]) -> Report {
     let text = format!(
         "name = 'bill'\nseed = 1\npatch_mib = 8\nkey_interval_s = 1\nmax_skew_s = 0.5
         deadline_s = 400\nwarm_up_s = 30\n{top}
@@ -20,7 +24,7 @@ fn launch(top: &str, early: &str, late: &str, faults: &str) -> Report {
         ]
         fault = [{faults}]"
     );
-    let report = simulate(&text.parse().unwrap(), Options::default()).unwrap();
+    let report = simulate(&text.parse().unwrap(), Options { salt, ..Options::default() }).unwrap();
     assert!(report.held(), "{report}");
     report
 }
@@ -28,6 +32,15 @@ fn launch(top: &str, early: &str, late: &str, faults: &str) -> Report {
 /// The late players' share from the studio, and their longest wait.
 fn late(report: &Report) -> (f64, f64) {
     report.after_warm_up.map(|it| (it.studio_share, it.wait_s.max)).unwrap()
+}
+
+/// Links that open while the late players' lines are full seem far, and are spared one by one.
+#[test]
+fn sparing_far_players_does_not_leave_the_work_to_seeders() {
+    (0..8).into_par_iter().for_each(|salt| {
+        let (share, _) = late(&salted(salt, ["", "up_mbit = 1.5", "", ""]));
+        assert!(share < 0.25, "salt {salt}: {share}");
+    });
 }
 
 #[test]

@@ -109,6 +109,23 @@ fn with_no_origin_the_third_request_goes_to_a_neighbour_that_is_nearer_to_one() 
     assert!(asked[3..].iter().any(|&it| it != HONEST), "it may be a colluder: {asked:?}");
 }
 
+/// Colluders claim routes as short as its own.
+#[test]
+fn of_the_nearer_neighbours_the_one_that_brought_the_word_is_asked_first() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    for name in (10..30).chain([HONEST]) {
+        assert!(rig.link(name));
+        claim_route(&mut rig, name, 1);
+    }
+    rig.list(HONEST, [100]);
+    let mut asked = Vec::new();
+    for _ in 0..10 {
+        asked.extend((10..30).chain([HONEST]).filter(|&name| wishes(&mut rig, name) > 0));
+        rig.wait(INTERVAL / 10);
+    }
+    assert_eq!(asked[2], HONEST, "{asked:?}");
+}
+
 /// Forty are listed in each of ten intervals, and the origin sends each proof that it is asked for.
 fn beside_culprits_without_end() -> Rig {
     beside_culprits_while(|rig| rig.give(Input::DownlinkFull))

@@ -5,6 +5,8 @@ use std::time::Duration;
 use patchswarm_protocol::wire::{Address, CloseReason, Contact, Hello, Home, Message, Status};
 use patchswarm_protocol::{Input, Role};
 
+use crate::ATTACKER;
+use crate::pairs::claim_route;
 use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, OWN_PEER, Rig, id};
 
 const SYMMETRIC: Home = Home { server: 0, symmetric: true, ipv6: false };
@@ -221,4 +223,31 @@ fn a_stranger_that_calls_to_say_that_it_is_full_does_not_stop_our_dials() {
     }
     let dials = dials_to(&rig, contact..contact + 1);
     assert!(dials > 10, "{dials} dials");
+}
+
+#[test]
+fn a_burst_of_calm_dials_does_not_hold_up_the_search_for_a_route() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    let contact = |name: u8| Contact {
+        peer: id(name.into()),
+        address: Address { direct: Some(([192, 0, 2, name], 7400).into()), home: None },
+        seeder: false,
+    };
+    rig.restart_with(&Vec::from_iter((100..160).map(contact)));
+    assert!(rig.link(ORIGIN) && rig.link(ATTACKER));
+    claim_route(&mut rig, ATTACKER, 1);
+    let dials_within = |rig: &mut Rig, twentieths| {
+        let mut count = 0;
+        for _ in 0..twentieths {
+            rig.wait(INTERVAL / 20);
+            for peer in std::mem::take(&mut rig.dials).into_keys() {
+                count += usize::from((100..160).any(|name| id(name) == peer));
+                rig.give(Input::DialFailed(peer));
+            }
+        }
+        count
+    };
+    assert!(dials_within(&mut rig, 4) >= 12);
+    rig.hang_up(ORIGIN);
+    assert!(dials_within(&mut rig, 6) > 0);
 }
