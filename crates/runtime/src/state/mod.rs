@@ -57,7 +57,7 @@ pub fn settle_identity(state: Place) -> Result<PeerId, Error> {
     let (_lock, state) = lock(state)?;
     home::settle(&state)?;
     let identity = identity::read_or_make(&state)?;
-    room::reserve(&state);
+    room::reserve_durably(&state);
     Ok(identity.id())
 }
 

@@ -13,6 +13,15 @@ pub(super) fn reserve(folder: &Place) {
     files::open_own(folder.join(RESERVE)).and_then(|it| platform::allocate(&it, SPARE_ROOM)).ok();
 }
 
+/// The same, for whoever can wait for a sync. A start should not.
+pub(super) fn reserve_durably(folder: &Place) {
+    reserve(folder);
+    let path = folder.join(RESERVE);
+    if files::sync_file(&path).is_ok() {
+        files::sync_folder_of(&path).ok();
+    }
+}
+
 /// Makes the reserve this `journal`, if there is none yet. Its zeros are no entry.
 pub(super) fn hand_over(folder: &Place, journal: &Place) {
     if matches!(files::if_present(journal.symlink_metadata()), Ok(None)) {
