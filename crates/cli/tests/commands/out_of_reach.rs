@@ -31,3 +31,29 @@ fn a_new_player_fetches_the_game_through_one_that_has_only_the_delta() {
     let end = player.wait_until(|it| it["event"] == "fetched" || it["reason"] == "no_blocks");
     assert_eq!(end.unwrap()["event"], "fetched", "known issue: nothing comes");
 }
+
+#[test]
+#[should_panic(expected = "known issue: it is saved")]
+fn a_withdrawn_patch_is_not_saved_from_a_seeder_that_has_missed_that() {
+    let launch = Launch::new(MIB, "--open");
+    std::fs::create_dir(launch.path("far")).unwrap();
+    launch.copy("pub/patch.manifest", "far/alone");
+    launch.copy("patch", "far/copy");
+    let origin = launch.origin();
+    launch.succeed("withdraw pub/patch.manifest --publisher-key pub/publisher.key");
+    drop(origin);
+    let mut seeder = launch.start("seed far/alone far/copy");
+    launch.start(&format!("get far/alone --output far/out {}", seeder.contact())).end();
+    assert!(!launch.has("far/out"), "known issue: it is saved");
+}
+
+#[test]
+#[should_panic(expected = "known issue: it waits for a yes")]
+fn a_game_is_updated_by_a_seeder_alone() {
+    let (launch, manifest) = (released("--open"), "pub2/public/release.manifest");
+    let mut seeder = launch.start(&format!("seed {manifest} pub2/public"));
+    let mut player =
+        launch.start(&format!("update {manifest} --install game {}", seeder.contact()));
+    let end = player.wait_until(|it| it["event"] == "saved" || it["event"] == "unconfirmed");
+    assert_eq!(end.unwrap()["event"], "saved", "known issue: it waits for a yes");
+}

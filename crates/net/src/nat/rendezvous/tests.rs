@@ -251,3 +251,19 @@ fn leave_to_scan_an_address_runs_out_however_many_ask_and_one_asker_drains_only_
     };
     assert_eq!([granted(|it| (it, 0)), granted(|it| (0, it))], [16_000 / SCANNED_MAX; 2]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: each keeper has a ration")]
+fn an_address_has_one_ration_of_scans_though_it_has_two_keepers() {
+    let leaves = |keeper| {
+        let mut rig = Rig::new();
+        rig.rendezvous = Rendezvous::new(keeper, SERVER, [7; 32], rig.now);
+        let scan =
+            Request::Scan { nonce: [1; 8], address: [192, 0, 2, 1].into(), kind: Kind::Symmetric };
+        (1..100).filter_map(|it| rig.ask(&player(it, it, Kind::Cone), scan.clone())).count()
+    };
+    assert!(
+        2 * leaves(Keeper::Seeder) <= leaves(Keeper::Origin),
+        "known issue: each keeper has a ration"
+    );
+}
