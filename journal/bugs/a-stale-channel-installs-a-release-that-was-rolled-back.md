@@ -12,4 +12,4 @@ Found as B68. Severity S1. Mended.
 
 **Test.** `a_new_player_with_a_stale_channel_gets_the_release_that_was_rolled_back_to`, `a_stamp_under_an_unknown_grant_is_no_yes_until_that_grant_has_come`.
 
-**Cost.** 24 bytes in a stamp for each channel, and each channel's file on each link to an origin. An origin that follows no channel cannot tell of one.
+**Cost.** 24 bytes in a stamp for each channel, and each channel's file on each link to an origin. An origin that follows no channel cannot tell of one. The install remembers the origin's channel, so later runs refuse the cache's copy with 3 until that has caught up.

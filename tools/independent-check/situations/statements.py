@@ -89,7 +89,7 @@ def a_moved_origin():
 @situation
 def mirrors_by_amendment():
     url = web()
-    for launch in Launch("patch", noise(1, 2 * MIB)), Launch("v1", {"a": noise(1, 2 * MIB)}, []):
+    for launch in Launch("patch", noise(1, 2 * MIB)), Launch("v1", {"a": noise(1, 2 * MIB)}, [], "--web-confirms"):
         publisher, mirror = f"{launch.manifest} --publisher-key {launch.keys}/publisher.key", f"{url}/{launch.public}"
         must(f"amend {publisher} --add-mirror {mirror}")
         launch.origin.process.send_signal(signal.SIGSTOP)
