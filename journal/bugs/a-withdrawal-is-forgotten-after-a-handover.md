@@ -10,6 +10,6 @@ Found as new. Severity S1. Mended.
 
 **Fix.** An origin keeps each withdrawal in an archive that needs no manifest and is never deleted, and loads it before it opens its port. One desk answers from there for every patch that has no peer.
 
-**Test.** `a_new_keys_withdrawal_is_told_after_a_restart_under_the_first_keys_pin`.
+**Test.** `a_new_keys_withdrawal_is_told_after_a_restart_under_the_first_keys_pin`. The reproducing script's `withdraw` now has `--release 1.2`, since its key lies in another release's folder.
 
 **Cost.** Two small files for each withdrawal, in the state folder and in the store, for good.

@@ -10,6 +10,6 @@ Found as new. Severity S1. Mended.
 
 **Fix.** Every server starts a release through one function, which reads the top of the state folder, the release's own folder and the archive of withdrawals, and moves the culprits to where this run looks. A following origin also reads the statements in `KEY.state`, its default folder before the change.
 
-**Test.** `an_origin_that_begins_to_follow_keeps_its_withdrawals`.
+**Test.** `an_origin_that_begins_to_follow_keeps_its_withdrawals`. The reproducing script now deletes `copies.txt` before `withdraw`, so that the web folder still does not hear of it.
 
 **Cost.** None.
