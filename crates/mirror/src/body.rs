@@ -187,7 +187,11 @@ fn decoded(chunks: Chunks, encoding: Option<&str>) -> Result<Chunks, FetchError>
         }
         "deflate" => ReaderStream::new(ZlibDecoder::new(reader)).boxed(),
         "br" => ReaderStream::new(BrotliDecoder::new(reader)).boxed(),
-        "zstd" => ReaderStream::new(ZstdDecoder::new(reader)).boxed(),
+        "zstd" => {
+            let mut decoder = ZstdDecoder::new(reader);
+            decoder.multiple_members(true);
+            ReaderStream::new(decoder).boxed()
+        }
         _ => return Err(FetchError::Encoding(encoding.into())),
     })
 }

@@ -5,7 +5,7 @@ mod piece;
 mod request;
 mod small;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use reqwest::redirect::Policy;
@@ -21,15 +21,18 @@ use crate::retry::BusySites;
 use crate::throttle::Prepaid;
 use crate::{FetchError, Throttle};
 
+/// A client may last for only one fetch, so this belongs to the process.
+static BUSY_SITES: LazyLock<BusySites> = LazyLock::new(BusySites::default);
+
 /// Fetches from web servers. It uses the system's certificates, and the proxy that the system or
-/// `http_proxy`, `https_proxy`, `all_proxy` and `no_proxy` name. Clones share their connections, and
-/// what servers have said in `Retry-After`.
+/// `http_proxy`, `https_proxy`, `all_proxy` and `no_proxy` name. Clones share their connections. All clients
+/// share what servers have said in `Retry-After`.
 #[derive(Clone, Debug)]
 pub struct Client {
     http: reqwest::Client,
     proxies: Arc<Proxies>,
     certificates: Arc<Certificates>,
-    busy: Arc<BusySites>,
+    busy: &'static BusySites,
 }
 
 /// A [`Client`] that is made at its first use, since most players never need one. Clones share it.
@@ -67,7 +70,7 @@ impl Client {
             // HTTP/2 would put every range on one TCP connection, which a lossy path slows more.
             .http1_only();
         let http = builder.build().map_err(|error| certificates.explain(&error))?;
-        Ok(Self { http, proxies, certificates: Arc::new(certificates), busy: Arc::default() })
+        Ok(Self { http, proxies, certificates: Arc::new(certificates), busy: &BUSY_SITES })
     }
 
     /// Asks for as much of the start of the request's range as the limit allows at once.

@@ -152,3 +152,15 @@ async fn the_place_to_which_a_file_has_moved_does_not_keep_our_query() {
     assert_eq!(file.moved_to, Some(url.replace("/file", "/new")));
     assert_eq!(server.requests()[3].lines[0].matches("fresh=").count(), 1);
 }
+
+#[tokio::test]
+async fn a_file_may_be_stored_in_several_frames() {
+    for encoding in ["gzip", "zstd"] {
+        let whole = file(0);
+        let frames =
+            [encoded(encoding, &whole[..999]).await, encoded(encoding, &whole[999..]).await];
+        let head = format!("200 \r\nContent-Encoding: {encoding}");
+        let server = Server::start(move |_| answer(&head, &frames.concat()));
+        assert!(fetch(&server, &ONCE).await.unwrap() == whole, "{encoding}");
+    }
+}

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use patchswarm_mirror::{Wanted, without_password};
+use patchswarm_mirror::{Miss, Wanted, without_password};
 use patchswarm_protocol::statements::{Meaning, Reading};
 use patchswarm_trust::{Channel, ChannelError, Listed, Manifest, PeerId, Via, WebUrl};
 
@@ -41,7 +41,7 @@ pub struct LoadedChannel {
     pub channel: Channel,
     /// The path or URL that was given.
     pub location: PathBuf,
-    /// Where a redirect led from there.
+    /// Where a redirect led from there, unless that link holds for the channel alone.
     pub found_at: Option<PathBuf>,
 }
 
@@ -115,7 +115,7 @@ pub fn load_channel(
     controls: &Controls,
 ) -> Result<LoadedChannel, Error> {
     let (bytes, found_at) = read(location, pinned.is_some(), controls, &drop)?;
-    LoadedChannel::check(&bytes, location, found_at, pinned)
+    LoadedChannel::check(&bytes, location, found_at, pinned)?.past_a_signed_link(controls, &drop)
 }
 
 /// The last name in a path, or in a URL's path.
@@ -141,6 +141,26 @@ impl LoadedChannel {
         }
         // A web server shows no link, and a place must mean the same with one as without.
         Ok(Self { channel, location: location.into(), found_at: found_at.filter(|it| is_url(it)) })
+    }
+
+    /// A redirect that adds a query may lead to a link that is signed for one file. If the live manifest
+    /// is refused beside that, the releases are looked for beside the URL that was given.
+    fn past_a_signed_link(self, controls: &Controls, tell: Tell) -> Result<Self, Error> {
+        let query = |it| as_url(it).and_then(|it| it.split_once('?')).map(|it| it.1);
+        let added = self.found_at.as_deref().and_then(query);
+        let live = self.channel.live();
+        if added.is_none() || added == query(&self.location) || is_url(live.place.as_ref()) {
+            return Ok(self);
+        }
+        let url = self.place_of(live).to_string_lossy().into_owned();
+        let only_the_start = Wanted { len_max: 0, ..MANIFEST_OR_CHANNEL };
+        let is_refused = on_the_web(&url, controls, tell, async |client, throttle| {
+            match client.get_fresh(&url, &only_the_start, throttle).await {
+                Err(error) if error.miss() == Miss::NoAnswer => Err(failure_at(&url)(error)),
+                answer => Ok(answer.is_err_and(|it| it.miss() == Miss::Refused)),
+            }
+        })?;
+        Ok(Self { found_at: self.found_at.filter(|_| !is_refused), ..self })
     }
 
     /// The path or URL of one of its releases' manifests.
@@ -191,7 +211,8 @@ fn load_alone(
         // It has no serial and no expiry, so whoever could put one there could freeze players.
         return Err(refusal(location, ChannelError::NotAChannel));
     } else if is_named_so || Channel::looks_like_file(&bytes) {
-        let loaded = LoadedChannel::check(&bytes, location, found_at, pinned)?;
+        let loaded = LoadedChannel::check(&bytes, location, found_at, pinned)?
+            .past_a_signed_link(controls, tell)?;
         return loaded.load_alone(loaded.channel.live(), controls, tell);
     }
     let manifest = parse(&bytes, location)?;

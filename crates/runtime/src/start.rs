@@ -183,7 +183,8 @@ fn credentials(options: &Options, state: &State) -> Result<(Identity, Option<Tic
     }
     let identity = state.identity()?;
     let peer: PeerId = identity.id();
-    let ticket = options.ticket.clone().or_else(|| state.ticket(&peer));
+    let fitting = options.ticket.clone().filter(|it| it.verify(manifest, &peer).is_ok());
+    let ticket = fitting.or_else(|| state.ticket(&peer)).or_else(|| options.ticket.clone());
     match &ticket {
         Some(ticket) => {
             ticket.verify(manifest, &peer).map_err(|reason| Error::BadTicket { peer, reason })?;

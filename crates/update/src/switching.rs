@@ -72,7 +72,10 @@ pub(crate) fn options_for(
         }
         let round = manifest.terms().key_interval * CHANNEL_ROUND;
         let ticket = wait_for(round.min(patience.saturating_sub(since.elapsed())), pace, given)?;
-        if ticket.is_some() {
+        if let Some(given) = &ticket {
+            if let Err(error) = runtime::remember_ticket(&peer.state, &manifest, given) {
+                tracing::warn!(%error, "the next run will need this ticket again");
+            }
             return Ok(runtime::Options { manifest, ticket, ..peer.clone() });
         }
         if since.elapsed() >= patience {

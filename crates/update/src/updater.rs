@@ -187,7 +187,8 @@ fn backlog_max(report: &Report) -> usize {
 fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
     loop {
         // What was heard of one release does not hold for the next.
-        let pace = &Pace::new(pace.controls.clone(), pace.tell.clone());
+        let (_heartbeat, pace) =
+            &Heartbeat::start(&Pace::new(pace.controls.clone(), pace.tell.clone()))?;
         let (error, manifest) = match update_or_finish(&options, pace) {
             Ok(served) => return served,
             Err(error) => (error, &options.peer.manifest),
@@ -282,7 +283,9 @@ fn finish_first(kept: Options, pace: &Pace) -> Result<(), Error> {
         Report::Saved { .. } => {}
         _ => tell(report),
     };
-    let pace = Pace::new(pace.controls.clone(), Arc::new(all_but_the_save));
+    let reporter = pace.reporter.clone();
+    let mut pace = Pace::new(pace.controls.clone(), Arc::new(all_but_the_save));
+    pace.reporter = reporter;
     match update(&Options { linger: Duration::ZERO, parts: None, ..kept }, &pace) {
         // It is refused only if it had not touched the game, and it is then taken off the record.
         Ok(_) | Err(Error::Superseded(_) | Error::Runtime(runtime::Error::Withdrawn(_))) => Ok(()),
@@ -317,7 +320,6 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
         let manifest = runtime::amended_manifest(&peer.state, &peer.manifest)?;
         release = Choice::read(&disk)?.open(&manifest)?;
     }
-    let (_heartbeat, pace) = &Heartbeat::start(pace)?;
     let keep_channel = |channel: &_| Seen::note(&disk, channel);
     let mut swarm = Swarm::new(peer, !linger.is_zero(), pace.clone());
     (swarm.ask_for, swarm.keep_channel) = (options.ask_for, &keep_channel);

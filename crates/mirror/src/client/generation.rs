@@ -75,6 +75,7 @@ async fn insist(
     progress: &Progress,
 ) -> Result<(), FetchError> {
     let (mut backoff, mut failing_since, mut done) = (Backoff(FIRST_PAUSE), None, 0);
+    let mut was_cut = false;
     loop {
         let is_alone = !has_company || progress.has_any_failed.load(Relaxed);
         let turn = match is_alone {
@@ -82,8 +83,10 @@ async fn insist(
             false => (None, Some(progress.turn.read().await)),
         };
         let done_before = done;
-        let Err(error) = reader.fill(&piece, place, &mut done).await else { break };
+        let Err(error) = reader.fill(&piece, place, &mut done, was_cut).await else { break };
         drop(turn);
+        was_cut = done == done_before
+            && matches!(error, FetchError::Truncated | FetchError::Unreachable(_));
         if done >= done_before + PROGRESS_MIN {
             (backoff, failing_since) = (Backoff(FIRST_PAUSE), None);
         }

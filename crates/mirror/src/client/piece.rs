@@ -24,6 +24,9 @@ const SKIP_MAX: u64 = 1 << 20;
 /// A smaller file gets into a cache too soon to be worth a probe's round trip.
 const PROBED_LEN_MIN: u64 = 256 << 10;
 
+/// A cache's slices are multiples of this.
+const SLICE_UNIT: u64 = 64 << 10;
+
 /// Reads the pieces of one generation.
 pub(super) struct Reader<'a> {
     client: &'a Client,
@@ -56,11 +59,15 @@ impl<'a> Reader<'a> {
     }
 
     /// Goes on from `done`, which counts the bytes that are in their place.
+    ///
+    /// A cache cuts an answer where slices of two uploads meet. So if the last try `was_cut` before it
+    /// brought anything, the first request ends where a slice may.
     pub(super) async fn fill(
         &self,
         piece: &Piece,
         place: &mut [u8],
         done: &mut usize,
+        mut was_cut: bool,
     ) -> Result<(), FetchError> {
         let is_split = piece.len() < piece.file_len || self.mirror.fit(|fit| fit.splits_pieces);
         if is_split && piece.file_len >= PROBED_LEN_MIN && *done == 0 {
@@ -70,7 +77,11 @@ impl<'a> Reader<'a> {
         while *done < place.len() {
             let (before, from) = (*done, piece.range.start + *done as u64);
             self.mirror.fit(|fit| fit.splits_pieces |= before > 0);
-            let (stream, prepaid) = self.open(piece, from, &url).await?;
+            let end = match std::mem::take(&mut was_cut) && !from.is_multiple_of(SLICE_UNIT) {
+                true => piece.range.end.min(from.next_multiple_of(SLICE_UNIT)),
+                false => piece.range.end,
+            };
+            let (stream, prepaid) = self.open(piece, from..end, &url).await?;
             url = stream.body.url.clone();
             // Only its end can show that an answer of no stated length is not the file.
             let is_vouched = stream.body.is_range() || stream.body.file_version().is_some();
@@ -81,7 +92,7 @@ impl<'a> Reader<'a> {
                 (borrowed.0, *done) = (None, if is_kept { *done } else { before });
                 return Err(error);
             }
-            if *done < place.len().min(before + PROGRESS_MIN) {
+            if *done < before + PROGRESS_MIN.min((end - from) as usize) {
                 return Err(FetchError::Truncated);
             }
         }
@@ -128,24 +139,24 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    /// An answer that has not yet passed the byte `from`. `url` is where the last one came from.
+    /// An answer that has not yet passed the start of `range`. `url` is where the last one came from.
     async fn open(
         &self,
         piece: &Piece,
-        from: u64,
+        range: Range<u64>,
         url: &Url,
     ) -> Result<(Stream, Prepaid), FetchError> {
-        let near = SKIP_MAX.min(piece.len());
+        let (from, near) = (range.start, SKIP_MAX.min(piece.len()));
         if from > 0 && self.is_out_of_order() {
             return Err(FetchError::IgnoresRanges);
         } else if let Some(stream) = self.mirror.unpark(&piece.url, from, near) {
             return Ok((stream, Prepaid::default()));
         }
-        let mut answer = self.ask(piece, from, url).await;
+        let mut answer = self.ask(piece, range.clone(), url).await;
         // The link that we were redirected to may have expired, and some hosts say so with a page.
         if *url != piece.url && answer.as_ref().is_err_and(|it| it.miss() != crate::Miss::NoAnswer)
         {
-            answer = self.ask(piece, from, &piece.url).await;
+            answer = self.ask(piece, range, &piece.url).await;
         }
         let (stream, prepaid) = answer?;
         if stream.body.is_range() {
@@ -165,11 +176,11 @@ impl<'a> Reader<'a> {
     async fn ask(
         &self,
         piece: &Piece,
-        from: u64,
+        Range { start: from, end }: Range<u64>,
         url: &Url,
     ) -> Result<(Stream, Prepaid), FetchError> {
         let fit = self.mirror.fit(|fit| *fit);
-        let range = Some(from..piece.range.end.min(from + fit.len));
+        let range = Some(from..end.min(from + fit.len));
         let range = range.filter(|_| from > 0 || !fit.was_encoded);
         let wait = if self.is_in_order { fit.wait_for_file(piece.file_len) } else { fit.wait };
         let mut request = Request { range, ..Request::new(url.clone(), wait) };

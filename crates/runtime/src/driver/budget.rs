@@ -1,9 +1,12 @@
 //! Holds a peer to its budget for uploads, over all its runs for one patch, and holds its mirrors
 //! to playing mode.
 
+use std::time::Instant;
+
 use patchswarm_protocol::Input;
 
 use super::Driver;
+use super::mirror_probes::MirrorProbes;
 use crate::Report;
 use crate::controls::Wishes;
 
@@ -18,11 +21,15 @@ pub(super) struct Budget {
     pub(super) is_spent: bool,
     /// The fastest that the download has been, in bits a second.
     pub(super) best_rate: u64,
+    probes: MirrorProbes,
+    /// The last tick, and what mirrors had sent by then.
+    counted: (Instant, u64),
 }
 
 impl Budget {
     pub(super) fn new(sent_before: u64) -> Self {
-        Self { sent_before, limit: None, is_spent: false, best_rate: 0 }
+        let (probes, counted) = (MirrorProbes::default(), (Instant::now(), 0));
+        Self { sent_before, limit: None, is_spent: false, best_rate: 0, probes, counted }
     }
 }
 
@@ -52,13 +59,22 @@ impl Driver {
         }
     }
 
+    /// To be called at every tick.
+    pub(super) fn probe_mirrors(&mut self) {
+        let (now, bytes) = (Instant::now(), self.mirrors.throttle.mirror_bytes());
+        let (then, before) = std::mem::replace(&mut self.budget.counted, (now, bytes));
+        let rate = (bytes - before) as f64 * 8.0 / (now - then).as_secs_f64();
+        let measured = self.budget.probes.tick(rate as u64).unwrap_or(0);
+        self.budget.best_rate = self.budget.best_rate.max(measured);
+    }
+
     /// TCP ignores the queue that it builds, so in playing mode mirrors need a limit even on a
     /// downlink that the swarm has never filled and measured.
     pub(super) fn limit_mirrors(&self) {
         let Wishes { limits, manners, .. } = *self.wishes.borrow();
         let guess = PLAYING_MIRROR_RATE_MIN.max(self.budget.best_rate / 2);
-        let playing =
-            manners.playing.then(|| self.links.network().downlink_ceiling().unwrap_or(guess));
+        let guess = (!self.budget.probes.is_probing).then_some(guess);
+        let playing = self.links.network().downlink_ceiling().or(guess).filter(|_| manners.playing);
         self.mirrors.throttle.set_limit(limits.down.into_iter().chain(playing).min());
         self.mirrors.throttle.uplink.set_limit(limits.up);
     }

@@ -15,6 +15,7 @@ mod kept_statements;
 mod leaving;
 mod links;
 mod memos;
+mod mirror_probes;
 mod mirrors;
 mod outputs;
 mod proof_reads;
@@ -271,6 +272,7 @@ impl Driver {
         self.use_mirrors().await?;
         if self.next_tick <= now.monotonic {
             self.next_tick = now.monotonic + TICK;
+            self.probe_mirrors();
             self.limit_mirrors();
             self.watch_for_stall();
             self.pass_on_channels();

@@ -3,12 +3,17 @@
 //! A peer keeps one link for a key. So two copies of a game that kept their identity would close each
 //! other's links to every source.
 
+use patchswarm_trust::Identity;
+
 use super::identity;
 use crate::files::{self, FileContext, Place, Readers};
 use crate::{Error, platform};
 
 /// A hash of the computer's name and the folder's path, twice, so that rot is not taken for a move.
 const HOME: &str = "home";
+
+/// The identity that the folder had at its last place.
+const COPIED: &str = "identity-copied.key";
 
 /// Whether the folder was noted at another place. One that was never noted may go anywhere.
 pub(super) fn is_elsewhere(folder: &Place) -> bool {
@@ -41,11 +46,26 @@ pub(super) fn is_unknown(folder: &Place) -> bool {
 }
 
 pub(super) fn renew(folder: &Place) -> Result<(), Error> {
-    let (old, kept) = (folder.join(identity::IDENTITY), folder.join("identity-copied.key"));
+    let (old, kept) = (folder.join(identity::IDENTITY), folder.join(COPIED));
     files::remove_if_present(&kept).to("delete", &kept)?;
     files::if_present(old.move_to(&kept)).to("rename", &old)?;
     identity::read_or_make(folder)?;
     note(folder)
+}
+
+/// Goes back to the identity of the last place if that `fits`, as the ticket of a game that was only
+/// moved does. Says whether it did.
+pub(super) fn take_back(folder: &Place, fits: impl Fn(Identity) -> bool) -> Result<bool, Error> {
+    let bytes = files::read_own(folder.join(COPIED)).ok().flatten().unwrap_or_default();
+    let earlier = Identity::from_text(&files::text(&bytes)).ok().filter(|it| fits(it.clone()));
+    let Some(earlier) = earlier else { return Ok(false) };
+    let later = identity::read(folder).ok().flatten();
+    identity::replace(folder, &earlier)?;
+    // That may have been given a ticket too.
+    if let Some(later) = later {
+        files::write_durably(folder.join(COPIED), later.to_text().as_bytes(), Readers::OwnerOnly)?;
+    }
+    Ok(true)
 }
 
 fn here(folder: &Place) -> Option<Vec<u8>> {

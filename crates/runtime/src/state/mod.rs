@@ -61,6 +61,13 @@ pub fn settle_identity(state: Place) -> Result<PeerId, Error> {
     Ok(identity.id())
 }
 
+/// Keeps a ticket for later runs that are given none that fits. The folder's peer must not be running.
+pub fn remember_ticket(state: &Path, manifest: &Manifest, ticket: &Ticket) -> Result<(), Error> {
+    let (_lock, state) = lock(state.into())?;
+    let path = state.join(for_patch(TICKET, manifest.id()));
+    files::write_durably(path, format!("{ticket}\n").as_bytes(), Readers::Anyone)
+}
+
 /// The identity in a state folder, if it has one that can be read. It writes nothing.
 pub(crate) fn kept_identity(state: &Place) -> Option<Identity> {
     identity::read(state).ok().flatten()
@@ -119,6 +126,7 @@ impl State {
     pub(crate) fn open(folder: impl Into<Place>, manifest: &Manifest) -> Result<Self, Error> {
         let (lock, folder) = lock(folder.into())?;
         noting::reserve_room(&folder);
+        park_other_resumes(&folder, manifest);
         Ok(Self {
             folder,
             manifest: manifest.clone(),
@@ -144,7 +152,9 @@ impl State {
             if home::note(&self.folder).is_ok() {
                 home::renew(&self.folder)?;
             }
-        } else if !identity::read(&self.folder).ok().flatten().is_some_and(fits) {
+        } else if !identity::read(&self.folder).ok().flatten().is_some_and(fits)
+            && !home::take_back(&self.folder, fits)?
+        {
             home::settle(&self.folder)?;
         }
         if let Err(error) = home::note(&self.folder) {
@@ -172,9 +182,11 @@ impl State {
     }
 
     pub(crate) fn ticket(&self, peer: &PeerId) -> Option<Ticket> {
-        let bytes = files::persistently(|| files::read_own(self.folder.join(TICKET))).ok()??;
-        let ticket: Ticket = files::text(&bytes).parse().ok()?;
-        ticket.verify(&self.manifest, peer).is_ok().then_some(ticket)
+        [TICKET, &for_patch(TICKET, self.manifest.id())].into_iter().find_map(|name| {
+            let bytes = files::persistently(|| files::read_own(self.folder.join(name))).ok()??;
+            let ticket: Ticket = files::text(&bytes).parse().ok()?;
+            ticket.verify(&self.manifest, peer).is_ok().then_some(ticket)
+        })
     }
 
     pub(crate) fn keep_ticket(&self, ticket: &Ticket) -> Result<(), Error> {
@@ -226,9 +238,28 @@ impl State {
     }
 }
 
+fn for_patch(name: &str, patch: PatchId) -> String {
+    format!("{name}.{patch:.16}")
+}
+
 fn read_resume(folder: &Place, manifest: &Manifest) -> Resume {
     let read = |name| read_labelled(folder, name).filter(|it| it.patch == manifest.id());
-    read(RESUME).or_else(|| read(RESUME_SYNCED)).map(|it| it.content).unwrap_or_default()
+    let parked = for_patch(RESUME, manifest.id());
+    let found = [RESUME, RESUME_SYNCED, &parked].into_iter().find_map(read);
+    found.map(|it| it.content).unwrap_or_default()
+}
+
+/// Another patch may run again, as a pre-load does after a hotfix, and its uploads still count.
+fn park_other_resumes(folder: &Place, manifest: &Manifest) {
+    // The newer comes last, and replaces the older.
+    for name in [RESUME_SYNCED, RESUME] {
+        if let Some(Labelled { patch, .. }) = read_labelled::<Resume>(folder, name)
+            && patch != manifest.id()
+            && let Err(error) = folder.join(name).replace(&folder.join(for_patch(RESUME, patch)))
+        {
+            tracing::warn!(%error, "what was sent for the last patch will be forgotten");
+        }
+    }
 }
 
 fn read_labelled<T: DeserializeOwned>(folder: &Place, name: &str) -> Option<Labelled<T>> {
@@ -260,6 +291,22 @@ mod tests {
     use patchswarm_trust::{Layout, Terms};
 
     use super::*;
+
+    #[test]
+    fn what_was_sent_for_one_patch_outlasts_a_run_for_another() {
+        let (identity, folder) = (Identity::from_bytes(&[1; 32]), tempfile::tempdir().unwrap());
+        let sent_after_a_run = |patch: u8| {
+            let (layout, terms) = (Layout::new(1, 64).unwrap(), Terms::example(identity.id()));
+            let manifest = Manifest::publish(&[patch][..], layout, terms, &identity).unwrap();
+            let state = State::open(folder.path(), &manifest).unwrap();
+            let mut resume = state.resume();
+            state.keep_spare_resume(&resume).unwrap();
+            resume.sent_bytes += u64::from(patch);
+            state.keep_resume(&resume).unwrap();
+            resume.sent_bytes
+        };
+        assert_eq!([1, 10, 1, 1, 10].map(sent_after_a_run), [1, 10, 2, 3, 20]);
+    }
 
     #[test]
     fn the_spare_resume_counts_only_once_the_latest_is_lost() {
