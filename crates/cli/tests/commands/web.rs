@@ -57,7 +57,8 @@ impl Nginx {
              }}"
         );
         launch.write("nginx.conf", config);
-        let args = ["-e", "stderr", "-p", &root, "-c", "nginx.conf"];
+        // Nobody reads its standard error, and a full pipe would stop it.
+        let args = ["-e", "error.log", "-p", &root, "-c", "nginx.conf"];
         Some(Self { _process: serve("nginx", &args, tls_port)?, port, tls_port })
     }
 
