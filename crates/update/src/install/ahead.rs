@@ -66,6 +66,7 @@ impl Job<'_> {
             let mut survey = self.survey_after(None, presume)?;
             // The update plans from the record, and must know of any rot that this download is to mend.
             self.take_stock(&survey)?;
+            survey.count_on_no_kept_file();
             let fitted = self.make_room(&mut survey)?;
             self.tell_plan(&fitted);
             let parts = self.release.whole().parts_in(&self.release.index().build);

@@ -73,8 +73,13 @@ impl Job<'_> {
         self.read_pin(true)?;
         let supply = &mut OnlyTheDisk { disk: self.disk, manifest: self.release.manifest() };
         self.recover(supply)?;
-        self.converge(&Wishes::default(), supply)?;
-        self.keep_prints()
+        match self.converge(&Wishes::default(), supply) {
+            // An earlier version is whole, and goes on record again.
+            Err(error) if error.code() == Code::Withdrawn && self.is_committing() => {
+                self.turn_back()
+            }
+            ended => ended.and_then(|()| self.keep_prints()),
+        }
     }
 }
 

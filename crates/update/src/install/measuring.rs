@@ -77,7 +77,7 @@ impl Job<'_> {
         };
         let (rewrite_bytes, inodes) = (in_place_bytes + journal_bytes, files + folders);
         let (noted_bytes, drained) =
-            (journal_bytes + self.bytes_of_the_peer(&plan, held), Vec::new());
+            (journal_bytes + self.bytes_of_the_peer(&plan, held)?, Vec::new());
         Ok(Fitted {
             plan,
             schedule,
@@ -92,9 +92,9 @@ impl Job<'_> {
     }
 
     /// Its state folder, with a label for each block that is still to come, and the folders of those objects.
-    fn bytes_of_the_peer(&self, plan: &Plan, held: &[u32]) -> u64 {
+    fn bytes_of_the_peer(&self, plan: &Plan, held: &[u32]) -> Result<u64, Error> {
         if plan.generations.is_empty() {
-            return 0;
+            return Ok(0);
         }
         let layout = self.release.manifest().layout();
         let to_come =
@@ -102,10 +102,15 @@ impl Job<'_> {
         let blocks = to_come.len() as u64 * (layout.stride() / layout.block_len() as u64);
         // The file of labels has holes between its rows.
         let rows = to_come.chunk_by(|&a, &b| a + 1 == *b).count() as u64;
-        STATE_BYTES
+        // An earlier run or stage has taken some of this already. A folder that cannot be read counts as empty.
+        let state = reading::children(&self.disk.own("state")).unwrap_or_default();
+        let state: u64 = state.iter().flat_map(|it| reading::bytes_held(it)).sum();
+        let made = reading::children(&Download::folder(self.disk))?.len();
+        let folders = to_come.len().min(OBJECT_FOLDERS.saturating_sub(made)) as u64;
+        Ok(STATE_BYTES.saturating_sub(state)
             + blocks * LABEL_LEN as u64
             + rows * self.file_overhead()
-            + to_come.len().min(OBJECT_FOLDERS) as u64 * self.grain().bytes
+            + folders * self.grain().bytes)
     }
 
     /// The release's own, and the folders that old files keep while they are judged.

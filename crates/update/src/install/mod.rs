@@ -137,6 +137,8 @@ pub(crate) struct Job<'a> {
     lost: BTreeSet<u64>,
     /// Whether further stages follow, for which an earlier run may have staged files.
     has_later_parts: bool,
+    /// Whether its plan stands for several stages, and is only weighed.
+    is_weighed: bool,
 }
 
 #[derive(Clone, Default)]
@@ -186,6 +188,7 @@ impl<'a> Job<'a> {
             guess: None,
             lost: BTreeSet::new(),
             has_later_parts: false,
+            is_weighed: false,
         })
     }
 
@@ -200,7 +203,7 @@ impl<'a> Job<'a> {
         self.learn_of_later_releases()?;
         let result = self.recover(supply).and_then(|()| self.converge(wishes, supply));
         if result.as_ref().is_err_and(|it| matches!(it.code(), Code::Withdrawn | Code::Unconfirmed))
-            && self.is_committing()
+            && self.record.state.commit().is_some()
             && let Err(error) = self.turn_back()
         {
             tracing::warn!(%error, "the game stays on record as half updated");

@@ -195,7 +195,13 @@ impl Job<'_> {
             state => Some(state.builds().into_iter().map(listed).sum()),
         };
         let manifest = self.release.manifest().to_bytes().len() as u64;
-        3 * (old.unwrap_or(0) + listed(&index.build) + manifest)
+        // A later stage writes its notes beside those that the earlier ones have left.
+        let left = if self.is_weighed {
+            5 * listed(&index.build) + SPARE_INODES * self.file_overhead()
+        } else {
+            0
+        };
+        left + 3 * (old.unwrap_or(0) + listed(&index.build) + manifest)
     }
 
     /// Something else may have filled the disk during the download.

@@ -151,7 +151,7 @@ impl Job<'_> {
 
     /// Fails unless all the stages fit, before the first has changed anything.
     fn weigh(&mut self, wishes: &Wishes, supply: &dyn Supply) -> Result<(), Error> {
-        self.disk_max = wishes.disk_max;
+        (self.disk_max, self.is_weighed) = (wishes.disk_max, true);
         self.disk.check_own_folders()?;
         self.admit(wishes)?;
         let build = &self.release.index().build;
