@@ -1,6 +1,8 @@
 //! Works out what each player must fetch of a sealed release, since the player cannot.
 
-use patchswarm_trust::{Digest, Layout};
+use std::collections::HashSet;
+
+use patchswarm_trust::{Digest, Layout, folded};
 
 use super::parts::Partition;
 use super::tree::Tree;
@@ -13,6 +15,7 @@ pub(super) fn outline(
     parts: &Partition,
     (base, given): (Option<&Release>, &[Tree]),
 ) -> Outline {
+    let kept = HashSet::<_>::from_iter(index.kept.iter().map(|it| folded(it)));
     let preload = |old: &Build| {
         // A player takes one route for all its parts.
         let first = if old.size() > 0 { index.route_from(Some(old), layout).payload } else { 0 };
@@ -21,7 +24,7 @@ pub(super) fn outline(
             let new = index.build.only(|path| parts.part_of(path) == part);
             let changed = new.entries().iter().filter(|it| old.find(&it.path) != Some(it));
             let changed_mib = changed.map(|it| it.size()).sum::<u64>().div_ceil(1 << 20) as u32;
-            let old = old.only(|path| !index.kept.contains(path));
+            let old = old.only(|path| !kept.contains(&folded(path)));
             let route = index.route_between(first..first + 1, Some(&old), &new, layout);
             Need { generations: route.generations, changed_mib }
         };

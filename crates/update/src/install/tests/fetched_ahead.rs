@@ -129,3 +129,14 @@ fn a_plan_leaves_out_what_was_fetched_for_the_release_before() {
     let is_true = |it: &Report| matches!(it, Report::Planned { download_bytes, .. } if *download_bytes == run.bytes as u64);
     assert!(run.bytes < 10 * PIECE && run.reports.iter().any(is_true), "{run:?}");
 }
+
+/// See journal/bugs/a-played-copy-with-no-record-pre-loads-the-whole-build.md.
+#[test]
+#[should_panic(expected = "known issue: the whole build is fetched")]
+fn a_played_copy_with_no_record_preloads_only_a_delta() {
+    let (old, mut player) = (game(0, 20), Player::with(&game(0, 20)));
+    let next = adjusted_on(&release(&old, &[]), &game(1, 20), |_| true, seal);
+    fs::write(player.path("save"), "mine").unwrap();
+    let bytes = player.update(&next.locked()).unwrap().bytes;
+    assert!(bytes < 20 * PIECE, "known issue: the whole build is fetched");
+}

@@ -94,6 +94,7 @@ fn a_quick_update_reads_a_file_that_was_kept_until_now() {
     let marked = release_as(&game, &[], 1, keep_saves);
     let mut player = installed(&marked);
     fs::write(player.path("rules.sav"), noise(3, 9)).unwrap();
+    super::super::found::settle(&File::open(player.path("rules.sav")).unwrap()).unwrap();
     player.update(&marked).unwrap();
     player.wishes.quick = true;
     player.update(&release(&game, &[])).unwrap();
@@ -147,6 +148,7 @@ fn a_game_that_keeps_moving_its_save_away_does_not_stop_its_later_parts() {
     let mut player = Player::with(&Tree::new());
     let [save, backup, later] = ["slot.sav", "slot.bak", "linux"].map(|it| player.path(it));
     player.gate = Some(Box::new(move |_, _| match later.exists() && save.exists() {
+        true if backup.exists() => panic!("the blank save has taken the player's place"),
         true => fs::rename(&save, &backup),
         false => Ok(()),
     }));

@@ -4,6 +4,7 @@
 use std::process::Command;
 
 use super::*;
+use crate::install::state::{Commit, Start};
 use crate::install::tests::bases::adjusted_on;
 use crate::install::tests::sealed::seal;
 
@@ -227,8 +228,10 @@ impl Story {
 
     /// Whichever release is offered next, and even if that is withdrawn.
     fn check_a_mix_ends_offline(&mut self) -> Result<(), String> {
+        // A first install that is cut short has no whole game to go back to.
+        let is_first = |it: &Commit| matches!(&it.from, Start::Like(builds) if builds.is_empty());
         if self.player.condition() != Some(Condition::HalfUpdated)
-            || self.player.record().state.intent().is_some_and(|it| it.last.is_none())
+            || self.player.record().state.commit().is_some_and(is_first)
         {
             return Ok(());
         }
@@ -325,4 +328,9 @@ fn a_live_game_loses_nothing_is_never_stranded_and_is_ready_only_if_right() {
         Some((story.tell().err()?, seed, story.history))
     };
     assert_none(&seeds().into_par_iter().filter_map(tell).collect::<Vec<_>>());
+}
+
+#[test]
+fn stories_that_once_failed_hold() {
+    [1036, 1128, 1223, 1335, 1742].into_iter().for_each(|seed| Story::new(seed).tell().unwrap());
 }

@@ -1,0 +1,17 @@
+# `status` beside an update made it fail
+
+Found as new. Severity S3. Partly mended.
+
+**Found by.** An independent test of clients and launchers.
+
+**How it showed.** 12 of 16 updates ended with 6 while a launcher asked for the status.
+
+**Cause.** `status` hashes files, and the update took it for the running game.
+
+**Fix.** `status` and `verify` hold a shared lock on the game's folder. An update that finds a file in use keeps new readers out, waits for those, and looks again.
+
+**Test.** `status_is_not_taken_for_the_running_game`.
+
+**Cost.** The update may wait for as long as they read, up to ten minutes.
+
+**Still open.** Windows cannot lock a folder, so there an update still waits only a moment for a file that `status` or `verify` has open.
