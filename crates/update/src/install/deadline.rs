@@ -92,6 +92,14 @@ mod tests {
         }
     }
 
+    /// See journal/bugs/a-disk-that-slows-down-misses-the-deadline.md.
+    #[test]
+    #[should_panic(expected = "known issue: too little time is left")]
+    fn there_is_time_for_the_syncs_though_the_disk_was_quicker_at_the_plan() {
+        let left = making(3000, Some(SYNC_TIME / 10), 3000);
+        assert!(left >= 3000 * SYNC_TIME, "known issue: too little time is left");
+    }
+
     #[test]
     fn the_folders_of_new_files_are_synced_too() {
         let files = [("a/1", true), ("a/2", true), ("b/1", true), ("c/1", false)];

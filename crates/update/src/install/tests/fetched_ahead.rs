@@ -140,3 +140,20 @@ fn a_played_copy_with_no_record_preloads_only_a_delta() {
     let bytes = player.update(&next.locked()).unwrap().bytes;
     assert!(bytes < 20 * PIECE, "known issue: the whole build is fetched");
 }
+
+/// See journal/bugs/a-hotfix-makes-a-pre-load-older.md.
+#[test]
+#[should_panic(expected = "known issue: the pre-load is refused as older")]
+fn a_preload_is_installed_after_a_hotfix_with_a_higher_number() {
+    let (mut player, first) = installed("linux");
+    let next = adjusted_on(&first, &game(1, 20), |_| true, seal);
+    player.fetch(None, &next.locked()).unwrap();
+    player
+        .update(&adjusted_on(&first, &with_hotfix(game(0, 20)), |_| true, |it| it.number += 1))
+        .unwrap();
+    let result = player.update(&next);
+    assert!(
+        !matches!(result, Err(Error::Older { .. })),
+        "known issue: the pre-load is refused as older"
+    );
+}

@@ -38,6 +38,7 @@ pub(super) fn only(tree: &Tree, parts: &str) -> Tree {
 impl Player {
     /// Later updates name no parts.
     pub(super) fn choose(&mut self, parts: &str, made: &Made) -> Result<Run, Error> {
+        let parts = if parts.is_empty() { "," } else { parts };
         (self.wishes.parts, self.wishes.replace) = (Some(parts.into()), false);
         let run = self.update(made);
         self.wishes.parts = None;
