@@ -55,8 +55,14 @@ pub(crate) fn status(request: Request, owner: &Owner) -> Result<(), Failure> {
     let controls = owner.controls();
     let manifest = update::load_manifest_for_status(manifest, *publisher, path, &controls)?;
     let defaults = update::Options::new(manifest, path.clone());
-    let options =
-        update::Options { peer: request.over(defaults.peer), parts: request.parts, ..defaults };
+    let Request { allow_older, replace, .. } = request;
+    let options = update::Options {
+        peer: request.over(defaults.peer),
+        parts: request.parts,
+        allow_older,
+        replace,
+        ..defaults
+    };
     owner.tell(Told::of_status(&update::status(&options, &controls)?));
     Ok(())
 }

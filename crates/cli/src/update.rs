@@ -33,6 +33,9 @@ pub(crate) struct UpdateArgs {
     /// The game's folder; the updater keeps its own files in DIR/.patchswarm
     #[arg(long, value_name = "DIR")]
     install: PathBuf,
+    /// Refuse a release that was not made with this --product
+    #[arg(long, value_name = "NAME")]
+    product: Option<String>,
     // Off as for `get`: args.rs says what it gains and when to set it
     // (journal/where-the-wait-goes.md).
     /// How long to go on serving others once the game is ready; it may be played meanwhile
@@ -95,6 +98,9 @@ pub(crate) struct VerifyArgs {
     /// Refuse a manifest that this key, which `release` printed, did not sign
     #[arg(long, value_name = "KEY")]
     publisher: Option<PeerId>,
+    /// Refuse a release that was not made with this --product
+    #[arg(long, value_name = "NAME")]
+    product: Option<String>,
     // Off as for the other commands: args.rs says what it gains and when to turn it on
     // (journal/embedding.md).
     /// Print lines of JSON on standard output
@@ -109,6 +115,16 @@ pub(crate) struct StatusArgs {
     /// The parts that the update would be given [default: as last time, or all]
     #[arg(long, value_name = "NAME,...", value_parser = str::parse::<Parts>)]
     parts: Option<Parts>,
+    // Gains the sizes for a step back. Off as for `update`, so that the two agree. Turn it on when the
+    // update will have it (journal/updates.md).
+    /// Ask about an update that would be given --allow-older
+    #[arg(long)]
+    allow_older: bool,
+    // Gains the sizes for another game. Off as for `update`, so that the two agree. Turn it on when the
+    // update will have it (journal/one-state-for-an-install.md).
+    /// Ask about an update that would be given --replace
+    #[arg(long)]
+    replace: bool,
 }
 
 #[derive(Debug, Args)]
@@ -153,6 +169,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let (install, unconfirmed, fetch_only) = (install.clone(), args.unconfirmed, args.fetch_only);
     let options = Options {
         install,
+        product: args.product.clone(),
         linger,
         allow_older,
         replace,
@@ -204,13 +221,16 @@ fn watch_ticket(path: PathBuf, controls: runtime::Controls) -> Result<(), runtim
     std::thread::Builder::new().spawn::<_, ()>(watch).map(drop).map_err(runtime::Error::System)
 }
 
-pub(crate) fn status(StatusArgs { common: args, parts }: &StatusArgs) -> Result<(), Failure> {
+pub(crate) fn status(args: &StatusArgs) -> Result<(), Failure> {
+    let StatusArgs { common: args, parts, allow_older, replace } = args;
     let controls = runtime::Controls::default();
     let manifest =
         load_manifest_for_status(&args.manifest, args.publisher, &args.install, &controls)?;
     let mut options = Options::new(manifest, args.install.clone());
     (options.peer.publisher, options.peer.location) = (args.publisher, Some(args.manifest.clone()));
     options.parts.clone_from(parts);
+    options.product.clone_from(&args.product);
+    (options.allow_older, options.replace) = (*allow_older, *replace);
     let status = patchswarm_update::status(&options, &controls)?;
     if args.json {
         return answer(json!(status));
@@ -239,6 +259,7 @@ pub(crate) fn status(StatusArgs { common: args, parts }: &StatusArgs) -> Result<
 pub(crate) fn verify(args: &VerifyArgs) -> Result<(), Failure> {
     let manifest = load_manifest_to_verify(&args.manifest, args.publisher, &args.install)?;
     let release = Release::maybe_sealed(manifest, None)?;
+    release.ensure_product(args.product.as_deref())?;
     let faults = patchswarm_update::verify(&release, &args.install)?;
     let (install, version) = (args.install.clone(), release.index().version.clone());
     for fault in &faults {

@@ -75,6 +75,10 @@ pub enum Error {
     )]
     OtherProduct { installed: String, offered: String },
     #[error(
+        "this release is of {offered:?}, but --product asks for {meant:?}; check the URL, or tell the publisher"
+    )]
+    WrongProduct { meant: String, offered: String },
+    #[error(
         "version {offered} has little in common with the game in {install}, and would delete most \
          of it, so it seems to be another game or an add-on; choose another --install, or add \
          --replace if it is to take that game's place"
@@ -90,6 +94,11 @@ pub enum Error {
          you mean to go back"
     )]
     Older { installed: String, offered: String },
+    #[error(
+        "version {0} is not the publisher's latest, and the game in this folder may be a later one; \
+         use the latest manifest, or add --allow-older if you mean this version"
+    )]
+    MaybeOlder(String),
     #[error(
         "this channel has the serial {offered}, and is older than the one that this install has seen, \
          {seen}; a cache may be behind, so try again later"
@@ -220,6 +229,8 @@ impl Error {
             | Self::OtherPublisher { .. }
             | Self::PinDamaged(_)
             | Self::OtherProduct { .. }
+            | Self::WrongProduct { .. }
+            | Self::MaybeOlder(_)
             | Self::OtherGame { .. }
             | Self::EmptyRelease { .. }
             | Self::OlderChannel { .. }

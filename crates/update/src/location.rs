@@ -5,7 +5,7 @@ use std::path::Path;
 use patchswarm_runtime::{self as runtime, Controls, Error as Failed, Manifest, PeerId};
 
 use crate::install::{kept_manifest, pinned_publisher};
-use crate::{Error, updater};
+use crate::{Error, Options, updater};
 
 /// Like [`runtime::load_manifest`], to update the game in `install`.
 ///
@@ -34,13 +34,14 @@ pub fn load_manifest_unless_stopped(
     load(location, pinned, install, controls, tell)
 }
 
-/// Like [`load_manifest`], but it writes nothing.
+/// Like [`load_manifest`], but it writes nothing. A withdrawal that the install has kept applies too.
 pub fn load_manifest_to_verify(
     location: &Path,
     pinned: Option<PeerId>,
     install: &Path,
 ) -> Result<Manifest, Error> {
-    load(location, pinned, install, &Controls::default(), &drop).map(|it| it.manifest)
+    let loaded = load(location, pinned, install, &Controls::default(), &drop)?;
+    Ok(runtime::amended_manifest(&Options::default_state(install), &loaded.manifest)?)
 }
 
 /// Like [`load_manifest`], for [`status`](crate::status()). It writes nothing, and never gives the kept

@@ -61,6 +61,17 @@ impl Release {
         self.outline.is_some()
     }
 
+    /// Fails if a product is `meant`, and this release is of another.
+    pub fn ensure_product(&self, meant: Option<&str>) -> Result<(), Error> {
+        let offered = &self.index.product;
+        match meant.filter(|it| it != offered) {
+            Some(meant) => {
+                Err(Error::WrongProduct { meant: meant.into(), offered: offered.clone() })
+            }
+            None => Ok(()),
+        }
+    }
+
     pub(crate) fn ensure_open(&self) -> Result<(), Error> {
         if self.is_sealed() { Err(Error::Sealed(self.index.version.clone())) } else { Ok(()) }
     }

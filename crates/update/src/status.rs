@@ -54,20 +54,19 @@ pub struct Named {
 }
 
 /// What an update with these options would take. It calls no peer and writes nothing, so it may run beside
-/// an update. A channel that has expired, or is older than one that the install has seen, is an error.
+/// an update. A channel or a release that the update would refuse is an error.
 /// `controls` can stop it while it hashes a game.
-pub fn status(
-    Options { install, peer, parts, .. }: &Options,
-    controls: &Controls,
-) -> Result<Status, Error> {
+pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
+    let Options { install, peer, parts, .. } = options;
     let manifest = &runtime::amended_manifest(&peer.state, &peer.manifest)?;
     ensure_unexpired(manifest)?;
-    let (mut choice, disk) = (Choice::default(), Disk::existing(install)?);
-    if let Some(disk) = &disk {
-        Seen::read(disk)?.check(manifest, peer.location.as_deref(), peer.publisher)?;
-        choice = Choice::read(disk)?;
-    }
+    let disk = Disk::existing(install)?;
+    let choice = disk.as_ref().map(Choice::read).transpose()?.unwrap_or_default();
     let (release, (found, build)) = (choice.open(manifest)?, recorded(install)?.unzip());
+    release.ensure_product(options.product.as_deref())?;
+    if let Some(disk) = &disk {
+        Seen::read(disk)?.check(&release, peer.location.as_deref(), peer.publisher)?;
+    }
     let chosen = choice.parts(disk.as_ref(), &release, parts.as_ref())?;
     let (release, whole) = (release.with_parts(&chosen), release.whole());
     let up_to_date = build.as_ref() == Some(&release.index().build)
@@ -79,7 +78,12 @@ pub fn status(
     };
     let (download_bytes, disk_bytes) = match up_to_date {
         true => (0, 0),
-        false => cost(&release, &chosen, install, &Pace::new(controls.clone(), Arc::new(drop)))?,
+        false => cost(
+            &release,
+            (&chosen, &options.wishes()),
+            install,
+            &Pace::new(controls.clone(), Arc::new(drop)),
+        )?,
     };
     Ok(Status {
         condition: found.as_ref().map(|it| it.condition),

@@ -31,6 +31,9 @@ const UNLIMITED: usize = tokio::sync::Semaphore::MAX_PERMITS;
 pub struct Options {
     /// The game's folder. It need not exist.
     pub install: PathBuf,
+    /// The game that is meant. A release of any other [product](crate::format::Index::product) is refused. Without
+    /// it, a first install takes whichever game the publisher's key has signed.
+    pub product: Option<String>,
     /// How long to go on serving the download once the game is ready.
     pub linger: Duration,
     // Gains a way back from a bad release; not measured. Off because a replayed manifest could undo
@@ -86,6 +89,7 @@ impl Options {
         let peer = runtime::Options::new(manifest, part, Self::default_state(&install));
         Self {
             install,
+            product: None,
             linger: Duration::ZERO,
             allow_older: false,
             unconfirmed: false,
@@ -103,6 +107,18 @@ impl Options {
     /// Where an install's peer keeps its identity and its proofs, unless it is told otherwise.
     pub fn default_state(install: &Path) -> PathBuf {
         install.join(OWN_FOLDER).join("state")
+    }
+
+    pub(crate) fn wishes(&self) -> Wishes {
+        Wishes {
+            is_pinned: self.peer.publisher.is_some(),
+            allow_older: self.allow_older,
+            replace: self.replace,
+            quick: self.quick,
+            parts: self.parts.clone(),
+            disk_max: self.disk_max.unwrap_or(u64::MAX),
+            fetched_from: WebPlace::of(&self.peer),
+        }
     }
 }
 
@@ -294,28 +310,19 @@ fn finish_first(kept: Options, pace: &Pace) -> Result<(), Error> {
 }
 
 fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
-    let Options { install, linger, allow_older, replace, disk_max, peer, .. } = options;
+    let Options { install, linger, peer, .. } = options;
     let signer = peer.manifest.signer();
     if let Some(pinned) = peer.publisher.filter(|&pinned| !peer.manifest.is_from(pinned)) {
         return Err(runtime::Error::WrongPublisher { signer, pinned }.into());
     }
     let mut release = Release::maybe_sealed(peer.manifest.clone(), None)?;
+    release.ensure_product(options.product.as_deref())?;
     let (_lock, disk) = lock(install)?;
     let peer = kept_within(&disk, install, peer);
     let (state, is_open) = (peer.place(&peer.state), peer.manifest.terms().open);
     runtime::remember_withdrawal(state.clone(), &peer.manifest);
-    let (is_pinned, disk_max) = (peer.publisher.is_some(), disk_max.unwrap_or(u64::MAX));
-    Seen::read(&disk)?.check(&peer.manifest, peer.location.as_deref(), peer.publisher)?;
-    let fetched_from = WebPlace::of(&peer);
-    let wishes = Wishes {
-        is_pinned,
-        allow_older: *allow_older,
-        replace: *replace,
-        quick: options.quick,
-        parts: options.parts.clone(),
-        disk_max,
-        fetched_from,
-    };
+    Seen::read(&disk)?.check(&release, peer.location.as_deref(), peer.publisher)?;
+    let wishes = options.wishes();
     if release.is_sealed() {
         let manifest = runtime::amended_manifest(&peer.state, &peer.manifest)?;
         release = Choice::read(&disk)?.open(&manifest)?;

@@ -48,7 +48,7 @@ pub(crate) fn mirrored_studio() -> (Launch, String) {
     (launch, site)
 }
 
-fn promotion(number: u8, channel: &str) -> String {
+pub(crate) fn promotion(number: u8, channel: &str) -> String {
     format!(
         "promote r{number}/public/release.manifest --channel {channel} --publisher-key r1/publisher.key"
     )
@@ -121,6 +121,7 @@ fn assert_a_player_follows(is_on_the_web: bool) {
         assert_gives(&launch, &at(LIVE), &format!("v{number}"));
     }
     launch.succeed(&promotion(3, "betas/beta.channel"));
+    update(&launch, &at("betas/beta.channel"), "--allow-older").expect_success();
     assert_gives(&launch, &at("betas/beta.channel"), "v3");
     update(&launch, &at(LIVE), "").expect_failure(3, "--allow-older");
     update(&launch, &at(LIVE), "--allow-older").expect_success();
@@ -194,6 +195,7 @@ fn nothing_else_of_the_publishers_passes_for_the_channel() {
     launch
         .write("latest", Channel::sign(beta.lineage().clone(), grant, &key, 0).unwrap().to_bytes());
     launch.succeed(&promotion(2, "latest"));
+    update(&launch, "latest", "--allow-older").expect_success();
     assert_gives(&launch, "latest", "v2");
     launch.write("r2/public/release.manifest", launch.read("r3/public/release.manifest"));
     update(&launch, "latest", "").expect_failure(3, "not the release that the channel names");
@@ -234,6 +236,7 @@ fn a_launcher_that_pins_the_first_key_follows_a_handover_and_then_refuses_that_k
     assert_gives(&launch, LIVE, "v2");
     launch
         .succeed(&format!("{} --handovers-from {LIVE}", by(4, "r4").replace(LIVE, "beta.channel")));
+    update(&launch, "beta.channel", "--allow-older").expect_success();
     assert_gives(&launch, "beta.channel", "v4");
 
     // A thief of the first key signs a higher serial, a handover of its own, or a plain manifest.

@@ -341,11 +341,12 @@ fn nor_does_one_that_names_a_hotfix_made_after_the_preload() {
     promote(&launch, 3, "");
     launch.succeed(&format!("unlock next.channel {UNLOCK}"));
     assert_gives(&launch, "next.channel", "v2");
-    launch.write("game/.patchswarm/arrivals", "rot");
+    launch.write("game/.patchswarm/channels", "rot");
     update(&launch, LIVE, "").expect_failure(3, "did not come by this channel");
     assert_holds(&launch, "game", "v2");
 
-    // A copy that was signed after the install is not stale.
     launch.succeed(&format!("renew {LIVE} --key r1/publisher.key"));
-    assert_gives(&launch, LIVE, "v1");
+    update(&launch, LIVE, "").expect_failure(3, "did not come by this channel");
+    update(&launch, LIVE, "--allow-older").expect_success();
+    assert_holds(&launch, "game", "v1");
 }

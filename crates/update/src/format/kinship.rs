@@ -135,9 +135,46 @@ impl Index {
             && (is_half(kept.bytes, all.bytes) || kept.files > all.files / 2 || is_renamed)
     }
 
+    /// Whether this release follows an old build of its own, from which the `installed` one has grown too.
+    pub(crate) fn follows_a_forerunner_of(&self, installed: &Build) -> bool {
+        let mut old = self.direct_deltas().map(|it| &it.from);
+        old.any(|it| it.has_grown_into(installed) && self.follows(files(it)))
+    }
+
+    /// Whether one of its old builds has all of these files, but for those that the game changes.
+    pub(crate) fn has_a_delta_from(&self, installed: &Build) -> bool {
+        self.payloads.iter().skip(1).any(|delta| {
+            files(installed).filter(|it| !self.kept.contains(&it.path)).all(|file| {
+                delta.from.find(&file.path).is_some_and(|it| it.hashes() == file.hashes())
+            })
+        })
+    }
+
+    /// Whether more than a trifle of that game's data is in a build of which this release tells. Code does
+    /// not count where there is data, since games on one engine share it.
+    pub(crate) fn knows_data_of(&self, installed: &Build) -> bool {
+        let builds = self.payloads.iter().map(|it| &it.from).chain(self.history());
+        let known: HashSet<_> =
+            builds.chain([&self.build]).flat_map(files).flat_map(Entry::hashes).collect();
+        let has_data = !files(installed).all(is_code);
+        let data = Vec::from_iter(files(installed).filter(|it| !has_data || !is_code(it)));
+        let known_bytes = data.iter().map(|file| {
+            let pieces = file.hashes().iter().filter(|it| known.contains(it)).count() as u64;
+            file.size().min(pieces * u64::from(installed.piece_len()))
+        });
+        known_bytes.fold(0, u64::saturating_add) > size(&data) / TRIFLE
+    }
+
     /// Then most of its bytes come from an older build, whatever the files are called.
     fn has_a_small_delta(&self) -> bool {
         self.direct_deltas().any(|delta| delta.size() < self.payloads[0].size() / 2)
+    }
+}
+
+impl Build {
+    /// Whether that build has files at most of this one's paths.
+    pub(crate) fn has_grown_into(&self, later: &Self) -> bool {
+        2 * files(self).filter(|it| later.has_leaf(&it.path)).count() > files(self).count()
     }
 }
 

@@ -3,8 +3,13 @@
 //! Without a pin anyone can sign anything, so the other rules catch only mistakes: the wrong
 //! folder, a failed build, an add-on, or a manifest from a cache that is behind.
 
+use patchswarm_runtime::load_channel;
+
 use super::channels::Seen;
-use super::state::{State, Version};
+use super::choice::Choice;
+use super::order::{Facts, StepBack};
+use super::state::Version;
+use super::survey::Survey;
 use super::times::seen_by_the_game;
 use super::{Job, Wishes};
 use crate::Error;
@@ -15,48 +20,67 @@ impl Job<'_> {
     pub(super) fn admit(&mut self, wishes: &Wishes) -> Result<(), Error> {
         self.read_pin(wishes.is_pinned)?;
         if !self.is_committing() {
-            let recorded = self.record.state.builds();
-            let is_its_game = self.check_product().and_then(|()| self.check_kin(&recorded, wishes));
+            let is_its_game = self.check_game(wishes);
             if is_its_game.is_err() && wishes.is_pinned {
                 self.correct_stray_pin()?;
             }
             is_its_game?;
-            self.check_arrival(wishes)?;
-            self.check_not_older(wishes)?;
+            // The later one may never have reached the game, or the player may have gone back by hand.
+            if let Some(commit) = self.record.state.commit()
+                && self.step_back(&commit.to.version, wishes)?.is_some()
+            {
+                self.turn_back()?;
+            }
+            self.check_order(wishes)?;
         }
-        if let Some(channel) = self.release.manifest().channel() {
-            Seen::note(self.disk, channel)?;
-        }
-        self.keep_arrival()?;
+        Seen::note_beside(self.disk, self.release.manifest().channel(), &self.record.state)?;
         self.keep_pin(wishes.is_pinned)?;
         self.keep_choice(wishes.parts.as_ref())
     }
 
-    pub(super) fn check_product(&self) -> Result<(), Error> {
+    /// Refuses the same games and steps back, and writes nothing.
+    pub(super) fn would_admit(&self, wishes: &Wishes) -> Result<(), Error> {
+        if self.is_committing() {
+            return Ok(());
+        }
+        let replace = wishes.replace || self.is_where_the_mix_began();
+        self.check_game(&Wishes { replace, ..wishes.clone() })?;
+        self.check_order(wishes)
+    }
+
+    fn check_game(&self, wishes: &Wishes) -> Result<(), Error> {
         let offered = &self.release.index().product;
         match self.record.state.version().filter(|it| it.product != *offered) {
             Some(Version { product, .. }) => {
                 Err(Error::OtherProduct { installed: product.clone(), offered: offered.clone() })
             }
-            None => Ok(()),
+            None => self.check_kin(&self.record.state.builds(), wishes),
         }
     }
 
     /// Refuses a release that would take away most of the files of these builds that are here. A part that the
     /// player drops does not count, and a sealed release is judged once it is open.
     pub(super) fn check_kin(&self, builds: &[&Build], wishes: &Wishes) -> Result<(), Error> {
-        let (index, mut is_refused) = (self.release.whole(), false);
+        let (index, manifest) = (self.release.whole(), self.release.manifest());
+        let installed = self.record.state.version();
+        let is_a_strangers =
+            index.product.is_empty() && installed.is_some_and(|it| !manifest.is_from(it.publisher));
         let is_judged = !wishes.replace && !self.release.is_sealed();
+        let mut is_refused = false;
         for build in builds.iter().filter(|it| is_judged && it.size() > 0) {
-            let mut here = Vec::new();
+            // Games on one engine have the same file names.
+            let is_alien = is_a_strangers && !index.knows_data_of(build);
             // Asked first of the whole build, which needs no look at the disk.
-            if index.follows(build.entries().iter().map(|entry| &**entry)) {
+            if !is_alien && index.follows(build.entries().iter().map(|entry| &**entry))
+                || installed.is_some_and(|it| self.is_a_way_back(it, build))
+            {
                 return Ok(());
             }
+            let mut here = Vec::new();
             for entry in build.entries().iter().filter(|entry| entry.size() > 0) {
                 here.extend(seen_by_the_game(self.disk, &entry.path)?.map(|_| &**entry));
             }
-            is_refused |= !index.follows(here);
+            is_refused |= is_alien && !here.is_empty() || !index.follows(here);
         }
         let (install, offered) = (self.disk.root().into(), index.version.clone());
         match index.build.size() {
@@ -66,26 +90,96 @@ impl Job<'_> {
         }
     }
 
-    fn check_not_older(&mut self, wishes: &Wishes) -> Result<(), Error> {
-        let offered = Version::of(self.release, false);
-        let may_go_back = wishes.allow_older || self.channel_may_go_back()?;
-        let newer = |version: Option<&Version>| {
-            // Naming another key starts afresh: that publisher may count otherwise.
-            let is_in_line = |it: &&Version| it.publisher == offered.publisher || !wishes.is_pinned;
-            let newer = version.filter(is_in_line).filter(|it| it.number > offered.number);
-            newer.filter(|_| !may_go_back).map(|it| it.name.clone())
-        };
-        // The newer one may never have reached the game, or the player may have gone back by hand.
-        if matches!(self.record.state, State::Committing(_))
-            && newer(self.record.state.version()).is_some()
-        {
-            self.turn_back()?;
-        }
-        // A rewrite that could not be given up has reached it.
+    /// Whether this is an earlier release of the installed game, or a fix of one. Neither can know of the
+    /// files that were added since.
+    fn is_a_way_back(&self, installed: &Version, build: &Build) -> bool {
+        let (index, manifest) = (self.release.whole(), self.release.manifest());
+        let mut listed = manifest.channel().into_iter().flat_map(|it| &it.grant().releases);
+        let is_vouched_for = listed.any(|it| it.patch == installed.release)
+            || manifest.channel().is_some() && !index.product.is_empty();
+        let is_earlier = index.number < installed.number
+            && (is_vouched_for || index.build.has_grown_into(build));
+        manifest.is_from(installed.publisher)
+            && index.build.size() > 0
+            && (is_earlier || index.follows_a_forerunner_of(build))
+    }
+
+    fn check_order(&self, wishes: &Wishes) -> Result<(), Error> {
+        // A rewrite that could not be given up has reached the game.
         let state = &self.record.state;
-        match newer(if self.has_rewrite()? { state.version() } else { state.reached() }) {
-            Some(installed) => Err(Error::Older { installed, offered: offered.name }),
+        let Some(version) = (if self.has_rewrite()? { state.version() } else { state.reached() })
+        else {
+            return Ok(());
+        };
+        let (installed, offered) = (version.name.clone(), self.release.index().version.clone());
+        match self.step_back(version, wishes)? {
+            Some(StepBack::LowerNumber) => Err(Error::Older { installed, offered }),
+            Some(StepBack::OtherChannel) => Err(Error::OtherChannel { installed, offered }),
             None => Ok(()),
         }
+    }
+
+    /// A step back from that version, unless the caller allows it.
+    fn step_back(&self, installed: &Version, wishes: &Wishes) -> Result<Option<StepBack>, Error> {
+        let (manifest, index) = (self.release.manifest(), self.release.whole());
+        let channel = manifest.channel();
+        // Naming another key starts afresh: that publisher may count otherwise.
+        let starts_afresh = wishes.is_pinned && !manifest.is_from(installed.publisher);
+        let only_fetches = !self.applies && channel.is_some();
+        if wishes.allow_older || starts_afresh || only_fetches || installed.release == manifest.id()
+        {
+            return Ok(None);
+        }
+        let seen = Seen::read(self.disk)?;
+        let mut homes = seen.homes_of(installed.release);
+        // A key that has been handed over speaks for no other channel.
+        homes.retain(|home| {
+            channel.is_some_and(|it| it.grant().name == home.grant().name)
+                || !manifest.is_from(home.publisher())
+                || home.publisher() == manifest.signer()
+        });
+        let builds = self.record.state.builds();
+        let facts = Facts {
+            installed: installed.release,
+            installed_number: installed.number,
+            homes: &homes,
+            was_preloaded_past_it: channel.is_some_and(|it| seen.named(&it.grant().name).is_some())
+                && Choice::read(self.disk)?.was_sealed(installed.release),
+            offered_number: index.number,
+            channel,
+            is_a_successor: self.release.key().is_some()
+                || builds.iter().any(|it| index.has_a_delta_from(it)),
+        };
+        Ok(facts.step_back(|| self.is_listed_as_withdrawn(installed)))
+    }
+
+    /// Whether a withdrawal lies beside that release's manifest, where the channel has it.
+    fn is_listed_as_withdrawn(&self, version: &Version) -> bool {
+        let load = || {
+            let (via, controls) = (self.release.manifest().via()?, &self.pace.controls);
+            let listed =
+                via.channel.grant().releases.iter().find(|it| it.patch == version.release)?;
+            let channel = load_channel(&via.location, Some(via.channel.publisher()), controls);
+            channel.and_then(|it| it.load(listed, controls)).ok()
+        };
+        load().is_some_and(|it| it.withdrawal().is_some())
+    }
+
+    /// Whether a game of no known version has a file of which this manifest knows no such form, so that it may
+    /// be a later one. A channel names the release that is meant, whatever is here.
+    pub(super) fn may_be_later(&self, survey: &Survey, wishes: &Wishes) -> Result<bool, Error> {
+        let index = self.release.index();
+        if wishes.allow_older
+            || self.record.state.version().is_some()
+            || self.release.manifest().channel().is_some()
+        {
+            return Ok(false);
+        }
+        for file in index.build.ends().filter(|it| !index.kept.contains(&it.path)) {
+            if survey.file(&file.path).is_some() && !self.is_known(&file.path, survey)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -26,10 +26,10 @@ struct Preload {
 }
 
 /// The bytes that an update has yet to fetch, and the disk that it needs. This writes nothing, and takes
-/// no lock. Fails if the release is of another game.
+/// no lock. Fails if an update with these wishes would refuse the release.
 pub(crate) fn cost(
     release: &Release,
-    parts: &BTreeSet<u8>,
+    (parts, wishes): (&BTreeSet<u8>, &Wishes),
     install: &Path,
     pace: &Pace,
 ) -> Result<(u64, u64), Error> {
@@ -38,8 +38,8 @@ pub(crate) fn cost(
         Ok::<_, Error>(Disk::of(root.join(OWN_FOLDER), root))
     };
     let disk = Disk::existing(install)?.map_or_else(absent, Ok)?;
-    let job = Job::new(&disk, release, pace)?;
-    job.check_product()?;
+    let job = Job { applies: !release.is_sealed(), ..Job::new(&disk, release, pace)? };
+    job.would_admit(wishes)?;
     if let Some(outline) = release.outline() {
         let Preload { bytes, changed_bytes, .. } = job.plan_preload(outline, parts)?;
         return Ok((bytes, bytes + changed_bytes));

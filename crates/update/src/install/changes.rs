@@ -270,14 +270,22 @@ impl<'a> Job<'a> {
         builds.max_by_key(|(likeness, _)| *likeness).into_iter().map(|(_, build)| build).collect()
     }
 
-    /// Of a path at which the survey found something.
-    fn fate(&self, path: &str, survey: &Survey) -> Result<Fate, Error> {
+    /// Whether a known build has just what the survey found at this path.
+    pub(super) fn is_known(&self, path: &str, survey: &Survey) -> Result<bool, Error> {
         for build in self.known_builds() {
             if let Some(entry) = survey.entry_at(path, build)
                 && survey.holds(entry, build, self.disk, self.pace)?
             {
-                return Ok(Fate::Delete);
+                return Ok(true);
             }
+        }
+        Ok(false)
+    }
+
+    /// Of a path at which the survey found something.
+    fn fate(&self, path: &str, survey: &Survey) -> Result<Fate, Error> {
+        if self.is_known(path, survey)? {
+            return Ok(Fate::Delete);
         }
         let found = &survey.installed[path];
         Ok(if matches!(found, Found::Folder) { Fate::Delete } else { Fate::SetAside })

@@ -6,19 +6,21 @@
 use std::path::Path;
 
 use patchswarm_runtime::{self as runtime, file_name_of};
-use patchswarm_trust::{Channel, ChannelError, Manifest, PeerId};
+use patchswarm_trust::{Channel, ChannelError, Handover, Manifest, PatchId, PeerId};
 use serde::{Deserialize, Serialize};
 
-use super::Job;
 use super::disk::Disk;
-use crate::Error;
+use super::pin::Pin;
+use super::record::Record;
+use super::state::State;
+use crate::{Error, Release};
 
 const COPIES: [&str; 2] = ["channels", "channels.copy"];
 const FORMAT: u8 = 1;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Seen {
-    /// The file of each, with its latest grant.
+    /// The latest file of each, and after it the last in which the installed release was live.
     channels: Vec<Vec<u8>>,
     /// Each key that has handed over, and the one to which.
     handovers: Vec<(PeerId, PeerId)>,
@@ -33,10 +35,11 @@ impl Seen {
     /// which it has checked the signer.
     pub(crate) fn check(
         &self,
-        manifest: &Manifest,
+        release: &Release,
         location: Option<&Path>,
         named: Option<PeerId>,
     ) -> Result<(), Error> {
+        let (manifest, product) = (release.manifest(), &release.index().product);
         // A launcher goes on naming the first key, so naming one does not bring it back. But a thief may
         // have handed a key over too, and a launcher that names a later one says which handover is true.
         let unretired = named.filter(|key| self.handovers.iter().all(|(old, _)| old != key));
@@ -45,7 +48,9 @@ impl Seen {
             keys.skip_while(|&key| key != old).any(|key| Some(key) == unretired)
         };
         let is_undone = |&&(old, new): &&(PeerId, PeerId)| {
-            manifest.is_from(old) && !manifest.is_from(new) && !leads_to_named(old)
+            // An install holds one product.
+            let handover = Handover { product: product.clone(), old, new };
+            handover.ends(product, &manifest.lineage()) && !leads_to_named(old)
         };
         if let Some(&(old, new)) = self.handovers.iter().find(is_undone) {
             return Err(Error::RetiredKey { old, new });
@@ -75,44 +80,70 @@ impl Seen {
         }
     }
 
-    /// For a channel that has passed that check. Also mends a copy that is damaged.
+    /// For a channel that has passed that check.
     pub(crate) fn note(disk: &Disk, channel: &Channel) -> Result<(), Error> {
+        let state = match Record::read(disk)? {
+            Some(record) => record.state,
+            None => State::Unrecorded(Pin::last_version(disk)?),
+        };
+        Self::note_beside(disk, Some(channel), &state)
+    }
+
+    /// The same, for an install in this state. It forgets by which channels other releases came, and mends a
+    /// copy that is damaged.
+    pub(super) fn note_beside(
+        disk: &Disk,
+        channel: Option<&Channel>,
+        state: &State,
+    ) -> Result<(), Error> {
         let mut seen = Self::read(disk)?;
-        let earlier = seen.named(&channel.grant().name);
-        // A renewal alone is not worth a write, which a full disk would refuse.
-        let differs =
-            |it: &Channel| (it.grant(), it.lineage()) != (channel.grant(), channel.lineage());
-        if earlier.as_ref().is_none_or(differs) {
-            let earlier = earlier.map(|it| it.to_bytes());
-            seen.channels.retain(|it| Some(it) != earlier.as_ref());
-            seen.channels.push(channel.to_bytes());
+        let before = Vec::from_iter(seen.copies());
+        // Each stage of an update comes with the copy by which the update began.
+        let is_news = |new: &&Channel| {
+            seen.named(&new.grant().name).is_none_or(|it| it != **new && !it.outranks(new))
+        };
+        let channel = channel.filter(is_news);
+        let held = [state.version(), state.reached()].map(|it| it.map(|it| it.release));
+        let mut kept = Vec::<&Channel>::new();
+        for copy in channel.into_iter().chain(&before) {
+            let live = copy.live().patch;
+            let mut later = kept.iter().filter(|it| it.grant().name == copy.grant().name);
+            if later.all(|it| it.live().patch != live && held.contains(&Some(live))) {
+                kept.push(copy);
+            }
         }
-        seen.handovers.retain(|&(old, new)| !channel.has_key(old) || channel.has_key(new));
-        seen.handovers.extend(channel.lineage().keys().zip(channel.lineage().keys().skip(1)));
-        seen.handovers.sort();
-        seen.handovers.dedup();
-        disk.keep_twice(COPIES, &(FORMAT, seen))
+        if kept.is_empty() {
+            return Ok(());
+        }
+        seen.channels = kept.iter().map(|it| it.to_bytes()).collect();
+        if let Some(channel) = channel {
+            seen.handovers.retain(|&(old, new)| !channel.has_key(old) || channel.has_key(new));
+            seen.handovers.extend(channel.handovers().map(|it| (it.old, it.new)));
+            seen.handovers.sort();
+            seen.handovers.dedup();
+        }
+        let is_granted_anew = channel.is_some_and(|new| {
+            before.iter().all(|it| (it.grant(), it.lineage()) != (new.grant(), new.lineage()))
+        });
+        match disk.keep_twice(COPIES, &(FORMAT, seen)) {
+            // A renewal must not fail a game that is up to date, or half updated.
+            Err(error) if error.is_disk_full() && !is_granted_anew => Ok(()),
+            written => written,
+        }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.channels.is_empty()
-    }
-
+    /// The latest copy of that channel.
     pub(super) fn named(&self, name: &str) -> Option<Channel> {
-        self.channels
-            .iter()
-            .flat_map(|it| Channel::from_bytes(it))
-            .find(|it| it.grant().name == name)
+        self.copies().find(|it| it.grant().name == name)
     }
-}
 
-impl Job<'_> {
-    /// Whether a channel may take the game to a release with a lower number: a rollback, or the way back
-    /// from a beta. With no serial on record, only one that has had the installed release may.
-    pub(super) fn channel_may_go_back(&self) -> Result<bool, Error> {
-        let Some(channel) = self.release.manifest().channel() else { return Ok(false) };
-        let installed = self.record.state.version().map_or(0, |it| it.number);
-        Ok(installed <= channel.grant().highest_number || !Seen::read(self.disk)?.is_empty())
+    /// The copies in which an installed release was live.
+    pub(super) fn homes_of(&self, release: PatchId) -> Vec<Channel> {
+        self.copies().filter(|it| it.live().patch == release).collect()
+    }
+
+    fn copies(&self) -> impl Iterator<Item = Channel> {
+        self.channels.iter().flat_map(|it| Channel::from_bytes(it))
     }
 }
 

@@ -94,6 +94,10 @@ impl Choice {
         Ok(numbers)
     }
 
+    pub(super) fn was_sealed(&self, release: PatchId) -> bool {
+        self.releases.get(&release).is_some_and(|it| it.key.is_some())
+    }
+
     pub(super) fn has_parts_to_come(&self, held: &Held) -> bool {
         let noted = self.releases.get(&held.version.release);
         self.is_lost

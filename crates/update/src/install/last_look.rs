@@ -41,7 +41,12 @@ impl Job<'_> {
     ) -> Result<Leave, Error> {
         Ok(Leave(match finding {
             Finding::Mixed => Ground::Mixed,
-            _ => Ground::Cleared(self.pace.wait_for(|| supply.clearance())?),
+            _ => match self.pace.wait_for(|| supply.clearance())? {
+                cleared if cleared.is_replaced() && self.may_be_later => {
+                    return Err(Error::MaybeOlder(self.release.index().version.clone()));
+                }
+                cleared => Ground::Cleared(cleared),
+            },
         }))
     }
 

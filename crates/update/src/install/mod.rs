@@ -15,7 +15,6 @@
 mod admission;
 mod ahead;
 mod appliers;
-mod arrivals;
 mod aside;
 mod changes;
 mod channels;
@@ -47,6 +46,7 @@ mod migration;
 mod notes;
 mod obstacles;
 mod onlookers;
+mod order;
 mod pace;
 mod packed;
 mod pin;
@@ -139,6 +139,8 @@ pub(crate) struct Job<'a> {
     has_later_parts: bool,
     /// Whether its plan stands for several stages, and is only weighed.
     is_weighed: bool,
+    /// Whether the game has no record, and [may be](Self::may_be_later) of a later release than this one.
+    may_be_later: bool,
 }
 
 #[derive(Clone, Default)]
@@ -189,6 +191,7 @@ impl<'a> Job<'a> {
             lost: BTreeSet::new(),
             has_later_parts: false,
             is_weighed: false,
+            may_be_later: false,
         })
     }
 
@@ -230,6 +233,7 @@ impl<'a> Job<'a> {
             let Some(finding) = self.take_stock(&survey)? else { continue };
             if matches!(self.record.state, State::Unrecorded(_)) {
                 self.check_kin(&self.earlier_builds(&survey), wishes)?;
+                self.may_be_later = self.may_be_later(&survey, wishes)?;
             }
             self.heed_withdrawal(&finding, supply)?;
             let changes = self.changes(&survey)?;

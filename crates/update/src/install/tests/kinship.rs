@@ -62,14 +62,20 @@ fn an_empty_build_an_add_on_and_another_game_are_refused() {
 }
 
 #[test]
-fn the_next_release_is_admitted_whoever_signed_it_and_whatever_it_has_a_delta_from() {
+fn the_next_release_is_admitted_if_it_has_the_same_key_or_knows_the_games_data() {
     let mut renamed = game(5);
     let pak = renamed.remove("data/pak0").unwrap();
     renamed.insert("data/pak7".into(), pak);
     for next in [game(5), renamed] {
         for from in [&[][..], &[&game(1)], &[&game(3)]] {
             let mut player = player(true);
-            player.update(&unnamed(&next, from, 2, 11)).unwrap();
+            let mut made = unnamed(&next, from, 2, 11);
+            // Nothing then tells it from another game on the same engine.
+            if from != [&game(1)] {
+                assert!(matches!(player.refusal(&made), Error::OtherGame { .. }));
+                made = unnamed(&next, from, 1, 11);
+            }
+            player.update(&made).unwrap();
             player.assert_holds(&[&next]);
         }
     }
@@ -86,7 +92,7 @@ fn a_folder_whose_game_was_deleted_takes_any_other() {
 #[test]
 fn a_stale_manifest_does_not_take_a_game_back_though_nothing_is_pinned() {
     for signer in [1, 2] {
-        let (mut player, stale) = (player(true), unnamed(&game(3), &[], signer, 9));
+        let (mut player, stale) = (player(true), unnamed(&game(3), &[&game(1)], signer, 9));
         assert!(matches!(player.refusal(&stale), Error::Older { .. }));
         player.wishes.allow_older = true;
         player.update(&stale).unwrap();
@@ -97,7 +103,7 @@ fn a_stale_manifest_does_not_take_a_game_back_though_nothing_is_pinned() {
 fn a_new_key_that_is_named_may_count_afresh() {
     let mut player = player(true);
     player.wishes.is_pinned = true;
-    player.update(&unnamed(&game(3), &[], 2, 1)).unwrap();
+    player.update(&unnamed(&game(3), &[&game(1)], 2, 1)).unwrap();
 }
 
 #[test]

@@ -160,7 +160,8 @@ fn no_change_to_a_sealed_index_causes_a_panic_or_opens_another_build() {
             Manifest::sign_objects(&objects, &index, [0; 16], 64, terms, &identity(1)).unwrap();
         let Ok(locked) = Release::maybe_sealed(signed.clone(), None) else { continue };
         let all = locked.numbers(&crate::Parts::All);
-        crate::install::cost(&locked, &all, player.root(), &Pace::unwatched()).unwrap();
+        crate::install::cost(&locked, (&all, &player.wishes), player.root(), &Pace::unwatched())
+            .unwrap();
         let opened = Release::maybe_sealed(signed, sealed.key()).unwrap();
         assert!(opened.is_sealed() || opened.index() == sealed.index());
     }

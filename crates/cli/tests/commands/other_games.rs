@@ -1,0 +1,103 @@
+//! An install takes its own game's releases, and no other game's.
+
+use std::fs;
+
+use crate::channels::{
+    LIVE, add_release, assert_gives, mirrored_studio, origin, promote, promotion, studio, update,
+};
+use crate::harness::Launch;
+use crate::updates::{assert_holds, release};
+use crate::uploads::site;
+
+/// Releases `v{number}`, whose files are filled with one byte each, on a mirror that confirms it.
+fn publish(launch: &Launch, number: u8, files: &[(&str, u8)], options: &str) -> String {
+    fs::create_dir(launch.path(&format!("v{number}"))).unwrap();
+    for (name, byte) in files {
+        launch.write(&format!("v{number}/{name}"), [*byte; 5_000]);
+    }
+    let web = format!("--open --web-confirms --mirror {}/r{number}/public", site(launch));
+    let options = format!("--out r{number} --number {number} {web} {options}");
+    release(launch, &format!("v{number}"), &options);
+    format!("r{number}/public/release.manifest")
+}
+
+#[test]
+fn another_studios_game_on_the_same_engine_needs_replace() {
+    let launch = Launch::new(1_000, "");
+    let ours = publish(&launch, 1, &[("game.exe", 1), ("engine.dll", 2), ("data.pak", 3)], "");
+    let theirs = publish(&launch, 2, &[("game.exe", 1), ("engine.dll", 2), ("data.pak", 4)], "");
+    launch.start(&format!("update {ours} --install game")).expect_success();
+    launch.start(&format!("update {theirs} --install game")).expect_failure(3, "--replace");
+    launch.fail(&format!("status {theirs} --install game"), 3, "--replace");
+    assert_holds(&launch, "game", "v1");
+
+    // A studio need not keep its keys.
+    let files = [("game.exe", 5), ("engine.dll", 6), ("data.pak", 7)];
+    let next = publish(&launch, 3, &files, "--from v1");
+    launch.start(&format!("update {next} --install game")).expect_success();
+    assert_holds(&launch, "game", "v3");
+}
+
+#[test]
+fn a_large_update_is_rolled_back_to_the_release_before_it_or_to_a_fix_of_that() {
+    for back in [1, 3] {
+        let launch = Launch::new(1_000, "");
+        let small = [("game.exe", 1), ("core.pak", 2)];
+        let large = [("game.exe", 3), ("core.pak", 2), ("sea.pak", 4), ("sky.pak", 5)];
+        publish(&launch, 1, &small, "");
+        publish(&launch, 2, &large, "--keys r1");
+        publish(&launch, 3, &[("game.exe", 6), ("core.pak", 2)], "--keys r1 --from v1");
+        promote(&launch, 2, "");
+        assert_gives(&launch, LIVE, "v2");
+        promote(&launch, back, "");
+        assert_gives(&launch, LIVE, &format!("v{back}"));
+    }
+}
+
+#[test]
+fn a_first_install_that_names_its_product_takes_no_other_of_the_same_key() {
+    let launch = Launch::new(1_000, "");
+    publish(&launch, 1, &[("puzzle.exe", 1)], "--product puzzle");
+    promote(&launch, 1, "");
+    update(&launch, LIVE, "--product racer").expect_failure(3, "\"puzzle\"");
+    assert!(!launch.has("game/puzzle.exe"));
+    for command in ["status", "verify"] {
+        launch.fail(&format!("{command} {LIVE} --install game --product racer"), 3, "\"puzzle\"");
+    }
+    update(&launch, LIVE, "--product puzzle").expect_success();
+}
+
+/// The line that promotes this release with the key in `heir`.
+fn by_the_heir(launch: &Launch, number: u8, channel: &str) -> String {
+    launch.succeed("identity --state heir");
+    promotion(number, channel).replace("r1/publisher", "heir/identity")
+}
+
+#[test]
+fn nor_does_it_take_the_game_that_was_handed_to_another_key() {
+    let (launch, site) = mirrored_studio();
+    let web = format!("--open --web-confirms --mirror {site}/rNUMBER/public --product puzzle");
+    add_release(&launch, 4, &format!("{web} --publisher-key r1/publisher.key"));
+    launch.succeed(&promotion(4, "puzzle.channel"));
+    let line = by_the_heir(&launch, 4, "puzzle.channel");
+    launch.succeed(&format!("{line} --previous-key r1/publisher.key"));
+    add_release(&launch, 5, &format!("{web} --publisher-key heir/identity.key"));
+    launch.succeed(&format!("{} --handovers-from puzzle.channel", by_the_heir(&launch, 5, LIVE)));
+    update(&launch, LIVE, "--product racer").expect_failure(3, "\"puzzle\"");
+    assert!(!launch.has("game/pak"));
+}
+
+#[test]
+fn a_handover_in_mid_download_outlasts_the_stages_that_follow_it() {
+    let launch = studio("--open --part one=pak --part two=version");
+    let before = promote(&launch, 1, "");
+    let mut player = update(&launch, LIVE, "");
+    player.expect("started");
+    launch.succeed(&format!("{} --previous-key r1/publisher.key", by_the_heir(&launch, 1, LIVE)));
+    let _origin = origin(&launch, "r1/public", "--also r2/public");
+    player.expect_success();
+    launch.write(LIVE, before);
+    promote(&launch, 2, "");
+    update(&launch, LIVE, "").expect_failure(3, "handed over");
+    assert_holds(&launch, "game", "v1");
+}

@@ -1,0 +1,136 @@
+//! No game goes back unless the publisher or the launcher has said so. No origin here follows a channel, so
+//! none can tell a player that its copy is stale.
+
+use std::fs;
+
+use crate::channels::{
+    LIVE, add_release, assert_gives, mirrored_studio, origin, promote, promotion, studio, update,
+    withdraw,
+};
+use crate::harness::Launch;
+use crate::updates::assert_holds;
+
+const BETA: &str = "beta.channel";
+
+fn install_the_beta(launch: &Launch, number: u8) {
+    update(launch, BETA, "--allow-older").expect_success();
+    assert_holds(launch, "game", &format!("v{number}"));
+}
+
+#[track_caller]
+fn assert_live_is_refused(launch: &Launch, installed: &str) {
+    update(launch, LIVE, "").expect_failure(3, "--allow-older");
+    assert_holds(launch, "game", installed);
+}
+
+#[test]
+fn neither_a_renewal_nor_lost_notes_let_another_channel_take_a_game_back() {
+    let (launch, _) = mirrored_studio();
+    promote(&launch, 1, "");
+    assert_gives(&launch, LIVE, "v1");
+    launch.succeed(&promotion(2, BETA));
+    install_the_beta(&launch, 2);
+    launch.succeed("renew live.channel --key r1/renewal.key");
+    assert_live_is_refused(&launch, "v2");
+    for note in ["installed", "installed.copy", "channels", "channels.copy"] {
+        fs::remove_file(launch.path("game/.patchswarm").join(note)).unwrap();
+        assert_live_is_refused(&launch, "v2");
+    }
+}
+
+#[test]
+fn another_channels_later_hotfix_of_the_old_game_is_a_step_back() {
+    for had_the_hotfix in [true, false] {
+        let (launch, _) = mirrored_studio();
+        launch.succeed(&promotion(2, BETA));
+        promote(&launch, 3, "");
+        had_the_hotfix.then(|| assert_gives(&launch, LIVE, "v3"));
+        install_the_beta(&launch, 2);
+        assert_live_is_refused(&launch, "v2");
+    }
+}
+
+#[test]
+fn a_copy_from_between_a_rollback_and_a_second_promotion_is_refused() {
+    let (launch, _) = mirrored_studio();
+    launch.succeed(&promotion(2, BETA));
+    let [_, rollback, _] = [2, 1, 2].map(|it| promote(&launch, it, ""));
+    install_the_beta(&launch, 2);
+    launch.write(LIVE, rollback);
+    assert_live_is_refused(&launch, "v2");
+}
+
+#[test]
+fn another_channel_leads_away_from_a_withdrawn_release_whichever_step_came_first() {
+    for is_withdrawn_first in [true, false] {
+        let (launch, _) = mirrored_studio();
+        launch.succeed(&promotion(2, BETA));
+        promote(&launch, 2, "");
+        install_the_beta(&launch, 2);
+        is_withdrawn_first.then(|| withdraw(&launch, 2));
+        promote(&launch, 1, "");
+        withdraw(&launch, 2);
+        assert_gives(&launch, LIVE, "v1");
+    }
+}
+
+#[test]
+fn a_download_by_one_channel_lets_no_other_take_back_what_a_manifest_installed() {
+    let (launch, _) = mirrored_studio();
+    promote(&launch, 1, "");
+    assert_gives(&launch, "r2/public/release.manifest", "v2");
+    launch.succeed(&promotion(3, BETA));
+    update(&launch, BETA, "--fetch-only").expect_success();
+    assert_live_is_refused(&launch, "v2");
+}
+
+#[test]
+fn a_rollback_that_was_fetched_ahead_is_installed_though_it_no_longer_lists_the_game() {
+    let (launch, _) = mirrored_studio();
+    promote(&launch, 2, "");
+    assert_gives(&launch, LIVE, "v2");
+    promote(&launch, 3, "--earlier 0");
+    promote(&launch, 1, "--earlier 0");
+    update(&launch, LIVE, "--fetch-only").expect_success();
+    assert_gives(&launch, LIVE, "v1");
+}
+
+#[test]
+fn status_refuses_the_step_back_that_update_would() {
+    let (launch, _) = mirrored_studio();
+    promote(&launch, 1, "");
+    launch.succeed(&promotion(2, BETA));
+    install_the_beta(&launch, 2);
+    for offered in [LIVE, "r1/public/release.manifest"] {
+        launch.fail(&format!("status {offered} --install game"), 3, "--allow-older");
+        launch.succeed(&format!("status {offered} --install game --allow-older"));
+    }
+}
+
+#[test]
+fn a_replaced_manifest_does_not_take_back_a_game_that_has_no_record() {
+    let launch = studio("--open");
+    add_release(&launch, 4, "--open --keys r1");
+    let _origin = origin(&launch, "r4/public", "--also r1/public");
+    launch.copy("v2", "game");
+    let stale = "r1/public/release.manifest";
+    update(&launch, stale, "").expect_failure(3, "may be a later one");
+    assert_holds(&launch, "game", "v2");
+    update(&launch, stale, "--allow-older").expect_success();
+    assert_holds(&launch, "game", "v1");
+
+    fs::remove_dir_all(launch.path("game/.patchswarm")).unwrap();
+    assert_gives(&launch, "r4/public/release.manifest", "v4");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stale channel takes back what a manifest installed")]
+fn a_copy_from_between_two_promotions_leaves_a_game_that_came_by_a_manifest() {
+    let (launch, _) = mirrored_studio();
+    let [_, rollback, _] = [2, 1, 2].map(|it| promote(&launch, it, ""));
+    assert_gives(&launch, "r2/public/release.manifest", "v2");
+    launch.write(LIVE, rollback);
+    update(&launch, LIVE, "").end();
+    let is_left = launch.read("game/version") == [2];
+    assert!(is_left, "known issue: a stale channel takes back what a manifest installed");
+}

@@ -1,0 +1,15 @@
+# A first install takes another game's channel
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent test of the known bugs.
+
+**How it showed.** One key signed two games, each with a `live.channel`. A web server gave one game's folder for the other's URL, and the wrong game was installed with exit 0.
+
+**Cause.** A launcher had no way to say which game it meant.
+
+**Fix.** `update`, `status` and `verify` take `--product`, and refuse any other with 3. A launcher that gives only a key and a URL cannot be protected: no URL is signed, so it gets the very bytes that the other game's launcher must accept.
+
+**Test.** `a_first_install_that_names_its_product_takes_no_other_of_the_same_key`. The script that showed the bug now adds `--product skyforge` to its update, and judges the same.
+
+**Cost.** Such a studio's launchers need the option.
