@@ -10,6 +10,6 @@ Found as new. Severity S1. Mended.
 
 **Fix.** An origin keeps each withdrawal in an archive that needs no manifest and is never deleted, and loads it before it opens its port. One desk answers from there for every patch that has no peer.
 
-**Test.** `an_origin_takes_the_withdrawal_of_a_release_that_it_has_dropped_or_never_had`, in which the origin has no manifest.
+**Test.** `an_origin_takes_the_withdrawal_of_a_release_that_it_has_dropped_or_never_had`, in which the origin has no manifest. The script that first showed it flips a bit in the dropped release's manifest, which is no longer kept. It was run again with that bit flipped in the kept withdrawal.
 
 **Cost.** Two small files for each withdrawal, in the state folder and in the store, for good.

@@ -42,7 +42,10 @@ impl Health {
         let of_all = those_that_hold([
             (!launch.ended.is_empty(), "release_ended"),
             (launch.channels.values().any(|it| it.trouble.is_some()), "channel_failed"),
-            (launch.totals().generations_damaged > 0, "disk_has_rotted"),
+            (
+                launch.totals().generations_damaged > 0 && shown.is_none_or(|it| !it.withdrawn),
+                "disk_has_rotted",
+            ),
         ]);
         add_troubles(&mut health.warnings, of_all);
         Self { healthy: health.failures.is_empty(), ..health }

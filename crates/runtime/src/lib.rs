@@ -125,6 +125,11 @@ pub fn reuse_freed_blocks() {
     platform::reuse_freed_blocks();
 }
 
+/// Gives the system what [`reuse_freed_blocks`] has kept, as once a release has been dropped.
+pub fn return_freed_memory() {
+    platform::return_freed_memory();
+}
+
 /// Saves a busy seeder on Linux a fifth or more of its processor time, by letting it read its patch in the page
 /// cache with no copy. That part of the cache then shows as the process's shared memory.
 ///

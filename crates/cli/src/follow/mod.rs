@@ -163,6 +163,7 @@ impl Follower<'_> {
                 (is_tidy, tried_at) = (self.keep_only(&wanted), Instant::now());
                 for patch in started.extract_if(.., |it| is_tidy && !wanted.contains(it)) {
                     tracing::info!(%patch, "no channel lists this release any more");
+                    patchswarm_runtime::return_freed_memory();
                     self.tell(json!({ "event": "dropped", "patch": patch }));
                 }
             }

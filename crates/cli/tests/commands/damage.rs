@@ -251,3 +251,60 @@ fn rot_that_a_server_finds_at_its_start_is_reported() {
     assert_eq!(seeder.count("damaged"), 2);
     site.wait_until(|site| site.metric("generations_damaged_total") == Some(2.0));
 }
+
+#[test]
+fn so_is_rot_that_get_finds_in_its_output() {
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    launch.get("out", "").expect_success();
+    launch.rot("out");
+    let mut second = launch.get("out", "");
+    second.expect_success();
+    assert_eq!(second.count("damaged"), 2);
+}
+
+#[test]
+fn a_seeder_that_fetches_rotten_data_again_slowly_is_not_stalled() {
+    let launch = Launch::new(MIB / 2, "--open");
+    launch.copy("patch", "copy");
+    let mut seeder = launch.seed("copy", "--down-mbit 0.25");
+    seeder.expect("progress");
+    launch.rot("copy");
+    let player = launch.get("out", &seeder.contact());
+    seeder.expect("damaged");
+    drop(player);
+    let _origin = launch.origin();
+    seeder.expect("matched");
+    let reports = Vec::from_iter(seeder.seen.iter().filter(|it| it["event"] == "progress"));
+    let has_grown =
+        |it: &&[&serde_json::Value]| it[1]["done_bytes"].as_u64() > it[0]["done_bytes"].as_u64();
+    let growing = Vec::from_iter(reports.windows(2).filter(has_grown).map(|it| &it[1]["stalled"]));
+    assert!(!growing.is_empty() && growing.iter().all(|it| it.is_null()), "{growing:?}");
+}
+
+/// The loop waits for each look at all the files, so these are counted.
+#[test]
+#[cfg(target_os = "linux")]
+fn rot_in_many_generations_is_told_from_an_edit_once() {
+    const GENERATIONS: usize = 6;
+    if !crate::update_faults::can_run("strace true") {
+        return;
+    }
+    let launch = Launch::new(GENERATIONS * crate::harness::GENERATION, "");
+    fs::create_dir_all(launch.path("game/empty")).unwrap();
+    launch.copy("patch", "game/pak");
+    launch.publish("game", "folder", "--open");
+    let line = "seed folder/patch.manifest game --json --listen 127.0.0.1:0";
+    let strace = "strace -D -f --seccomp-bpf -o trace -e %%stat".split(' ').collect::<Vec<_>>();
+    let mut seeder = crate::update_faults::under(&strace, &launch.command(line));
+    seeder.expect("progress");
+    let looks = || String::from_utf8(launch.read("trace")).unwrap().matches("empty\"").count();
+    let (at_the_start, since) = (looks(), std::time::Instant::now());
+    launch.rot("game/pak");
+    let _player =
+        launch.start(&format!("get folder/patch.manifest --output out {}", seeder.contact()));
+    (0..GENERATIONS).for_each(|_| _ = seeder.expect("damaged"));
+    // An answer holds for five seconds.
+    let (looked, most) = (looks() - at_the_start, 1 + since.elapsed().as_secs() as usize / 5);
+    assert!((1..=most).contains(&looked), "{looked} of {most}");
+}

@@ -183,7 +183,10 @@ fn rot_is_reported_until_a_restart_though_its_release_has_gone() {
 
 #[test]
 fn a_mirror_that_was_down_during_a_promotion_is_seen_to_be_back() {
-    let (launch, _) = crate::channels::mirrored_studio();
+    let launch = Launch::new(300_000, "");
+    let mirror = format!("--open --mirror {}/rNUMBER/public", crate::uploads::site(&launch));
+    add_release(&launch, 1, &mirror);
+    add_release(&launch, 2, &format!("{mirror} --keys r1"));
     promote(&launch, 1, "");
     let mut server = origin(&launch, LIVE, "");
     let site = Site::of(&mut server);

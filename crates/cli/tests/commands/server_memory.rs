@@ -181,3 +181,13 @@ fn an_origin_says_no_yes_while_its_note_of_a_withdrawal_cannot_be_read() {
     channels::replace(&launch, &notes[0], &sound);
     second.expect("withdrawn");
 }
+
+#[test]
+fn an_origin_with_an_empty_disk_says_that_it_does_not_serve_a_release_that_was_rolled_back() {
+    let launch = studio("--open");
+    promote(&launch, 2, "");
+    promote(&launch, 1, "--earlier 0");
+    let _origin = following(&launch, 1, "");
+    let mirror = format!("--mirror {}/r2/public/", crate::uploads::site(&launch));
+    assert_eq!(waits(update(&launch, 2, &format!("{mirror} --ask-for 1s"))), "not_served");
+}

@@ -182,7 +182,7 @@ impl Driver {
             ]
             .into_iter()
             .flatten()
-            .chain(rotten.iter().copied().map(Input::Doubt))
+            .chain(rotten.iter().filter(|_| role != Role::Player).copied().map(Input::Doubt))
             .collect(),
             jobs: Vec::new(),
             news: vec![Report::Started { peer, role, listen }],

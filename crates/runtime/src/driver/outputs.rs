@@ -166,7 +166,10 @@ impl Driver {
             }
             Event::Admitted => Some(Report::Admitted),
             Event::Damaged { generation } => Some(match self.saving.allow_repair().await? {
-                true => Report::Damaged { generation },
+                true => {
+                    self.stalls.note_damage();
+                    Report::Damaged { generation }
+                }
                 false => Report::Changed { generation },
             }),
             Event::TurnedAway { expelled } if !self.turned_away => {

@@ -3,6 +3,7 @@
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use patchswarm_protocol::statements::{Act, Cleared};
 use patchswarm_protocol::{Node, Stored};
@@ -18,6 +19,10 @@ use crate::statements::Asker;
 /// So many of the generations that a source lacks are read again each second, in turn. The node
 /// does that itself only until a block has come, and the rest may never come.
 const READ_AGAIN_MAX: usize = 2;
+
+/// Telling rot from an edit takes a look at every file, for which the loop waits. So its answer holds for all
+/// the damage that is found within this time. Each batch of writes asks again.
+const VERDICT_LASTS: Duration = Duration::from_secs(5);
 
 pub(super) struct Saving {
     custody: Custody,
@@ -37,6 +42,8 @@ pub(super) struct Saving {
     asked: bool,
     /// Whether an origin's or a seeder's file is being repaired.
     repairing: bool,
+    /// When its damage was last found to be rot.
+    allowed_at: Option<Instant>,
 }
 
 pub(super) enum Finished {
@@ -88,6 +95,7 @@ impl Saving {
             read_again_from: 0,
             asked: false,
             repairing,
+            allowed_at: None,
         }
     }
 
@@ -209,7 +217,11 @@ impl Saving {
             Custody::Source(source) => {
                 // The machine sends no `Unsave` for a save that it never asked for.
                 self.unsave().await?;
-                off_thread(move || source.allow_repair()).await?;
+                if !self.repairing || self.allowed_at.is_none_or(|it| it.elapsed() > VERDICT_LASTS)
+                {
+                    off_thread(move || source.allow_repair()).await?;
+                    self.allowed_at = Some(Instant::now());
+                }
             }
         }
         self.repairing = true;

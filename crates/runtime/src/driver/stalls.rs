@@ -83,6 +83,11 @@ impl Stalls {
         self.reported
     }
 
+    /// What the peer had has rotted, so fetching it again is progress too.
+    pub(super) fn note_damage(&mut self) {
+        self.most = [0; 2];
+    }
+
     /// Returns a report when a stall begins, or its reason changes.
     pub(super) fn tick(&mut self, at: &Situation, network: &Network) -> Option<Report> {
         let Progress { verified_bytes, checked_bytes, unchecked_bytes, .. } = at.progress;

@@ -38,6 +38,8 @@ pub(crate) struct Download {
     was_output: bool,
     id: PatchId,
     is_folder: bool,
+    /// The generations of the output that were found to have rotted while no peer ran.
+    pub(super) rotten_at_start: Vec<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -87,7 +89,8 @@ impl Download {
         let spool = Spool::new(file.clone(), manifest, state.folder());
         let lent = Arc::new(Lent::new(file.clone(), spool, careful, names.clone()));
         let patch = Patch::new(file, lent.clone(), labels, aside, manifest, identity);
-        let download = Self {
+        let mut download = Self {
+            rotten_at_start: Vec::new(),
             patch,
             lent,
             names,

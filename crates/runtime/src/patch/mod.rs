@@ -114,7 +114,8 @@ impl Custody {
     pub(crate) fn rotten_at_start(&self) -> &[u32] {
         match self {
             Self::Source(source) => &source.rotten_at_start,
-            Self::Download(_) | Self::Objects(_) => &[],
+            Self::Download(download) => &download.rotten_at_start,
+            Self::Objects(_) => &[],
         }
     }
 

@@ -5,10 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use patchswarm_trust::Digest;
+use same_file::Handle;
 
 use crate::{files, platform};
 
@@ -33,6 +35,32 @@ const OUTAGE_TRIES_MIN: u32 = 10;
 /// Those that have failed, by their offset in the patch, and how often each was written since.
 #[derive(Default)]
 pub(super) struct BadSectors(Mutex<BTreeMap<u64, u8>>);
+
+/// A server's folder is read by its path. While its volume is not mounted there, every file seems missing.
+#[derive(Default)]
+pub(super) struct Absence(Mutex<Option<Instant>>);
+
+impl Absence {
+    /// Opens a file of the folder `ours`, which should be at `path`. `None` if it is missing, or the folder stays away.
+    pub(super) fn open<T>(
+        &self,
+        (ours, path): (&Handle, &Path),
+        open: impl Fn() -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        let since = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(file) = files::if_present(open())? {
+            return Ok(Some(file));
+        }
+        while files::if_present(Handle::from_path(path))?.as_ref() != Some(ours) {
+            if since().get_or_insert_with(Instant::now).elapsed() > OUTAGE_MAX {
+                return Ok(None);
+            }
+            std::thread::sleep(OUTAGE_PAUSE);
+        }
+        *since() = None;
+        files::if_present(open())
+    }
+}
 
 impl BadSectors {
     /// Reads part of one file, which begins at `start` in the patch. `probe` says whether the disk itself

@@ -109,7 +109,10 @@ impl Source {
         if is_unfinished || (self.forced && !is_ours) {
             file.forget_cached(path)?;
         }
-        let is_whole = if size <= SMALL_MAX || (is_unfinished && !may_mend) {
+        // Only its hash can tell whether such a copy must be refused.
+        let is_in_doubt =
+            (is_unfinished && !may_mend) || (self.forced && fits && self.allow_repair().is_err());
+        let is_whole = if size <= SMALL_MAX || is_in_doubt {
             let Some(damaged) = self.patch.scan(give_up, || Ok(()))? else { return Ok(None) };
             let is_whole = fits && damaged.is_empty();
             if !(is_whole || may_mend) {
@@ -199,6 +202,7 @@ impl Source {
             return self.patch.file.ensure_at(&self.path);
         } else if !self.forced {
             return match self.repair.is_ours()? {
+                Some(false) if !self.path.exists() => Err(Error::Moved(self.path.clone())),
                 Some(false) => Err(Error::Mismatch(self.path.clone())),
                 Some(true) | None => Ok(()),
             };

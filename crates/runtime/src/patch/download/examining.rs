@@ -50,7 +50,7 @@ impl Download {
     /// An output that does not match is taken back if it seems only to have rotted, or later if we are to
     /// repair it. That is never done to one that `is_linked`, which was opened through a link.
     pub(super) fn examine_output(
-        &self,
+        &mut self,
         is_linked: bool,
         give_up: GiveUp,
     ) -> Result<Option<Found>, Error> {
@@ -102,6 +102,7 @@ impl Download {
             ensure_room(len, output)?;
             self.patch.aside.expect(len);
             self.take_back(&mut self.stage())?;
+            self.rotten_at_start = damaged;
         }
         Ok(Some(Found::Leftovers))
     }

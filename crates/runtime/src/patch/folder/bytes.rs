@@ -120,7 +120,12 @@ impl Disk for PatchFolder {
             }
         };
         for Piece { index, offset_in_file, in_range } in self.pieces(offset, buffer.len()) {
-            match files::if_present(self.file(&root, index, false))? {
+            let open = || self.file(&root, index, false);
+            let file = match &self.absence {
+                Some(absence) => absence.open((&self.root_handle, &root), open)?,
+                None => files::if_present(open())?,
+            };
+            match file {
                 Some(file) => {
                     let start = offset + in_range.start as u64 - offset_in_file;
                     let read = |offset, buffer: &mut [u8]| read_or_zeros(&file, offset, buffer);

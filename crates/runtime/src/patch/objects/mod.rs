@@ -16,7 +16,7 @@ use same_file::Handle;
 
 use super::file::{probe, read_or_zeros};
 use super::open_files::OpenFiles;
-use super::sectors::BadSectors;
+use super::sectors::{Absence, BadSectors};
 use super::storage::Syncs;
 use crate::files::{self, Access, FileContext, Place};
 use crate::{Error, platform};
@@ -40,6 +40,7 @@ pub(super) struct ObjectFolder {
     unsynced: Vec<AtomicBool>,
     syncs: Syncs,
     bad_sectors: BadSectors,
+    absence: Absence,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -77,6 +78,7 @@ impl ObjectFolder {
             unsynced: all().map(|_| true.into()).collect(),
             syncs: Syncs::default(),
             bad_sectors: BadSectors::default(),
+            absence: Absence::default(),
         };
         for generation in folder.wanted().filter(|_| owner == Owner::Player) {
             if super::names::exists(&folder.place(generation, Name::Partial))? {
@@ -184,7 +186,12 @@ impl Disk for ObjectFolder {
     /// A missing object reads as zeros, and so is fetched like one that is damaged.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let (generation, in_file) = self.find(offset)?;
-        let Some(file) = files::if_present(self.file(generation, false))? else {
+        let open = || self.file(generation, false);
+        let file = match self.owner {
+            Owner::Source(_) => self.absence.open((&self.root_handle, &self.root), open)?,
+            Owner::Player => files::if_present(open())?,
+        };
+        let Some(file) = file else {
             buffer.fill(0);
             return Ok(());
         };

@@ -49,3 +49,15 @@ fn an_edit_after_the_kill_is_left_alone() {
         assert!(fs::read(home.path(GAME)).unwrap() == edited);
     }
 }
+
+#[test]
+fn a_sound_copy_that_could_not_be_repaired_is_served_in_spite_of_repair() {
+    for len in LENS {
+        let (home, patch) = (Home::new(), Published::file(noise(len as usize)));
+        fs::write(home.path(GAME), &patch.bytes).unwrap();
+        fs::hard_link(home.path(GAME), home.path("other name")).unwrap();
+        assert_eq!(home.serve(&patch, "state", true).unwrap().1, Stored::Everything);
+        home.edit(GAME, 10, b"an edit", false);
+        assert!(matches!(home.serve(&patch, "state", true), Err(Error::Linked(_))));
+    }
+}

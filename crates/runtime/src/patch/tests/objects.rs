@@ -139,3 +139,28 @@ fn a_server_names_a_missing_object_and_repairs_a_rotten_one() {
     assert!(matches!(server.save(NEVER), Ok(Attempt::Matched)));
     home.assert_holds(&OLD);
 }
+
+#[test]
+fn a_servers_folder_that_is_away_for_a_moment_is_waited_for() {
+    let (objects, plain) = (Home::new(), super::Home::new());
+    objects.get(&OLD);
+    fs::create_dir_all(plain.path("game/saves")).unwrap();
+    fs::write(plain.path("game/pak"), OLD[0]).unwrap();
+    let folder = Published::folder(&[("pak", OLD[0].into())]);
+    for (path, opened) in [
+        (objects.folder(), objects.serve(&OLD)),
+        (plain.path(GAME), plain.serve(&folder, "state", false)),
+    ] {
+        let (file, away, mut bytes) =
+            (opened.unwrap().0.patch.file, path.with_extension("away"), [0; 100]);
+        // It closes the files.
+        file.version().unwrap();
+        fs::rename(&path, &away).unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| file.read(0, &mut bytes).unwrap());
+            std::thread::sleep(Duration::from_millis(50));
+            fs::rename(&away, &path).unwrap();
+        });
+        assert_eq!(bytes, OLD[0]);
+    }
+}
