@@ -12,8 +12,9 @@ use crate::{ParseError, PeerId, Signature, VerifyError};
 /// Starts a key file, so that a public key is never taken for a secret one or the reverse.
 const KEY_FILE_PREFIX: &str = "patchswarm-secret-key:";
 
-/// What stands between the digits of a derived key and the id of its source.
-const DERIVED_MARK: &str = ":derived-from:";
+/// What stands between the digits of a derived key and the id of its source. The format's number comes
+/// after the digits, so that every secret key begins alike and one search of a build finds them all.
+const DERIVED_MARK: &str = ":format-2:derived-from:";
 
 /// An Ed25519 secret key: a peer's, an origin's, the publisher's or the admission key.
 #[derive(Clone)]
@@ -148,6 +149,17 @@ mod tests {
         assert_eq!(Identity::from_text(&edited).unwrap().id(), identity.id());
         assert!(Identity::from_text(&identity.id().to_string()).is_err());
         assert!(Identity::from_text(&identity.to_text()[..80]).is_err());
+    }
+
+    #[test]
+    fn both_formats_of_a_key_file_give_the_same_key_and_the_second_names_its_source() {
+        let (first, source) =
+            (format!("patchswarm-secret-key:{}", "ab".repeat(32)), identity(1).id());
+        let second = format!("{first}:format-2:derived-from:{source}\n");
+        let key = Identity::from_text(&first).unwrap();
+        assert_eq!(key.to_text_derived_from(source), second);
+        assert_eq!(Identity::from_text(&second).unwrap().id(), key.id());
+        assert_eq!([&first, &second].map(|it| Identity::derived_from(it)), [None, Some(source)]);
     }
 
     #[test]
