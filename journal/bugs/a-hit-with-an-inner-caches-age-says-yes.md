@@ -10,6 +10,6 @@ Found as new. Severity S1. Mended.
 
 **Fix.** A hit always makes a copy old. So do `STALE` and `UPDATING`, in any header that has `cache` in its name.
 
-**Test.** `a_hit_is_old_whatever_age_it_repeats` in `crates/mirror/tests/caches.rs`. The script that showed it now releases with `--web-confirms`, without which the web confirms nothing.
+**Test.** `a_hit_is_old_whatever_age_it_repeats` in `crates/mirror/tests/caches.rs`. The script that showed it now releases with `--web-confirms`, without which the web confirms nothing. It also accepts that `withdraw` ends with 7 while a mirror still confirms the release.
 
 **Cost.** A CDN that ignores queries confirms nothing by a hit, even if its copy is under 5 s old.
