@@ -1,6 +1,6 @@
 # Parts changed the game before the disk was weighed
 
-Found as new. Severity S3. Mended.
+Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent test of installs.
 
@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `parts_that_do_not_all_fit_change_nothing`.
 
 **Cost.** On a disk with less than three times the game free, a game with no record is hashed once more.
+
+**Still open.** With two releases fetched ahead and a disk at its very limit, an update can still install the first part and then lack room for the next. 3 of the model's 5,000 stories show it, and the cause is not traced.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::measuring::Fitted;
 use super::room::agreeing;
-use super::search::Find;
+use super::search::{Find, spare_path};
 use super::survey::Survey;
 use super::{Job, reading};
 use crate::Error;
@@ -79,8 +79,9 @@ impl Job<'_> {
         });
         let later = self.release.whole().build.entries().iter().map(|it| &it.path);
         let later = later.filter(|it| self.has_later_parts && build.find(it).is_none());
+        let later = Vec::from_iter(later.flat_map(|it| [it.clone(), spare_path(it)]));
         let useful =
-            survey.staged.keys().chain(found).chain(later).map(|path| self.disk.staged(path));
+            survey.staged.keys().chain(found).chain(&later).map(|path| self.disk.staged(path));
         let (useful, staged) =
             (BTreeSet::from_iter(useful), reading::children(&self.disk.stage())?);
         staged.iter().filter(|it| !useful.contains(*it)).try_for_each(|it| self.disk.remove(it))

@@ -237,7 +237,10 @@ impl Download {
     ) -> Result<(), Error> {
         let earlier = &files_held(disk)? & &reserved(disk)?;
         reserve()?;
-        earlier.difference(&reserved(disk)?).try_for_each(|path| disk.remove_own(path))?;
+        let ended = &earlier - &reserved(disk)?;
+        if !ended.is_empty() {
+            delete(disk, ended)?;
+        }
         disk.make_own_folder(&disk.own(FOLDER))
     }
 

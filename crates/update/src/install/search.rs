@@ -39,7 +39,7 @@ pub(super) fn own_path(purpose: &str) -> String {
 }
 
 /// Of what was staged for this path in an earlier release, and is now only read.
-fn spare_path(path: &str) -> String {
+pub(super) fn spare_path(path: &str) -> String {
     own_path(&format!("spare {path}"))
 }
 

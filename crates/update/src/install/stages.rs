@@ -10,7 +10,6 @@ use patchswarm_runtime::{self as runtime, Code};
 use super::choice::Choice;
 use super::disk::Disk;
 use super::download::Supply;
-use super::finding::Finding;
 use super::pace::{Pace, Report};
 use super::reading::{is_present, metadata};
 use super::{Job, Wishes, finish_mixed};
@@ -150,18 +149,18 @@ impl Job<'_> {
     }
 
     /// Fails unless all the stages fit, before the first has changed anything.
-    fn weigh(&mut self, wishes: &Wishes, supply: &dyn Supply) -> Result<(), Error> {
+    fn weigh(&mut self, wishes: &Wishes, supply: &mut dyn Supply) -> Result<(), Error> {
         (self.disk_max, self.is_weighed) = (wishes.disk_max, true);
         self.disk.check_own_folders()?;
         self.admit(wishes)?;
         let build = &self.release.index().build;
         // A copy, a download and their notes take less than this, so the game need not be read to know.
         let plenty = 3 * (build.size() + build.entries().len() as u64 * self.file_overhead());
-        // What another release has begun is cleared up by the first stage.
-        if plenty <= self.free_bytes()? || self.record.state.commit().is_some() {
+        if plenty <= self.free_bytes()? || supply.withdrawal()?.is_some() {
             return Ok(());
         }
-        self.heed_withdrawal(&Finding::Untouched, supply)?;
+        self.disk.sync_aside()?;
+        self.recover(supply)?;
         self.make_room(&mut self.survey_for_a_plan()?).map(drop)
     }
 

@@ -332,5 +332,23 @@ fn a_live_game_loses_nothing_is_never_stranded_and_is_ready_only_if_right() {
 
 #[test]
 fn stories_that_once_failed_hold() {
-    [1036, 1128, 1223, 1335, 1742].into_iter().for_each(|seed| Story::new(seed).tell().unwrap());
+    [1036, 1128, 1223, 1335, 1742, 20_068]
+        .into_iter()
+        .for_each(|seed| Story::new(seed).tell().unwrap());
+}
+
+/// See journal/bugs/a-fetch-counts-on-another-releases-stage.md.
+#[test]
+#[should_panic(expected = "known issue: fetched again on a small disk")]
+fn a_fetch_after_a_killed_update_to_another_release_is_enough() {
+    Story::new(23_121).tell().unwrap_or_else(|failure| panic!("known issue: {failure}"));
+}
+
+/// See journal/bugs/parts-change-the-game-before-the-disk-is-weighed.md.
+#[test]
+#[should_panic(expected = "known issue: no room, but changed")]
+fn parts_are_weighed_rightly_beside_the_downloads_of_several_releases() {
+    for seed in [21_283, 22_014, 24_459] {
+        Story::new(seed).tell().unwrap_or_else(|failure| panic!("known issue: {failure}"));
+    }
 }
