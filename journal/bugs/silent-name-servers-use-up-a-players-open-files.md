@@ -8,8 +8,8 @@ Found as new. Severity S2. Mended.
 
 **Cause.** Each dial and each request began another lookup, though the last still hung. A lookup cannot be cancelled.
 
-**Fix.** One function looks origins up for the whole process. Whoever asks for a name that is being looked up waits for that answer.
+**Fix.** One function looks origins up for the whole process. Whoever asks for a name whose lookup began in the last 10 s waits for that answer.
 
-**Test.** `a_name_whose_lookup_hangs_is_not_looked_up_again_meanwhile`.
+**Test.** `a_name_whose_lookup_hangs_is_looked_up_only_once_in_ten_seconds`.
 
-**Cost.** When the name servers come back, a name is found only once the lookup in progress has ended or asked again.
+**Cost.** New name servers are [asked up to 10 s late](one-hung-lookup-hides-working-name-servers.md).

@@ -1,21 +1,26 @@
-//! Looks names up, each once at a time.
+//! Looks names up, without letting lookups that hang pile up.
 //!
 //! A lookup cannot be cancelled, and holds a thread and sockets for as long as the name servers are
-//! silent. So all who ask for a name meanwhile share its answer.
+//! silent. So all who ask for a name soon after share its answer.
 
 use std::{
     collections::BTreeMap,
     net::{SocketAddr, ToSocketAddrs},
     sync::Mutex,
+    time::{Duration, Instant},
 };
 
 use tokio::{sync::watch, task::spawn_blocking};
 
 use crate::locks::lock;
 
-/// One whose sender is gone has ended.
-static LOOKUPS: Mutex<BTreeMap<String, watch::Receiver<Vec<SocketAddr>>>> =
-    Mutex::new(BTreeMap::new());
+/// An older lookup may be waiting for name servers that the machine no longer uses.
+const SHARED_FOR: Duration = Duration::from_secs(10);
+
+/// When it began, and its answer. One whose sender is gone has ended.
+type Lookup = (Instant, watch::Receiver<Vec<SocketAddr>>);
+
+static LOOKUPS: Mutex<BTreeMap<String, Lookup>> = Mutex::new(BTreeMap::new());
 
 /// The addresses of a `HOST:PORT`, or none if the lookup fails.
 pub async fn look_up(name: &str) -> Vec<SocketAddr> {
@@ -25,8 +30,8 @@ pub async fn look_up(name: &str) -> Vec<SocketAddr> {
     let (answer, ours) = watch::channel(Vec::new());
     let mut found = {
         let mut lookups = lock(&LOOKUPS);
-        lookups.retain(|_, it| it.has_changed().is_ok());
-        lookups.entry(name.into()).or_insert(ours).clone()
+        lookups.retain(|_, (began, it)| began.elapsed() < SHARED_FOR && it.has_changed().is_ok());
+        lookups.entry(name.into()).or_insert((Instant::now(), ours)).1.clone()
     };
     if !answer.is_closed() {
         let name = name.to_owned();

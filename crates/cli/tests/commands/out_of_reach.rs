@@ -1,10 +1,12 @@
 //! Players who reach no origin, but do reach a neighbour.
 
+use std::time::Instant;
+
 use crate::harness::{Launch, MIB, Process, SLOWLY};
 use crate::updates::{origin, released};
 
 #[test]
-fn a_name_whose_lookup_hangs_is_not_looked_up_again_meanwhile() {
+fn a_name_whose_lookup_hangs_is_looked_up_only_once_in_ten_seconds() {
     let launch = Launch::new(8 * MIB, "--open");
     let mut seeder = launch.seed("patch", "");
     let line = format!("get pub/patch.manifest --output out {SLOWLY} {}", seeder.contact());
@@ -14,8 +16,27 @@ fn a_name_whose_lookup_hangs_is_not_looked_up_again_meanwhile() {
         for (;;) pause();
     }"#;
     launch.preload(&mut command, hang);
+    let start = Instant::now();
     Process::spawn(command).expect_success();
-    assert_eq!(launch.read("lookups"), b"x");
+    let lookups = launch.read("lookups").len() as u64;
+    assert!(lookups <= 1 + start.elapsed().as_secs() / 10, "{lookups} lookups");
+}
+
+#[test]
+fn a_lookup_that_hangs_does_not_hide_name_servers_that_work() {
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    let mut command =
+        launch.command("get pub/patch.manifest --output out --json --listen 127.0.0.1:0");
+    let hang_once = r#"void *dlsym(void *, const char *);
+    int getaddrinfo(void *name, void *port, void *hints, void *found) {
+        static int calls;
+        if (!__sync_fetch_and_add(&calls, 1)) for (;;) pause();
+        int (*next)(void *, void *, void *, void *) = dlsym((void *)-1, "getaddrinfo");
+        return next(name, port, hints, found);
+    }"#;
+    launch.preload(&mut command, hang_once);
+    Process::spawn(command).expect_success();
 }
 
 #[test]

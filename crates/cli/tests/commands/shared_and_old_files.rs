@@ -42,3 +42,13 @@ fn a_download_that_a_program_of_version_1_began_needs_no_more_room() {
     launch.get("out", "").expect_success();
     assert!(!launch.has("out.set-aside"), "known issue: an older program's download is set aside");
 }
+
+#[test]
+fn a_users_file_in_the_state_folder_is_not_taken_for_reserved_room() {
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    std::fs::create_dir(launch.path("state")).unwrap();
+    launch.write("state/room", "mine");
+    launch.get("out", "--state state").expect_success();
+    assert_eq!(launch.read("state/room"), b"mine");
+}

@@ -26,7 +26,7 @@ pub fn move_records(from: &Path, to: &Path, manifest: &Manifest) -> Result<(), E
 pub fn retire_state(state: &Path) -> Result<(), Error> {
     /// The first words of the names of what a peer makes again, and of its journals.
     const PASSING: [&str; 8] =
-        ["repair", "labels", "resume", "file", "paths", "identity", "ticket", "room"];
+        ["repair", "labels", "resume", "file", "paths", "identity", "ticket", "patchswarm"];
     const JOURNALS: [&str; 2] = ["culprits", "proofs"];
     let held = lock(state.into())?;
     for path in files::children(state)?.iter().filter(|it| it.is_file()) {

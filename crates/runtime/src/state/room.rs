@@ -3,7 +3,8 @@
 use crate::files::{self, Place};
 use crate::platform;
 
-const RESERVE: &str = "room";
+/// A state folder may also hold a launcher's own files, so this is no plain word.
+const RESERVE: &str = "patchswarm-reserve";
 
 /// The keys of nearly 4,000 culprits.
 pub(super) const SPARE_ROOM: u64 = 128 << 10;
