@@ -160,6 +160,9 @@ typedef struct PatchswarmOptions {
   // For an update: the parts to have, with commas between them, or "all", or "," for none. By default
   // they are those that were last chosen for the game, or else all.
   const char *parts;
+  // For an update: the `--product` of the game that is meant, so that a first install takes no other
+  // game of the same key. By default, any.
+  const char *product;
 } PatchswarmOptions;
 
 // Something that has happened. A field that its kind does not name is zero or empty, never NULL.

@@ -89,6 +89,9 @@ pub struct Options {
     /// For an update: the parts to have, with commas between them, or "all", or "," for none. By default
     /// they are those that were last chosen for the game, or else all.
     pub parts: *const c_char,
+    /// For an update: the `--product` of the game that is meant, so that a first install takes no other
+    /// game of the same key. By default, any.
+    pub product: *const c_char,
 }
 
 /// [`Options`], checked and copied.
@@ -106,6 +109,7 @@ pub(crate) struct Request {
     pub(crate) replace: bool,
     pub(crate) quick: bool,
     pub(crate) parts: Option<Parts>,
+    pub(crate) product: Option<String>,
     pub(crate) state: Option<PathBuf>,
     ticket: Option<Ticket>,
     listen: Option<SocketAddr>,
@@ -120,14 +124,17 @@ impl Request {
     /// `options` must be NULL or hold as many bytes as its `size` says, and its strings be valid.
     pub(crate) unsafe fn read(options: *const Options) -> Result<Self, Failure> {
         // SAFETY: Every version begins with its size.
-        if options.is_null() || unsafe { options.cast::<usize>().read() } != size_of::<Options>() {
+        let size = unsafe { options.cast::<usize>().as_ref() }.copied().unwrap_or(0);
+        // A launcher's header may end before `product`.
+        if ![size_of::<Options>(), std::mem::offset_of!(Options, product)].contains(&size) {
             return Err(Failure::usage(
                 "set `size` to sizeof(PatchswarmOptions), with the header of this library's version",
             ));
         }
-        // SAFETY: It is as large as ours, and the caller promises the rest.
+        // SAFETY: It is no larger than ours, zero is every field's default, and the caller promises the rest.
         unsafe {
-            let options = &*options;
+            let (given, mut options) = (options.cast::<u8>(), std::mem::zeroed::<Options>());
+            given.copy_to_nonoverlapping((&raw mut options).cast(), size);
             let mirrors = text::optional("mirrors", options.mirrors)?.unwrap_or_default();
             Ok(Self {
                 manifest: anchored(text::required("manifest", options.manifest)?)?,
@@ -146,6 +153,7 @@ impl Request {
                 replace: options.replace,
                 quick: options.quick,
                 parts: parsed("parts", options.parts, Code::Usage)?,
+                product: text::optional("product", options.product)?,
                 state: text::optional("state", options.state)?.map(anchored).transpose()?,
                 ticket: parsed("ticket", options.ticket, Code::Credentials)?,
                 listen: parsed("listen", options.listen, Code::Usage)?,
@@ -224,6 +232,26 @@ pub(crate) unsafe fn parsed<T: FromStr<Err: Display>>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_product_is_read_only_if_the_launchers_header_has_it() {
+        let sizes =
+            [(size_of::<Options>(), Some("racer")), (std::mem::offset_of!(Options, product), None)];
+        for (size, product) in sizes {
+            let (manifest, path) = (c"manifest".as_ptr(), c"path".as_ptr());
+            // SAFETY: Zero is every field's default, and the strings are static.
+            let request = unsafe {
+                Request::read(&Options {
+                    size,
+                    manifest,
+                    path,
+                    product: c"racer".as_ptr(),
+                    ..std::mem::zeroed()
+                })
+            };
+            assert_eq!(request.ok().map(|it| it.product), Some(product.map(String::from)));
+        }
+    }
 
     #[test]
     fn relative_paths_are_fixed_when_the_job_starts() {

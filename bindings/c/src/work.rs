@@ -59,6 +59,7 @@ pub(crate) fn status(request: Request, owner: &Owner) -> Result<(), Failure> {
     let options = update::Options {
         peer: request.over(defaults.peer),
         parts: request.parts,
+        product: request.product,
         allow_older,
         replace,
         ..defaults
@@ -97,6 +98,7 @@ fn update_options(
         disk_max,
         peer,
         parts: request.parts,
+        product: request.product,
         ..defaults
     })
 }

@@ -34,6 +34,13 @@ pub struct Loaded {
     pub found_at: Option<PathBuf>,
 }
 
+/// The manifest remembers the place, for [`Options::new`](crate::Options::new).
+impl From<Loaded> for Manifest {
+    fn from(Loaded { manifest, found_at }: Loaded) -> Self {
+        manifest.led_to(found_at.as_deref())
+    }
+}
+
 /// A channel, and where it came from. It may have expired.
 #[derive(Clone, Debug)]
 pub struct LoadedChannel {
@@ -53,8 +60,7 @@ pub struct LoadedChannel {
 /// A manifest carries its own key, so whoever serves it could substitute another patch. Over plain
 /// HTTP that is anyone on the path, and so there the publisher must be `pinned`.
 pub fn load_manifest(location: &Path, pinned: Option<PeerId>) -> Result<Manifest, Error> {
-    load_manifest_unless_stopped(location, pinned, &Controls::default(), &drop)
-        .map(|it| it.manifest)
+    load_manifest_unless_stopped(location, pinned, &Controls::default(), &drop).map(Manifest::from)
 }
 
 /// The same, but a fetch from the web ends in [`Error::Stopped`] once `controls` are stopped.

@@ -150,9 +150,9 @@ impl Options {
     /// The options that have no default, and the defaults for the rest.
     pub fn new(manifest: Manifest, part: Part, state: PathBuf) -> Self {
         Self {
+            found_at: manifest.found_at().map(Into::into),
             manifest,
             location: None,
-            found_at: None,
             also_at: Vec::new(),
             publisher: None,
             part,

@@ -19,13 +19,21 @@ use crate::{
 ///
 /// It carries its publisher's key, so it shows only that it is whole. Players must get it, or
 /// its [`id`](Self::id), from the studio.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Eq)]
 pub struct Manifest(
     Arc<Checked>,
     Option<Arc<Amendment>>,
     Option<Arc<crate::Via>>,
     Option<Arc<crate::SeederList>>,
+    Option<Arc<std::path::Path>>,
 );
+
+/// It is the same manifest, wherever a redirect has led.
+impl PartialEq for Manifest {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.0, &self.1, &self.2, &self.3) == (&other.0, &other.1, &other.2, &other.3)
+    }
+}
 
 /// The best statement of each kind, checked, and the terms as they leave them.
 #[derive(Clone, PartialEq, Eq)]
@@ -200,7 +208,7 @@ impl Manifest {
         let head = head.to_vec();
         let checked =
             Checked { id, layout, body, is_of_first_release, listing, index, head, values };
-        Ok(Self(Arc::new(checked), None, None, None))
+        Ok(Self(Arc::new(checked), None, None, None, None))
     }
 
     /// The manifest as a file.

@@ -18,7 +18,7 @@ pub fn load_manifest(
     install: &Path,
 ) -> Result<Manifest, Error> {
     load_manifest_unless_stopped(location, pinned, install, &Controls::default(), &drop)
-        .map(|it| it.manifest)
+        .map(Manifest::from)
 }
 
 /// The same, but a fetch from the web ends once `controls` are stopped. If they are cancelled, what

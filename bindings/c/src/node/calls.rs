@@ -90,6 +90,7 @@ impl Jobs {
             replace: flag("replace"),
             quick: flag("quick"),
             parts: text("parts")?,
+            product: text("product")?,
         };
         let mut job = ptr::null_mut();
         // SAFETY: The strings outlive the call. A job that has started was made from a box.

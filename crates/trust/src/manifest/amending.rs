@@ -5,6 +5,7 @@
 //! does anyone who checks a proof with the manifest alone.
 
 use std::cmp::Reverse;
+use std::path::Path;
 use std::sync::Arc;
 
 use super::{Amendment, Manifest};
@@ -42,12 +43,29 @@ impl Manifest {
             amendment.terms.mirrors.clone_from(mirrors);
             amendment.terms.check()?;
         }
-        Ok(Self(self.0.clone(), Some(Arc::new(amendment)), self.2.clone(), self.3.clone()))
+        Ok(Self(
+            self.0.clone(),
+            Some(Arc::new(amendment)),
+            self.2.clone(),
+            self.3.clone(),
+            self.4.clone(),
+        ))
     }
 
     /// The same patch, as one that came by this channel.
     pub fn found_via(&self, via: Via) -> Self {
-        Self(self.0.clone(), self.1.clone(), Some(Arc::new(via)), self.3.clone())
+        Self(self.0.clone(), self.1.clone(), Some(Arc::new(via)), self.3.clone(), self.4.clone())
+    }
+
+    /// The same patch, as one to which a redirect or a link has led at this path or URL.
+    pub fn led_to(mut self, place: Option<&Path>) -> Self {
+        self.4 = place.map(Arc::from);
+        self
+    }
+
+    /// That path or URL, beside which statements may lie.
+    pub fn found_at(&self) -> Option<&Path> {
+        self.4.as_deref()
     }
 
     /// The same patch with this list of seeders, if the [`signer`](Self::signer) has made it.
@@ -56,7 +74,7 @@ impl Manifest {
             return Err(SeederListError::Signer);
         }
         let list = (list.count() > 0).then(|| Arc::new(list));
-        Ok(Self(self.0.clone(), self.1.clone(), self.2.clone(), list))
+        Ok(Self(self.0.clone(), self.1.clone(), self.2.clone(), list, self.4.clone()))
     }
 
     /// That list, unless it is empty.
