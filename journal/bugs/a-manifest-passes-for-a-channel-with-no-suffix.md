@@ -1,6 +1,6 @@
 # A manifest passes for a channel whose name has no suffix
 
-Found as B70. Severity S1. Mended.
+Found as B70. Severity S1. Partly mended.
 
 **Found by.** An independent review of the manual's caveats.
 
@@ -12,4 +12,7 @@ Found as B70. Severity S1. Mended.
 
 **Test.** `a_new_channel_must_be_named_as_one`.
 
-**Cost.** A channel that already has such a name can still be promoted, since launchers hold its URL. It stays open to this until they are given a new one, and `promote` warns of that.
+**Cost.** A channel that already has such a name can still be promoted, since launchers hold its URL.
+
+**Still open.** If an existing channel's name does not end in `.channel`, a web server can put an old manifest in its place, and a new player installs that old release. `promote` only warns of such a name, so move launchers to a channel that has the suffix.
+The expected failure is `an_existing_channel_with_no_suffix_cannot_be_swapped_for_an_old_manifest`.

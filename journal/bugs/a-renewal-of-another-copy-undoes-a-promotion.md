@@ -1,6 +1,6 @@
 # Renewing an old copy of a channel undoes a promotion
 
-Found as B75. Severity S1. Mended.
+Found as B75. Severity S1. Partly mended.
 
 **Found by.** An independent review of the manual's caveats.
 
@@ -15,3 +15,6 @@ If no origin answers, `renew` says so and goes on, or an outage of the origins w
 **Test.** `an_old_copy_of_a_channel_is_neither_renewed_nor_signed_again` and `a_channel_is_not_renewed_unless_its_live_release_can_be_read`.
 
 **Cost.** `renew` takes 8 s while an origin is down. A job that has only the channel's file needs `--live-at`.
+
+**Still open.** If no origin answers, `renew` cannot tell that its copy of a channel is out of date, and renews it with only a warning. Uploading that copy puts the replaced release back in the channel on the web.
+The expected failure is `an_old_copy_of_a_channel_is_not_renewed_while_the_origins_are_down`.

@@ -1,6 +1,6 @@
 # A retired publisher's key still makes an origin
 
-Found as new. Severity S1. Mended.
+Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent test of keys and handovers.
 
@@ -13,3 +13,6 @@ Found as new. Severity S1. Mended.
 **Test.** `an_origins_key_that_the_old_key_can_work_out_goes_into_no_release_of_the_new`.
 
 **Cost.** That origin must be restarted with its new key. A key that an earlier version has already carried into a later release shows no trace of its source, so the changelog says to replace it.
+
+**Still open.** Whoever has a retired publisher's key can work out the key of an origin that `amend` added under it, and `release` does not notice such a key if an earlier version of patchswarm has already carried it into a later release. Replace it with `--new-origin-key` when you change the publisher's key.
+The expected failure is `a_derived_key_that_an_earlier_program_carried_on_is_refused_under_a_new_publisher`.

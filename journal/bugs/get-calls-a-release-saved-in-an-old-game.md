@@ -1,6 +1,6 @@
 # `get` called a release saved in an old game's folder
 
-Found as new. Severity S2. Mended.
+Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent test of the clients and libraries.
 
@@ -13,3 +13,6 @@ Found as new. Severity S2. Mended.
 **Test.** `a_release_is_not_strewn_into_a_game` in `crates/cli/tests/commands/get_guards.rs`.
 
 **Cost.** None.
+
+**Still open.** `get` of a release into an empty folder exits with 0, but saves the release's raw download files, and no game that can be played. Use `update` to install a release.
+The expected failure is `getting_a_release_into_an_empty_folder_gives_a_game_or_a_refusal`.

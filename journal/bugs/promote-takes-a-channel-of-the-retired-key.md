@@ -1,6 +1,6 @@
 # `promote` takes a release from a channel of the retired key
 
-Found as new. Severity S1. Mended.
+Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent test of keys and handovers.
 
@@ -13,3 +13,6 @@ Found as new. Severity S1. Mended.
 **Test.** `a_channel_of_the_retired_key_chooses_no_release_for_the_new_one`.
 
 **Cost.** None.
+
+**Still open.** When `promote` hands a channel over to a new publisher's key, and is given a channel as its source, it signs whichever release is live there, even one that a thief of the old key has put there. After a theft, give it your own release's manifest instead.
+The expected failure is `a_handover_does_not_sign_the_release_that_a_thief_has_made_live`.
