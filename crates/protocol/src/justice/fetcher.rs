@@ -38,6 +38,9 @@ pub(super) struct Fetcher<K> {
     flights: BTreeMap<K, Flight>,
     timers: BTreeSet<(Time, K)>,
     pool: Pool,
+    /// Answers are long, so even urgent ones are asked for only as fast as they come. In a queue they
+    /// would seem late, and be fetched again from others over the same full downlink.
+    pub(super) avoids_queues: bool,
 }
 
 struct Supplier<K> {
@@ -81,7 +84,7 @@ struct Flight {
 impl<K> Default for Fetcher<K> {
     fn default() -> Self {
         let (links, ready, flights, timers, pool) = Default::default();
-        Self { links, ready, flights, timers, pool }
+        Self { links, ready, flights, timers, pool, avoids_queues: false }
     }
 }
 
@@ -304,7 +307,9 @@ impl<K: Copy + Ord> Fetcher<K> {
     ) -> Vec<K> {
         let Some(supplier) = self.links.get_mut(&link) else { return Vec::new() };
         let most = if cx.is_source() { WINDOW_MAX.1 } else { WINDOW_MAX.0 };
-        let before = supplier.owed.len();
+        let unqueued = supplier.bulk.window(cx).clamp(WINDOW_FIRST, most);
+        let (before, most) =
+            (supplier.owed.len(), if self.avoids_queues { unqueued } else { most });
         let window = most.min(WINDOW_FIRST + supplier.delivered);
         let (limit, waiting) = match supplier.first.len() {
             0 => (window.min(supplier.bulk.window(cx)), supplier.later.len()),

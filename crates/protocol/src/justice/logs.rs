@@ -158,6 +158,8 @@ impl Logs {
             cx.blame(link, Fault::Forgery);
             return Vec::new();
         }
+        self.fetcher.avoids_queues |=
+            added.is_some() && part.culprits.len() == LOG_PAGE_LEN as usize;
         // A part that we cannot use yet is news that has overtaken the answer.
         if self.has(log, end) {
             let is_met = |key: &(LogId, u32)| page_of(key) == (log, page) && key.1 <= end;

@@ -1,11 +1,11 @@
 //! A crowd of culprits is listed by whole keys, and seeders copy all of its proofs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use patchswarm_protocol::wire::{Message, Tally};
 use patchswarm_protocol::{Memo, Role};
-use patchswarm_trust::{LogId, LogPart, PeerId};
+use patchswarm_trust::{LOG_PAGE_LEN, LogId, LogPart, PeerId};
 
 use crate::owed_proofs::talk;
 use crate::pairs::claim_route;
@@ -204,4 +204,29 @@ fn copying_proofs_keeps_a_slow_neighbour_s_line_busy_and_its_queue_short() {
         }
     }
     assert!(rig.proofs.len() > 750, "{}", rig.proofs.len());
+}
+
+/// Three neighbours have the log, and the player's downlink carries 100 pages in an interval.
+#[test]
+fn a_slow_downlink_is_sent_each_page_of_a_long_log_about_once() {
+    let (mut rig, holders) = (Rig::new(&Launch::of_generations(1), Role::Player), [10, 11, 12]);
+    let pages = rig.sign_log(100..100 + 150 * LOG_PAGE_LEN as Name);
+    for name in holders {
+        rig.link(name);
+        rig.say(name, Message::LogLengths(vec![(LOG, 150 * LOG_PAGE_LEN)]));
+    }
+    let (mut queue, mut sent) = (VecDeque::new(), 0);
+    while rig.node.progress().expelled < 150 * LOG_PAGE_LEN {
+        for name in holders {
+            queue.extend(rig.take(name, |it| match *it {
+                Message::GetLog(_, from) => Some((name, (from / LOG_PAGE_LEN) as usize)),
+                _ => None,
+            }));
+        }
+        rig.wait(INTERVAL / 100);
+        let (name, page) = queue.pop_front().unwrap();
+        rig.say(name, Message::Log(pages[page].clone()));
+        sent += 1;
+    }
+    assert!(sent < 160, "{sent} pages were sent");
 }
