@@ -1,5 +1,7 @@
 # Rules that were taken out again
 
+> The two fixes in the table are [back in the product](bytes-before-timers.md).
+
 Three pieces of work changed how peers behave: [paced scans and graded shares](who-waits-longest.md), [requests on a slow downlink](filling-a-slow-downlink.md), and [whom an origin names and how a starved player collects](a-restarted-seeders-proofs.md).
 Each had a measured gain or a test. Together they broke promises in two pinned launches, for causes that look older than they are.
 

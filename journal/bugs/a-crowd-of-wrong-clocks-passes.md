@@ -1,6 +1,6 @@
 # A wrong clock passes if most of an origin's neighbours lean its way
 
-Found as new. Severity S3. No fix is possible.
+Found as B47. Severity S3. Open.
 
 **Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
 
@@ -10,8 +10,10 @@ checker reports 5e. It excuses a crowd that is further off, since the origin the
 **Cause.** Set every clock there 0.4 s ahead, and all are within `S`. Every message is the same
 but for a shift of all wall clocks. 5e asks that the fifth be refused in one history, and 5f that it be served in the other.
 
-**Fix.** None can keep both. It is served, since no check of a block rests on a clock, and [refusing it](two-small-clock-errors.md) strands
+**Fix.** With no other source of time, none can keep both. It is served, since no check of a block rests on a clock, and [refusing it](two-small-clock-errors.md) strands
 right players. The promises are left as they were. The checker reports this case, but [excuses more crowds](origins-share-a-wrong-time.md) than it did.
+
+Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players. Or only origins and listed seeders vote.
 
 **Test.** The expected failure below, in `lab/sim/tests/wrong_origins.rs`.
 

@@ -1,17 +1,16 @@
-# A very slow uplink can stay too full to begin a handshake
+# A full uplink began no handshake
 
-Found as new. Severity S2. Open.
+Found as B9. Severity S2. Mended.
 
-**Found by.** A simulation of `scenarios/kestrel-25k.toml` at `ac2cdf52`, with every count but the origins' divided by 16, and a deadline of 125 s.
+**Found by.** A simulation of `kestrel-25k` at a sixteenth of its size, and a review of the design.
 
-**How it showed.** `asia-slow-23`, with 0.2 Mbit/s up, expelled a polluter after 2.08 key intervals. It gained no link from 58 s until it had lost its last, at 76 s.
+**How it showed.** A player with 0.2 Mbit/s gained no link for 18 s, and expelled a polluter after 2.08 key intervals. In stress launch 77001178, a newcomer needed 5.6 s to reach the origin.
 
-**Cause.** Partly traced. Its dials failed after exactly one second. That is how long a handshake waits for room on the uplink (`lab/sim/src/net/connect.rs`). We do not know what filled the uplink, or whether real processes do the same.
+**Cause.** Control messages could put the uplink further in debt than a handshake was allowed to find it.
 
-**Fix.** None yet. To try: keep a small share of the uplink for handshakes.
+**Fix.** `HandshakeRoom` keeps a quarter of such a line for handshakes, in the transport and in the simulator. Only dials, and addresses that have had no answer for 30 s, can use it.
+Without that condition, culprits that return under new keys took it, and their expulsion beside a slow origin went from 3.2 to 4.9 intervals on average. The slice of `kestrel-25k` was not run again.
 
-**Test.** None.
+**Test.** `ceaseless_control_and_ceaseless_dialling_share_the_line` in `crates/net/src/budget.rs`, and `a_newcomer_reaches_an_origin_whose_line_is_full_of_control`.
 
-**Cost.** None.
-
-**Still open.** In a simulation, a player with an uplink of 0.2 Mbit/s could open no link for about 20 s, and expelled a polluter 0.4 s late.
+**Cost.** Control messages can lose a quarter of a full line.

@@ -1,6 +1,6 @@
 # A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way
 
-Found as new. Severity S2. No fix is possible.
+Found as B34. Severity S2. Open.
 
 **Found by.** An independent tester of the fixes, on real processes.
 
@@ -9,8 +9,10 @@ Found as new. Severity S2. No fix is possible.
 **Cause.** Set every clock there 10 s ahead. The three are then right, the origin is 15 s ahead and the fourth 10 s. Every message is the same but for a shift of all wall clocks.
 5f asks that the fourth be served in one history, and 5e that it be refused in the other.
 
-**Fix.** None can keep both. A third time is served [once those who tell it would outvote the origin by themselves](a-third-time-was-refused.md). If one voice were enough, an outvoted origin would refuse no wrong clock at all.
+**Fix.** With no other source of time, none can keep both. A third time is served [once those who tell it would outvote the origin by themselves](a-third-time-was-refused.md). If one voice were enough, an outvoted origin would refuse no wrong clock at all.
 The promises are left as they were.
+
+Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players. Or no player goes by its own clock, which is what `--correct-clock` does.
 
 **Test.** The expected failure below, in `lab/sim/tests/wrong_origins.rs`.
 

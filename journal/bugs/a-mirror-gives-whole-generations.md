@@ -1,6 +1,6 @@
 # A mirror gives up to a generation more than the shortfall
 
-Found as new. Severity S3. No fix is possible.
+Found as B44. Severity S3. Open.
 
 **Found by.** An independent tester of the mirrors.
 
@@ -8,8 +8,10 @@ Found as new. Severity S3. No fix is possible.
 
 **Cause.** A mirror is asked for whole generations.
 
-**Fix.** None is possible. The manifest has one hash for each generation, so less of one cannot be checked, and source blocks are interleaved, so a part cannot
+**Fix.** None yet. The manifest has one hash for each generation, so less of one cannot be checked, and source blocks are interleaved, so a part cannot
 complete what the swarm has brought. One generation and the swarm's 0.5 MB/s for 45 s make 30.9 MB of 33.6, so two were the least that met the deadline.
+
+Left to try: a hash tree below the generation, with source blocks that are not interleaved.
 
 **Test.** `no_more_is_taken_than_a_shortfall_of_one_block` in `crates/mirror/src/planner/tests.rs`, which is expected to fail.
 

@@ -1,6 +1,6 @@
 # When a region's servers fail, its players mob some of the others
 
-Found as new. Severity S2. Partly mended.
+Found as B20, B88. Severity S2. Partly mended.
 
 **Found by.** [A run of 25,000 real players](../fifty-thousand.md#at-25000-a-regions-failure-made-four-expulsions-late) on three continents.
 
@@ -16,3 +16,4 @@ A restarted seeder read each proof that it was asked for from its disk, and its 
 **Cost.** None.
 
 **Still open.** After half of a large launch's servers had failed at once, expulsion took up to four key intervals. One of two likely causes is mended. In a trial with both mended, ten players of 25,000 were late in fetching a proof.
+Today's rules have not run at that size. The expected failure is `an_origin_spreads_a_crowd_over_the_list_and_not_over_the_few_seeders_that_have_called_it`.

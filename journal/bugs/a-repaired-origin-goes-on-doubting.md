@@ -1,6 +1,6 @@
 # An origin whose clock was put right doubts it, if its only neighbour is still wrong
 
-Found as new. Severity S3. No fix is possible.
+Found as B51. Severity S3. Open.
 
 **Found by.** A developer, in fresh stress launches with wrong origins (seeds 32006744 and 33001387).
 
@@ -11,11 +11,13 @@ Found as new. Severity S3. No fix is possible.
 1. It and its neighbour were wrong alike, and the step put it right. 5f asks for no doubt.
 2. Both were right, and the step put it wrong. Without the doubt its operator is not warned, and without both times a right clock is refused.
 
-**Fix.** None can keep both, and the second matters more.
+**Fix.** With no other source of time, none can keep both, and the second matters more.
 
 **Seen since.** In seed 5101553 an origin thawed behind a cut, and read the votes that had waited for it. Those of its three seeders, whose clocks were right, were as old as the freeze and so agreed with
 the time that it had lost. Its clock was put right 0.03 s later, and it began to doubt. No message reached it after that, and [a doubt stands](../../docs/protocol/clocks.md#recounts) while the silent voters all dissent.
 It ended when their links were closed, after 1.28 s, where 1.24 s are allowed. The argument above does not cover those 0.04 s, and no fix was tried for them.
+
+Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players.
 
 **Test.** The expected failures below, in `crates/protocol/tests/rules/origin_clocks.rs` and `lab/sim/tests/wrong_origins.rs`.
 

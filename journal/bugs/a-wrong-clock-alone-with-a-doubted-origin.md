@@ -1,6 +1,6 @@
 # A wrong clock passes if it is left alone with an origin that was outvoted
 
-Found as new. Severity S3. No fix is possible.
+Found as B46. Severity S3. Open.
 
 **Found by.** A developer, in fresh stress launches with every attack.
 
@@ -11,10 +11,12 @@ Found as new. Severity S3. No fix is possible.
 1. The origin is right, and all who have called it since its doubt began are wrong. 5e asks that the last be refused.
 2. Every wall clock is shifted, so that the last caller is right and the origin wrong. 5f asks that it be served, and 5a that the swarm behind it finish.
 
-**Fix.** None can keep both. It is served: no check of a block rests on a clock, and refusing it stranded right players on real processes. One right neighbour of the origin ends it. The checker was not changed, and reports these launches.
+**Fix.** With no other source of time, none can keep both. It is served: no check of a block rests on a clock, and refusing it stranded right players on real processes. One right neighbour of the origin ends it. The checker was not changed, and reports these launches.
 
 **Seen since.** The scenario of seed 236 breaks 5f in 2 of 12 other random streams at `4c31069c`. In the one that we traced, a cut leaves a right origin with two liars for neighbours. They outvote it, it drops one, and
 its doubt lasts for as long as the other stays. [Seven fresh launches](some-late-launches-are-untraced.md) also ended with a doubt beside one wrong neighbour, for up to 11.5 s. In 44015209 that neighbour's `Seconded` began it.
+
+Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players. Or only origins and listed seeders vote.
 
 **Test.** The expected failures below, in `crates/protocol/tests/rules/origin_clocks.rs` and `lab/sim/tests/wrong_origins.rs`.
 

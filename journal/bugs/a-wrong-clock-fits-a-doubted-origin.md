@@ -1,6 +1,6 @@
 # A wrong clock passes beside a right origin, if it fits another that doubts itself
 
-Found as new. Severity S3. No fix is possible.
+Found as B45. Severity S3. Open.
 
 **Found by.** A developer, in fresh stress launches with wrong origins (seeds 33001755 and 33001808).
 
@@ -12,7 +12,9 @@ and fitted the span of an origin that had been frozen.
 1. It, its seeders and the doubting origin are wrong alike, and the sure one is right. 5e asks that it be refused.
 2. They are right, and liars or wrong clocks have made the right origin doubt itself and borne out the wrong one. 5f asks that it be served. That was seed 3003762.
 
-**Fix.** None can keep both. It is served, since no check of a block rests on a clock.
+**Fix.** With no other source of time, none can keep both. It is served, since no check of a block rests on a clock.
+
+Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players.
 
 **Test.** The expected failure below, in `crates/protocol/tests/rules/whose_clock.rs`.
 

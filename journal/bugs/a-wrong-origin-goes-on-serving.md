@@ -1,6 +1,6 @@
 # An origin whose clock is wrong is not refused
 
-Found as new. Severity S3. No fix is possible.
+Found as B50. Severity S3. Open.
 
 **Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
 
@@ -15,9 +15,11 @@ and went on serving blocks.
 More evidence does not part them. Seeders and other origins that agree with the six may lie, or share a wrong source of time. A step that the origin sees in its
 own clock is a fault in one history and the repair of a wrong clock in the other, and it would then stop for having been put right.
 
-**Fix.** None can keep both. It serves, because finishing comes first: if it stopped, a few attackers could switch off every origin, and a lone origin with a wrong
+**Fix.** With no other source of time, none can keep both. It serves, because finishing comes first: if it stopped, a few attackers could switch off every origin, and a lone origin with a wrong
 clock would strand every player. The rest of 5e is kept. [While it doubts](../../docs/protocol/clocks.md#origins) it raises an alert, its stamps state both times and set no clock, and no
 check of a block rests on its own.
+
+Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players.
 
 **Test.** The expected failure below, in `crates/protocol/tests/rules/origin_clocks.rs`. It is both histories at once.
 

@@ -1,6 +1,6 @@
 # Liars that outvote two origins, one of them wrong, get right clocks refused
 
-Found as K5. Severity S3. No fix is possible.
+Found as K5, B52. Severity S3. Open.
 
 **Found by.** The independent review of what the documents admitted.
 
@@ -9,8 +9,10 @@ origin doubt itself. Right clocks stayed refused for 3.4 s.
 
 **Cause.** A peer believes an origin that is sure over one that doubts itself.
 
-**Fix.** That case is mended, and what is left cannot be. A peer believes the one that doubts if most of the seeders among its own neighbours agree. With no seeder to ask, it is
+**Fix.** That case is mended, and what is left needs another source of time. A peer believes the one that doubts if most of the seeders among its own neighbours agree. With no seeder to ask, it is
 one origin's clock against another's, so the peer is served if it tells the time of either, unless it has seen two origins agree on another.
+
+Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players. Or no player goes by its own clock, which is what `--correct-clock` does.
 
 **Test.** `seeders_decide_between_an_origin_that_doubts_itself_and_one_that_is_sure`, `a_right_clock_with_no_seeder_is_served_though_liars_outvote_both_origins` and the
 one after it, in `crates/protocol/tests/rules/whose_clock.rs`.

@@ -1,6 +1,6 @@
 # With neither a key nor an honest holder in reach, a polluter is not expelled in time
 
-Found as C2, C3. Severity S2. No fix is possible.
+Found as C2, C3, B42. Severity S2. Open.
 
 **Found by.** The independent review of the checker and the tests.
 
@@ -13,7 +13,9 @@ Nor can every such block be kept for later. The next stranger may be the only ho
 what is kept, whatever the number of attackers. With more strangers than the cap has room for, a block must go or the download must stop. We keep the cap and finish. A larger cap would only raise the
 number of tickets that it takes.
 
-**Fix.** None. The blocks are kept while there is room, and [audited](no-deadline-without-keys.md) as soon as a holder is in reach. None of them is ever passed on.
+**Fix.** None yet. The blocks are kept while there is room, and [audited](no-deadline-without-keys.md) as soon as a holder is in reach. None of them is ever passed on.
+
+Left to try: with neither a key nor a holder, trade only plain pieces, each with a hash of its own in the manifest.
 
 **Test.** The expected failures `so_is_one_with_no_holder_in_reach` in `crates/protocol/tests/rules/audits.rs` and `so_are_any_number_when_the_holder_comes_later` in
 `crates/protocol/tests/rules/room_for_evidence.rs`.

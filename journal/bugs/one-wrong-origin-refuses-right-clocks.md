@@ -1,6 +1,6 @@
 # One origin whose clock went wrong got right clocks refused
 
-Found as H4, C7. Severity S2. No fix is possible.
+Found as H4, C7, B41, B105. Severity S2. Open.
 
 **Found by.** The independent reviews of the whole cluster under faults; and of the checker and the tests.
 
@@ -9,8 +9,10 @@ Found as H4, C7. Severity S2. No fix is possible.
 **Cause.** It took three neighbours to outvote an origin. The origin ignored a step that it could see in its own clock. And a peer noticed that
 an origin had lost time only if two origins had agreed before.
 
-**Fix.** Those cases are mended, and what is left cannot be. Two neighbours are enough. After a step an origin states both times, until more neighbours agree with the new one than with the old.
+**Fix.** Those cases are mended, and what is left needs another source of time. Two neighbours are enough. After a step an origin states both times, until more neighbours agree with the new one than with the old.
 A peer keeps the last time that it shared with each origin, and an origin that falls behind that cannot refuse a clock that has kept it.
+
+Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players. Or no player goes by its own clock, which is what `--correct-clock` does.
 
 **Test.** `a_lone_origin_that_goes_wrong_refuses_nobody_however_few_its_players` in `lab/sim/tests/wrong_origins.rs`,
 `after_a_step_both_times_are_stated_until_the_step_is_undone` in `crates/protocol/tests/rules/origin_clocks.rs`, and
@@ -38,3 +40,4 @@ refused, if that origin had been right at its start.
 
 **Still open.** An origin whose clock is wrong refuses its first and only player. That lasts until a second one comes, or most of the player's own neighbours agree with the player, or it uses `--correct-clock`. This is probably why an origin that was cut off, and had just woken from a freeze, once refused a newcomer for 0.7 s.
 The expected failure is `one_player_finishes_beside_an_origin_that_was_wrong_from_the_start`.
+Origins that were frozen together likewise refused right clocks for up to 0.3 s, and a seeder that woke from a sleep was once refused for 0.06 s.

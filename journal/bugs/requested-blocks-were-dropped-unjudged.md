@@ -1,6 +1,6 @@
 # Without keys, polluters could have their bad blocks dropped to make room
 
-Found as C3, J13, K16. Severity S2. No fix is possible.
+Found as C3, J13, K16, B43. Severity S2. Open.
 
 **Found by.** Independent reviews.
 
@@ -18,6 +18,8 @@ That mends every case with a key or an honest holder in reach. With [neither](no
   true generation but for one byte, in any chunk. So it needs every chunk of every set, and random bytes do not compress.
 - *Ask for no more once the memory is full,* until an audit has freed it. Then polluters say that they hold half of the generation each, so that no audit can be expected of them. Two honest neighbours with a half each, who
   are linked only through this player, look just the same, and nobody else may ever come. To refuse them is to let a few tickets stop three downloads for good. Finishing comes first.
+
+Left to try: ask for no more while memory is full, or keep the rest on disk.
 
 **Test.** `a_bad_block_outlasts_the_useless_blocks_of_any_number_of_accomplices` and `twenty_polluters_that_each_spoil_a_whole_set_are_all_convicted_while_a_holder_is_in_reach` in
 `crates/protocol/tests/rules/room_for_evidence.rs`.

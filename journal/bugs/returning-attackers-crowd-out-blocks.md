@@ -1,6 +1,6 @@
 # Attackers who keep coming back leave a slow line little room for blocks
 
-Found as new. Severity S3. Partly mended.
+Found as B94. Severity S3. Partly mended.
 
 **Found by.** A developer, while running the known stress launches again.
 

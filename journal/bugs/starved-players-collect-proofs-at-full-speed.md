@@ -1,6 +1,6 @@
 # Players that are short of processor time collect proofs at full speed
 
-Found as new. Severity S2. Open.
+Found as B16, B87. Severity S2. Open.
 
 **Found by.** [A run of 50,000 real players](../fifty-thousand.md#50000-peers-do-not-fit-on-2048-cores) on machines that were too few.
 
@@ -11,8 +11,9 @@ Without processor time no line is ever full, so collecting took the little that 
 
 **Fix.** None yet. Collecting only within the small share while timers are late was [tried](../rules-taken-out-again.md).
 
-**Test.** That trial has one.
+**Test.** The expected failure below, which passes with commit `5a8875e9`.
 
 **Cost.** None.
 
-**Still open.** When most players lacked processor time while a thousand polluters were convicted, downloads crawled for minutes, and expulsions were late.
+**Still open.** When most players lacked processor time while a thousand polluters were convicted, a swarm of 50,000 collapsed: it cut 282,000 honest links, 53 players had saved after 348 s, and expulsions took up to 7.7 key intervals.
+The expected failure is `culprits_without_end_take_little_of_a_starved_processor`.

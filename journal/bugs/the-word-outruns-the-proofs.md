@@ -1,6 +1,6 @@
 # A player that is cut off before its line has carried a proof lets that culprit in again
 
-Found as K8. Severity S2. No fix is possible.
+Found as K8, B36. Severity S2. Open.
 
 **Found by.** An independent review, in the stress launches.
 
@@ -10,8 +10,10 @@ Found as K8. Severity S2. No fix is possible.
 can reach it, and by 3b no expulsion may then stand for over `16T` after its culprit calls. By 4b it must stand, and by 4c too if a neighbour that was not called still shuts the culprit out. No order or
 pace of sending changes that. A real launch has the same figures: 12,500 proofs take 85 s on 3.75 Mbit/s, where 10 s are allowed. We keep promise 3.
 
-**Fix.** None. [Collecting](a-partition-let-a-culprit-back-in.md) shortens the time in which a cut does this. It could be shorter still if proofs took the whole of a busy line, but then attackers with
+**Fix.** None yet. [Collecting](a-partition-let-a-culprit-back-in.md) shortens the time in which a cut does this. It could be shorter still if proofs took the whole of a busy line, but then attackers with
 tickets to spare could stop every download. A culprit that is let in and injects again [is convicted again](a-culprit-let-in-again-was-convicted-late.md), and none of its blocks is ever passed on.
+
+Left to try: send the proof with the word while culprits are few, and fetch proofs before blocks. That leaves only a cut in the first seconds.
 
 **Test.** The expected failure `nor_does_one_that_comes_before_the_line_could_carry_the_proofs` in `crates/protocol/tests/rules/collected_proofs.rs`.
 

@@ -1,6 +1,6 @@
 # An origin's small clock error came out of its players' allowance
 
-Found as J12, C7. Severity S2. No fix is possible.
+Found as J12, C7, B39. Severity S2. Open.
 
 **Found by.** The independent reviews of checks, proofs and expulsion; and of the checker and the tests.
 
@@ -8,9 +8,11 @@ Found as J12, C7. Severity S2. No fix is possible.
 
 **Cause.** An origin that was not outvoted stated its own time as exact.
 
-**Fix.** That case is mended, and what is left cannot be. Its stamps reach from its own time to the median of the neighbours that agree with it. If none does, they reach `S` towards one that
+**Fix.** That case is mended, and what is left needs another source of time. Its stamps reach from its own time to the median of the neighbours that agree with it. If none does, they reach `S` towards one that
 could still be right. At first we let those further off vote too, but then a group of wrong clocks acquitted itself (seed 222). A stamp sets a
 clock only if its span and its round trip together are within `2S`, so a correction is as close as before.
+
+Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players. Or no player goes by its own clock, which is what `--correct-clock` does.
 
 **Test.** `clocks_that_are_all_within_the_skew_finish` in `lab/sim/tests/wrong_origins.rs`, and
 `an_origins_small_error_does_not_come_out_of_its_players_allowance` in `crates/protocol/tests/rules/origin_clocks.rs`. The real player now saves.

@@ -23,3 +23,42 @@ fn a_newcomer_reaches_an_origin_whose_line_is_full_of_control() {
         assert!(report.injectors_expelled > 0 && report.expel_max_intervals < 2.0, "{report}");
     }
 }
+
+/// See journal/bytes-before-timers.md.
+#[test]
+#[should_panic(expected = "known issue: evidence waited behind our own traffic")]
+fn whole_blocks_and_copies_of_proofs_leave_a_bridge_room_for_evidence() {
+    let in_time = |(seed, deadline_s)| {
+        let reports = salted(&Scenario { deadline_s, ..random::scenario(seed) });
+        reports.iter().all(|it| it.expel_max_intervals < 2.0)
+    };
+    let all = [(77_000_161, 6.5), (77_002_227, 9.0), (78_004_259, 4.0)].into_iter().all(in_time);
+    assert!(all, "known issue: evidence waited behind our own traffic");
+}
+
+const HUGE_CROWD: &str = r#"
+    name = "huge-crowd"
+    seed = 1
+    patch_mib = 1
+    key_interval_s = 1
+    max_skew_s = 0.5
+    deadline_s = 10
+    group = [
+        { name = "origin", role = "origin", count = 1, up_mbit = 1000, down_mbit = 1000 },
+        { name = "seeder", role = "seeder", count = 4, up_mbit = 1000, down_mbit = 1000 },
+        { name = "home", role = "player", count = 1, up_mbit = 0.3, down_mbit = 0.3 },
+        { name = "vandal", role = "player", count = 10, up_mbit = 1000, down_mbit = 1000, attack = "burn", tickets = 400, attack_from_s = 3, attack_per_s = 400 },
+    ]
+    fault = [{ at_s = 0, kind = "unlink", group = "home", from = "vandal" }]
+"#;
+
+/// Their keys alone fill the player's downlink for about three intervals.
+#[test]
+#[should_panic(expected = "known issue: the log was too long for the line")]
+fn a_huge_crowd_of_culprits_is_shut_out_in_time_on_a_slow_line() {
+    let slowest = |scenario: &str| {
+        simulate(&scenario.parse().unwrap(), Options::default()).unwrap().expel_max_intervals
+    };
+    assert!(slowest(&HUGE_CROWD.replace("tickets = 400", "tickets = 2")) < 2.0);
+    assert!(slowest(HUGE_CROWD) < 2.0, "known issue: the log was too long for the line");
+}

@@ -225,3 +225,27 @@ fn with_no_origin_every_player_finds_the_only_seeder_that_is_up() {
         assert!(finds_it, "player {name}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: an origin names the same few seeders")]
+fn an_origin_spreads_a_crowd_over_the_list_and_not_over_the_few_seeders_that_have_called_it() {
+    let mut rig = Rig::new(&launch(), Role::Origin);
+    for name in NEAR.take(4) {
+        rig.connect(name, false);
+        rig.say(name, Message::Hello(rig.hello(Some(rig.launch.ticket(name)), true)));
+    }
+    let mut named = Vec::new();
+    for name in 10..110 {
+        assert!(rig.link(name));
+        let peers =
+            |it: &Message| if let Message::Peers(it) = it { Some(it.clone()) } else { None };
+        named
+            .extend(rig.take(name, peers).concat().iter().filter(|it| it.seeder).map(|it| it.peer));
+    }
+    named.sort_unstable();
+    let most = named.chunk_by(PartialEq::eq).map(<[_]>::len).max();
+    assert!(
+        named.len() >= 400 && most <= Some(10),
+        "known issue: an origin names the same few seeders"
+    );
+}
