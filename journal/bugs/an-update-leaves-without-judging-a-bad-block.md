@@ -1,6 +1,6 @@
 # An update left without judging a bad block
 
-Found as new. Severity S2. Mended.
+Found as B96. Severity S2. Mended.
 
 **Found by.** An independent check of histories.
 

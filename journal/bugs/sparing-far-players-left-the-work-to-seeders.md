@@ -12,4 +12,4 @@ Found as new. Severity S3. Mended.
 
 **Test.** `sparing_far_players_does_not_leave_the_work_to_seeders` in `lab/sim/tests/bill.rs`.
 
-**Cost.** A player takes longer to stop asking neighbours that really are far. CROSS
+**Cost.** A player takes longer to stop asking neighbours that really are far. In one simulated run of `regions`, with the changes to the handshake too, 16.5% of the bytes crossed between sites, and 12.5% before.
