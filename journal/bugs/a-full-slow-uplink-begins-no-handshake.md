@@ -1,6 +1,6 @@
 # A full uplink began no handshake
 
-Found as B9. Severity S2. Partly mended.
+Found as B9. Severity S2. Mended.
 
 **Found by.** A simulation of `kestrel-25k` at a sixteenth of its size, and a review of the design.
 
@@ -8,13 +8,9 @@ Found as B9. Severity S2. Partly mended.
 
 **Cause.** Control messages could put the uplink further in debt than a handshake was allowed to find it.
 
-**Fix.** `HandshakeRoom` keeps a quarter of a source's line for handshakes, in the transport and in the simulator. Only addresses that have had no answer for 30 s, can use it.
-Without that condition, culprits that return under new keys took it, and their expulsion beside a slow origin went from 3.2 to 4.9 intervals on average.
-The same share at players took expulsions in `slow-last` to between 2.9 and 3.7 intervals, so they have none.
+**Fix.** `HandshakeRoom` keeps a quarter of such a line for handshakes, in the transport and in the simulator. Only dials, and addresses that have had no answer for 30 s, can use it.
+Without that condition, culprits that return under new keys took it, and their expulsion beside a slow origin went from 3.2 to 4.9 intervals on average. The slice of `kestrel-25k` was not run again.
 
-**Test.** `ceaseless_control_and_ceaseless_newcomers_share_the_line` in `crates/net/src/budget.rs`, and `a_newcomer_reaches_an_origin_whose_line_is_full_of_control`.
+**Test.** `ceaseless_control_and_ceaseless_dialling_share_the_line` in `crates/net/src/budget.rs`, and `a_newcomer_reaches_an_origin_whose_line_is_full_of_control`.
 
-**Cost.** Control messages can lose a quarter of a source's full line.
-
-**Still open.** A player whose uplink stays full of control messages opens no new link. In a simulation, one with 0.2 Mbit/s so expelled a polluter 0.4 s late.
-The expected failure is `a_player_can_dial_though_control_fills_its_line`.
+**Cost.** Control messages can lose a quarter of a full line. At slow players [that makes expulsions late](room-for-handshakes-slows-a-slow-witness.md).

@@ -1,6 +1,6 @@
 # Some stress launches miss a deadline, for causes that have not been traced
 
-Found as B17, B92, B93, B95, B100, B101. Severity S2. Open.
+Found as B17, B93, B95, B100, B101. Severity S2. Open.
 
 **Found by.** A developer, in a sweep of 20,000 fresh stress launches from seed 44000000.
 
@@ -24,7 +24,7 @@ Found as B17, B92, B93, B95, B100, B101. Severity S2. Open.
 
 We did not check that those stamps answered the peer's own seals.
 
-`slow-last` also [breaks 4a on one seed of three](../five-changes-together.md#what-got-worse), which is untraced and has no test. [It still does](../bytes-before-timers.md#before-and-after), and that page has the latest sweeps.
+`slow-last` also [breaks 4a on one seed of three](../five-changes-together.md#what-got-worse), which is untraced and has no test. [It now does on all three](room-for-handshakes-slows-a-slow-witness.md). [Another page](../bytes-before-timers.md#before-and-after) has the latest sweeps.
 Seed 120002537, in which colluders pose as near seeders, is late under three salts of four. Listed seeders that let one entry of a log through in each `T/3` are [not noticed](../a-list-of-seeders.md).
 
 **Fix.** Only 44001082 has since been [traced and mended](../seeds-after-tripwires.md). [A later sweep](../short-ids.md#late-stress-launches) sorts 26 more by their slow steps, and has eight trials that did little.
@@ -34,5 +34,5 @@ Seed 120002537, in which colluders pose as near seeders, is late under three sal
 
 **Cost.** None.
 
-**Still open.** In 23 of 3,000 of the simulator's harshest random launches, an expulsion (7) or the judgement of a clock (16) comes late, at times by several key intervals. With a long list of seeders it is 4 of 120, and `slow-last` is late on one seed of three. Most are not traced. No bad block passed in those launches, and every player finished.
+**Still open.** In 23 of 3,000 of the simulator's harshest random launches, an expulsion (7) or the judgement of a clock (16) comes late, at times by several key intervals. With a long list of seeders it is 4 of 120. Most are not traced. No bad block passed in those launches, and every player finished.
 The expected failures are `the_last_player_expels_a_polluter_in_time`, `whole_blocks_and_copies_of_proofs_leave_a_bridge_room_for_evidence`, `a_wrong_clock_that_gets_stamps_is_refused_in_time` and `an_outvoted_origin_doubts_its_wrong_clock_in_time`.

@@ -1,5 +1,7 @@
 //! Launches in which a peer's own traffic once filled its line. Each runs under several salts.
 
+use std::path::Path;
+
 use patchswarm_checker::Report;
 use patchswarm_scenario::Scenario;
 use patchswarm_sim::{Options, random, simulate};
@@ -61,4 +63,13 @@ fn a_huge_crowd_of_culprits_is_shut_out_in_time_on_a_slow_line() {
     };
     assert!(slowest(&HUGE_CROWD.replace("tickets = 400", "tickets = 2")) < 2.0);
     assert!(slowest(HUGE_CROWD) < 2.0, "known issue: the log was too long for the line");
+}
+
+#[test]
+#[should_panic(expected = "known issue: handshakes crowded out a slow witness")]
+fn slow_players_in_a_large_swarm_get_their_evidence_out_in_time() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/slow-last.toml");
+    let scenario = Scenario { deadline_s: 37.0, ..Scenario::load(&path).unwrap() };
+    let slowest = simulate(&scenario, Options::default()).unwrap().expel_max_intervals;
+    assert!(slowest < 2.0, "known issue: handshakes crowded out a slow witness");
 }
