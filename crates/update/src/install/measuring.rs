@@ -17,8 +17,8 @@ use super::{Job, reading};
 use crate::Error;
 use crate::format::{Entry, Kind};
 
-/// What the peer's state folder takes at least, which is mostly the room that it keeps for culprits.
-const STATE_BYTES: u64 = 192 << 10;
+/// What the peer's state folder takes at least, which is mostly the room that it keeps for culprits, and its reserve for a full disk.
+const STATE_BYTES: u64 = 320 << 10;
 
 /// Objects are sorted into folders by the first byte of their hashes.
 const OBJECT_FOLDERS: usize = 256;
