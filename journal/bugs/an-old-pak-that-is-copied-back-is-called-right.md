@@ -12,4 +12,4 @@ Found as B72. Severity S1. Mended.
 
 **Test.** `a_dropped_pak_that_is_copied_back_is_a_fault_and_is_set_aside`.
 
-**Cost.** `installed` knows only the record, so it notices such a file only once `verify` has.
+**Cost.** `installed` knows only the record, so it notices such a file only once `verify` has. [A game that writes those very bytes itself](a-file-that-the-game-writes-is-set-aside-for-ever.md) has them set aside too.

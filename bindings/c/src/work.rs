@@ -81,7 +81,8 @@ fn update_options(
                 return Err(stopped(&early, || Ok(update::cancel(path)?)));
             }
             Err(error) if !fetch_only => {
-                return Err(update::finish_after(error, path, &early).into());
+                let tell = |report| owner.tell(Told::of_update(&report));
+                return Err(update::finish_after(error, path, &early, tell).into());
             }
             loaded => loaded?,
         };

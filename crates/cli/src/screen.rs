@@ -43,6 +43,18 @@ impl Voice {
         Self { json, log: false }
     }
 
+    /// For an event that comes before there is a [`Screen`].
+    pub(crate) fn show(self, event: &impl serde::Serialize, line: &str) {
+        if let Some(event) = serde_json::to_string(event).ok().filter(|_| self.json) {
+            EVENTS.send(&event);
+        }
+        if self.log {
+            tracing::info!("{line}");
+        } else if self.is_personal() {
+            REMARKS.send(line);
+        }
+    }
+
     fn is_personal(self) -> bool {
         !self.json && !self.log
     }

@@ -147,20 +147,16 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     runtime::share_one_heap();
     runtime::reuse_freed_blocks();
     let steering = Steering::start(&args.peer)?;
-    let (manifest, publisher) = (&args.manifest, &args.peer.publisher);
     let told = |error| match error {
         Error::Stopped if steering.controls().is_cancelled() => {
             patchswarm_update::cancel(install).map_or_else(Failure::from, |()| Failure::Cancelled)
         }
         error => error.into(),
     };
-    let (controls, tell) = (steering.controls(), |report| args.peer.show_early(&report));
-    let loaded = load_manifest_unless_stopped(manifest, *publisher, install, &controls, &tell)
-        .map_err(|it| {
-            told(if args.fetch_only { it } else { finish_after(it, install, &controls) })
-        })?;
+    let loaded = load(args, &steering.controls(), voice).map_err(told)?;
     let part = Part::Player { output: install.clone(), linger, repair: true };
-    let peer = args.peer.options_for(manifest, loaded, part, Options::default_state(install))?;
+    let peer =
+        args.peer.options_for(&args.manifest, loaded, part, Options::default_state(install))?;
     let (monitor, patch) = (Monitor::new(peer.part.role()), peer.manifest.id());
     monitor.watch(&peer);
     let site = args.peer.http.serve(&monitor, None, 0)?;
@@ -210,6 +206,19 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     updater.wait().map_err(told)?;
     screen.show_end();
     Ok(())
+}
+
+/// If the manifest cannot be loaded, an update still finishes a half updated game.
+fn load(
+    args: &UpdateArgs,
+    controls: &runtime::Controls,
+    voice: Voice,
+) -> Result<runtime::Loaded, Error> {
+    let UpdateArgs { manifest, install, peer, .. } = args;
+    let tell = |report| peer.show_early(&report);
+    let show = |report| _ = describe(&report, install).inspect(|line| voice.show(&report, line));
+    load_manifest_unless_stopped(manifest, peer.publisher, install, controls, &tell)
+        .map_err(|it| if args.fetch_only { it } else { finish_after(it, install, controls, show) })
 }
 
 /// Gives the update each ticket that is written to this file, until the process ends.
@@ -319,7 +328,7 @@ pub(crate) fn installed(InstalledArgs { install, json }: &InstalledArgs) -> Resu
 }
 
 fn show(screen: &mut Screen, report: &Report, install: &Path) {
-    let line = match report {
+    match report {
         Report::Peer(report) => return screen.show(report),
         &Report::Phase { phase, done_bytes, total_bytes } => {
             screen.show_json(report);
@@ -333,6 +342,16 @@ fn show(screen: &mut Screen, report: &Report, install: &Path) {
             };
             return screen.show_task(done_bytes, total_bytes, doing);
         }
+        Report::Fetched { .. } | Report::Saved { .. } => screen.end_bar(),
+        _ => {}
+    }
+    screen.show_json(report);
+    describe(report, install).inspect(|line| screen.show_line(line));
+}
+
+fn describe(report: &Report, install: &Path) -> Option<String> {
+    Some(match report {
+        Report::Peer(_) | Report::Phase { .. } => return None,
         Report::Planned { from, download_bytes, disk_bytes, in_place } => format!(
             "downloading {} of {}, with {} of disk{}",
             HumanBytes(*download_bytes),
@@ -350,7 +369,6 @@ fn show(screen: &mut Screen, report: &Report, install: &Path) {
             format!("{path} may be left from an old version; delete it unless it is your own")
         }
         Report::Fetched { version, .. } => {
-            screen.end_bar();
             format!("version {version} is downloaded; update without --fetch-only to install it")
         }
         Report::Playable { version, .. } => format!("version {version} can be played now"),
@@ -364,10 +382,7 @@ fn show(screen: &mut Screen, report: &Report, install: &Path) {
             format!("waiting for a ticket for the release {release} and the peer key {peer}")
         }
         Report::Saved { version, .. } => {
-            screen.end_bar();
             format!("{} holds version {version}, and is ready to play", install.display())
         }
-    };
-    screen.show_json(report);
-    screen.show_line(&line);
+    })
 }

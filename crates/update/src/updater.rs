@@ -277,11 +277,25 @@ fn update_or_finish(options: &Options, pace: &Pace) -> Result<Served, Error> {
 
 /// For an update whose manifest could not be loaded. If the game is a mix of two versions, this finishes it
 /// from what is on the disk. It returns the same `error`, or else why the game could not be finished.
-pub fn finish_after(error: Error, install: &Path, controls: &Controls) -> Error {
-    match controls.is_stopped() {
-        true => error,
-        false => finish_despite(error, install, &Pace::new(controls.clone(), Arc::new(drop))),
+/// Before that, `tell` gets each [`Report::SetAside`] and [`Report::Left`].
+pub fn finish_after(
+    error: Error,
+    install: &Path,
+    controls: &Controls,
+    tell: impl FnMut(Report),
+) -> Error {
+    if controls.is_stopped() {
+        return error;
     }
+    let (sender, reports) = std::sync::mpsc::channel();
+    let keep = move |report| {
+        if matches!(report, Report::SetAside { .. } | Report::Left { .. }) {
+            sender.send(report).ok();
+        }
+    };
+    let error = finish_despite(error, install, &Pace::new(controls.clone(), Arc::new(keep)));
+    reports.try_iter().for_each(tell);
+    error
 }
 
 fn finish_despite(error: Error, install: &Path, pace: &Pace) -> Error {
@@ -363,6 +377,11 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
         if matches!(updated, Err(Error::Stopped)) {
             ensure_nothing_kept(&disk, is_cleared)?;
         }
+    }
+    if updated.as_ref().is_err_and(|it| it.code() == runtime::Code::Withdrawn)
+        && let Err(error) = crate::install::unreserve(&disk, release.manifest())
+    {
+        tracing::warn!(%error, "the download of the withdrawn release is kept");
     }
     updated?;
     Ok(match served.and(ended) {

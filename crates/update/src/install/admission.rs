@@ -150,15 +150,14 @@ impl Job<'_> {
             is_a_successor: self.release.key().is_some()
                 || builds.iter().any(|it| index.has_a_delta_from(it)),
         };
-        Ok(facts.step_back(|| self.is_listed_as_withdrawn(installed)))
+        Ok(facts.step_back(|| self.is_listed_as_withdrawn(installed.release)))
     }
 
     /// Whether a withdrawal lies beside that release's manifest, where the channel has it.
-    fn is_listed_as_withdrawn(&self, version: &Version) -> bool {
+    pub(super) fn is_listed_as_withdrawn(&self, release: patchswarm_trust::PatchId) -> bool {
         let load = || {
             let (via, controls) = (self.release.manifest().via()?, &self.pace.controls);
-            let listed =
-                via.channel.grant().releases.iter().find(|it| it.patch == version.release)?;
+            let listed = via.channel.grant().releases.iter().find(|it| it.patch == release)?;
             let channel = load_channel(&via.location, Some(via.channel.publisher()), controls);
             channel.and_then(|it| it.load(listed, controls)).ok()
         };

@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use patchswarm_trust::{Manifest, PatchId, UnlockKey};
 use serde::{Deserialize, Serialize};
 
-use super::Job;
 use super::disk::Disk;
 use super::notes::Note;
 use super::record::Record;
 use super::reserved::Reserved;
 use super::state::{Held, Start, State};
+use super::{Job, reading};
+use crate::format::OWN_FOLDER;
 use crate::{Error, Parts, Release};
 
 const COPIES: [&str; 2] = ["choice", "choice.copy"];
@@ -108,16 +109,19 @@ impl Choice {
 impl Job<'_> {
     /// For a release that has been admitted.
     pub(super) fn keep_choice(&self, asked: Option<&Parts>) -> Result<(), Error> {
-        // A fetch notes its parts under its own release.
-        if !self.applies {
-            return Ok(());
-        }
         let (before, release) = (Choice::read(self.disk)?, self.release);
+        // A fetch notes its parts under its own release. With no game to lose any, they are the install's too.
+        if !self.applies {
+            return match asked.cloned() {
+                Some(parts) if self.has_no_game()? => {
+                    self.disk.keep_twice(COPIES, &(FORMAT, Choice { parts, ..before }))
+                }
+                _ => Ok(()),
+            };
+        }
         let fetched = Reserved::read(self.disk)?.parts_for(release);
-        let (is_new, asked) =
-            (asked.is_some_and(|it| *it != before.parts), asked.or(fetched.as_ref()));
         let mut choice = Choice {
-            parts: asked.unwrap_or(&before.parts).clone(),
+            parts: asked.or(fetched.as_ref()).unwrap_or(&before.parts).clone(),
             is_lost: false,
             ..before.clone()
         };
@@ -134,7 +138,21 @@ impl Job<'_> {
         if choice != before || before != Choice::default() {
             self.disk.keep_twice(COPIES, &(FORMAT, choice))?;
         }
-        Reserved::make_way_for(self.disk, release, (&parts, is_new))
+        // To repeat the installed choice says nothing of a part that only the fetched release has.
+        Reserved::make_way_for(self.disk, release, &parts, |earlier| {
+            asked.is_some_and(|it| *it != before.parts || release.numbers(earlier) != parts)
+        })
+    }
+
+    /// A sealed release hides its paths, so any file may be its game's.
+    fn has_no_game(&self) -> Result<bool, Error> {
+        let may_be_the_games = |name: &str| {
+            name != OWN_FOLDER
+                && (self.release.is_sealed() || self.release.whole().build.find(name).is_some())
+        };
+        let children = reading::children(self.disk.root())?;
+        let mut names = children.iter().filter_map(|it| it.file_name()?.to_str());
+        Ok(matches!(self.record.state, State::Unrecorded(_)) && !names.any(may_be_the_games))
     }
 }
 

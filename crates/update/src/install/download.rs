@@ -276,6 +276,15 @@ impl Download {
         Ok(&unreserved(disk)? - &names(disk, self.objects.iter().copied()))
     }
 
+    /// Deletes the stage, unless a short disk may have turned what was fetched for another release than
+    /// this one into staged files.
+    pub(super) fn clear_stage_after(disk: &Disk, manifest: &Manifest) -> Result<(), Error> {
+        let (reserved, held) = (Reserved::read(disk)?, files_held(disk)?);
+        let has_all =
+            reserved.objects_beside(manifest).all(|it| held.contains(&Self::path_of(disk, it)));
+        if has_all { disk.remove_own(&disk.stage()) } else { Ok(()) }
+    }
+
     pub(super) fn discard(disk: &Disk) -> Result<(), Error> {
         match reserved(disk)?.is_empty() || !is_folder(&disk.own(FOLDER))? {
             true => disk.remove_own(&disk.own(FOLDER)),

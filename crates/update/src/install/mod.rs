@@ -248,7 +248,7 @@ impl<'a> Job<'a> {
                 if let Some(behind_links) = self.commit(verified, (&finding, presume), supply)? {
                     // Not left for after the lingering. If it fails, `clear_away` tries again.
                     if !self.has_later_parts {
-                        self.disk.remove_own(&self.disk.stage()).ok();
+                        Download::clear_stage_after(self.disk, self.release.manifest()).ok();
                     }
                     self.disk.remove(&self.disk.own(deleted::NOTE)).ok();
                     has_faults.then(|| faults::forget(self.disk)).transpose()?;
@@ -425,12 +425,20 @@ pub(crate) fn clear_cancelled(disk: &Disk, release: &Manifest) -> Result<bool, E
     clear(disk, Some(release), true)
 }
 
+/// Lets the next update of another release delete what was fetched ahead for this withdrawn one.
+pub(crate) fn unreserve(disk: &Disk, withdrawn: &Manifest) -> Result<(), Error> {
+    reserved::Reserved::end_withdrawn(disk, |it| it == withdrawn.id()).map(drop)
+}
+
 fn clear(disk: &Disk, release: Option<&Manifest>, is_cancelled: bool) -> Result<bool, Error> {
     let is_playable = Record::read(disk)?.is_none_or(|record| record.state.commit().is_none());
     if is_playable {
         release.map(|it| reserved::Reserved::end_with(disk, it, is_cancelled)).transpose()?;
         Download::discard(disk)?;
-        disk.remove_own(&disk.stage())?;
+        match release.filter(|_| !is_cancelled) {
+            Some(installed) => Download::clear_stage_after(disk, installed)?,
+            None => disk.remove_own(&disk.stage())?,
+        }
         rewrite::Rewrite::clear_away(disk)?;
     }
     Ok(is_playable)

@@ -89,10 +89,16 @@ impl Reserved {
         self.objects().is_some_and(|mut it| it.next().is_none())
     }
 
-    /// The parts that were named for fetching this release, or one of which it is a fix.
+    /// The objects of all other releases.
+    pub(super) fn objects_beside(&self, manifest: &Manifest) -> impl Iterator<Item = Object> {
+        self.all.iter().filter(|it| !it.is_of(manifest)).flat_map(|it| it.objects.iter().copied())
+    }
+
+    /// The parts that were named for fetching this release, or one that it mends or replaces.
     pub(super) fn parts_for(&self, release: &Release) -> Option<Parts> {
-        let ours =
-            self.all.iter().rfind(|it| it.is_of(release.manifest()) || it.is_followed_by(release));
+        let ours = self.all.iter().rfind(|it| {
+            it.is_of(release.manifest()) || it.is_followed_by(release) || it.is_replaced_by(release)
+        });
         ours?
             .asked
             .clone()
@@ -125,7 +131,7 @@ impl Reserved {
             };
             reserved.all.retain(|it| {
                 !(it.is_of(manifest)
-                    || (it.open.is_none() && release.is_sealed())
+                    || it.is_replaced_by(release)
                     || (it.release != installed && it.is_followed_by(release)))
             });
             if !objects.is_empty() || fetched.asked.is_some() {
@@ -136,20 +142,39 @@ impl Reserved {
     }
 
     /// For a release that is about to be installed with these parts. What was fetched for one that it follows
-    /// becomes an ordinary download. A `new_choice` of the player's outranks those that were made before it.
+    /// becomes an ordinary download. A fetch's choice of parts is forgotten if it `is_outranked`.
     pub(super) fn make_way_for(
         disk: &Disk,
         release: &Release,
-        (parts, new_choice): (&BTreeSet<u8>, bool),
+        parts: &BTreeSet<u8>,
+        is_outranked: impl Fn(&Parts) -> bool,
     ) -> Result<(), Error> {
         Self::change(disk, |reserved| {
             reserved.all.retain(|it| !it.is_followed_by(release));
             for fetched in &mut reserved.all {
                 let is_ours = fetched.is_of(release.manifest());
                 fetched.awaited.retain(|it| !is_ours || !parts.contains(it));
-                fetched.asked.take_if(|_| is_ours || new_choice);
+                fetched.asked.take_if(|it| is_ours || is_outranked(it));
             }
         })
+    }
+
+    /// What was fetched for a withdrawn release becomes an ordinary download, and only its choice of parts
+    /// is kept. A sealed one stays, since the fix that replaces it needs most of it. Says whether any did.
+    pub(super) fn end_withdrawn(
+        disk: &Disk,
+        is_withdrawn: impl Fn(PatchId) -> bool,
+    ) -> Result<bool, Error> {
+        let mut has_ended = false;
+        Self::change(disk, |reserved| {
+            for it in reserved.all.iter_mut().filter(|it| it.open.is_some()) {
+                if !it.objects.is_empty() && it.release.is_some_and(&is_withdrawn) {
+                    it.objects.clear();
+                    has_ended = true;
+                }
+            }
+        })?;
+        Ok(has_ended)
     }
 
     /// For an update that has ended, or [has been cancelled](super::clear_cancelled).
@@ -191,6 +216,11 @@ impl Fetched {
     fn is_of(&self, manifest: &Manifest) -> bool {
         let lists_all = || listed(&self.objects, manifest) == self.objects.len();
         self.release.map_or_else(lists_all, |it| it == manifest.id())
+    }
+
+    /// An install keeps one sealed pre-load.
+    fn is_replaced_by(&self, release: &Release) -> bool {
+        self.open.is_none() && release.is_sealed()
     }
 
     /// Whether this other release builds on it, or has come after it in its channel. A hotfix of the old game

@@ -12,6 +12,7 @@ use super::disk::Disk;
 use super::download::Supply;
 use super::pace::{Pace, Report};
 use super::reading::{is_present, metadata};
+use super::reserved::Reserved;
 use super::{Job, Wishes, finish_mixed};
 use crate::format::Kind;
 use crate::{Error, Release};
@@ -109,7 +110,10 @@ impl Stages<'_> {
         match work(Job::new(disk, &some, pace)?, self.supply) {
             Err(error) if error.code() == Code::NoSpace => {
                 let all = self.release.with_parts(&self.chosen);
-                match Job::new(disk, &all, pace)?.free_applied(self.supply) {
+                let job = Job::new(disk, &all, pace)?;
+                let has_ended = Reserved::end_withdrawn(disk, |it| job.is_listed_as_withdrawn(it))
+                    .unwrap_or(false);
+                match job.free_applied(self.supply).map(|has_freed| has_freed || has_ended) {
                     Ok(true) => work(Job::new(disk, &some, pace)?, self.supply),
                     _ => Err(error),
                 }

@@ -63,7 +63,7 @@ pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
     faults.sort_by(|a, b| a.path.cmp(&b.path));
     faults.dedup();
     if let Err(error) = job.note_hidden(&faults, &survey) {
-        tracing::warn!(%error, "`installed` will not know of this damage");
+        tracing::warn!(%error, "`installed` will not know what was found");
     }
     Ok(faults)
 }
@@ -75,6 +75,9 @@ impl Job<'_> {
         let State::Holds(held) = &self.record.state else { return Ok(()) };
         let (is_installed, mut hidden) =
             (held.version.release == self.release.manifest().id(), Vec::new());
+        if is_installed && faults.is_empty() {
+            return faults::forget(self.disk);
+        }
         for Fault { path, problem } in faults.iter().filter(|it| !held.kept.contains(&it.path)) {
             let Some(file) = survey.file(path) else { continue };
             let is_hidden = match held.verified(path) {

@@ -1,0 +1,102 @@
+//! What an install has noted gives way to what the player, the game or the studio does afterwards.
+
+use super::bases::{adjusted_on, on};
+use super::outcomes::flip;
+use super::parts::{game, in_parts, only};
+use super::sealed::seal;
+use super::*;
+use crate::verify;
+
+fn new_player() -> (Player, Made) {
+    (Player::with(&Tree::new()), release_as(&game(0, 20), &[], 1, in_parts))
+}
+
+#[test]
+fn choosing_the_installed_parts_again_outranks_a_fetch_of_fewer() {
+    let (mut player, first) = new_player();
+    let next = adjusted_on(&first, &game(1, 20), |_| true, seal);
+    player.choose("linux,hd", &first).unwrap();
+    player.fetch(Some("linux"), &next.locked()).unwrap();
+    player.choose("linux,hd", &first).unwrap();
+    player.update(&next).unwrap();
+    player.assert_holds(&[&only(&game(1, 20), "linux,hd")]);
+}
+
+#[test]
+fn a_new_players_parts_outlast_a_rollback() {
+    let (mut player, first) = new_player();
+    player.fetch(Some("linux"), &on(&first, &game(1, 20))).unwrap();
+    player.update(&first).unwrap();
+    player.assert_holds(&[&only(&game(0, 20), "linux")]);
+}
+
+#[test]
+fn a_sealed_release_takes_the_parts_of_the_preload_that_it_replaces() {
+    let build = |seed| tree([("fr", file(seed, PIECE)), ("de", file(seed + 10, PIECE))]);
+    let [replaced, next] = [1, 2].map(|seed| {
+        release_as(&build(seed), &[], 1, |recipe| {
+            recipe.parts = ["fr", "de"].map(|it| (it.into(), it.into())).into();
+            seal(recipe);
+        })
+    });
+    for own in [Tree::new(), saves()] {
+        let mut player = Player::with(&own);
+        player.fetch(Some("fr"), &replaced.locked()).unwrap();
+        player.fetch(None, &next.locked()).unwrap();
+        player.update(&next).unwrap();
+        player.assert_holds(&[&own, &tree([("fr", file(2, PIECE))])]);
+    }
+}
+
+#[test]
+fn a_game_is_ready_again_once_verify_finds_it_restored() {
+    let mut player = Player::with(&Tree::new());
+    let made = release(&tree([("pak", file(1, 9))]), &[]);
+    player.update(&made).unwrap();
+    for (faults, condition) in [(1, Condition::Changed), (0, Condition::Ready)] {
+        flip(&player.path("pak"), 0);
+        assert_eq!(verify(&made.release, player.root()).unwrap().len(), faults);
+        assert_eq!(player.condition(), Some(condition));
+    }
+}
+
+/// Whether a download is still enough, if a short disk has turned it into staged files and the live game is then updated.
+fn is_enough_after(is_hotfix: bool) -> bool {
+    let (first, mut player) =
+        (release(&tree([("game", file(1, 9))]), &[]), Player::with(&Tree::new()));
+    let beta = on(&first, &tree([("game", file(2, 9)), ("pak", file(3, 900 * PIECE))]));
+    player.update(&first).unwrap();
+    player.fetch(None, &beta).unwrap();
+    player.leave_free(700 * PIECE);
+    player.while_asking = Some(Box::new(Controls::stop));
+    assert!(matches!(player.update(&beta), Err(Error::Stopped)));
+    let live = if is_hotfix { on(&first, &tree([("game", file(4, 9))])) } else { first };
+    player.update(&live).unwrap();
+    player.update(&beta).is_ok_and(|it| it.bytes < 9 * PIECE)
+}
+
+#[test]
+fn a_check_of_the_live_game_keeps_a_download_that_has_become_staged_files() {
+    assert!(is_enough_after(false));
+}
+
+/// See journal/bugs/a-check-deletes-a-drained-download.md.
+#[test]
+#[should_panic(expected = "known issue: the download is fetched again")]
+fn a_hotfix_keeps_a_download_that_has_become_staged_files() {
+    assert!(is_enough_after(true), "known issue: the download is fetched again");
+}
+
+/// See journal/bugs/a-file-that-the-game-writes-is-set-aside-for-ever.md.
+#[test]
+#[should_panic(expected = "known issue: the game's own file is set aside")]
+fn a_dropped_file_stays_if_the_game_writes_it_again() {
+    let (defaults, new) = (tree([("settings", file(1, 9))]), tree([("game", file(2, 9))]));
+    let (first, mut player) = (release(&defaults, &[]), Player::with(&Tree::new()));
+    let second = on(&first, &new);
+    player.update(&first).unwrap();
+    player.update(&second).unwrap();
+    lay_out(player.root(), &defaults);
+    player.update(&second).unwrap();
+    assert!(player.set_aside().is_empty(), "known issue: the game's own file is set aside");
+}
