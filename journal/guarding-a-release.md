@@ -20,7 +20,7 @@ any other. The list of dropped files says the same for just the builds that were
 The same tester got a large add-on and a folder of one changed pak past the shares. Hence the rule that a build with no program follows none that has one.
 
 The comparison runs after the deltas are made, since a small delta shows kinship where every file was renamed. A refusal then wastes the work, but only a mistake pays that.
-All that shows in the listings is told before any hashing.
+All mistakes are [shown in one refusal](bugs/force-passes-a-mistake-that-was-never-shown.md), which comes after hashing unless the deltas are needed.
 
 Shares alone proved too strict for small games. Take three random versions of a game of up to nine files, each of which has its program, and lacks any other path one time in four.
 A model of the rule refused a release in 359 of 1,000 such histories, mostly since one pak is nearly all of the bytes.
@@ -34,8 +34,7 @@ A model of the rule refused a release in 359 of 1,000 such histories, mostly sin
 
 The choice is shares, except that a game of ten files or fewer need only keep a program, and have some other file. The real `release` then refused 3 of 200 such histories, each for a version that was only its program.
 
-Not caught: two games whose files have the same names, two tiny ones whose programs have, and a folder of only the changed files that holds a program, and either over half of the game's bytes or part of a
-tiny game. The `drops` lines show the last.
+Not caught: two games whose files have the same names, and two tiny ones whose programs have. A folder of only the changed files [has a rule of its own](bugs/a-folder-of-changed-files-deletes-the-rest.md).
 
 ## Old builds
 

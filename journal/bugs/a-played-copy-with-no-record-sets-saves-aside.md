@@ -1,6 +1,6 @@
 # A delta from a played copy that has no record takes saves from their place
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** [An independent attack](../attacking-the-yes.md) on real processes.
 
@@ -18,15 +18,10 @@ Otherwise the index marks those paths as unproven, and no player's file there is
 `release` also stops and asks if an unproven file that it would drop shows a sign of play: a save's usual name or folder, or a time five minutes later than that of every file that stays.
 It names the files, and `--exclude` or `--force` settles it.
 
-**Why the rest cannot be mended.** Take an old build with `game` and `x`, a new one with only `game`, and a player with no record whose `x` has other bytes. If `x` is a pak that was modded or has rotted, it must leave the game, as
-`edited_files_and_the_players_own_at_a_new_path_are_set_aside` demands. If it is a save, it must stay. The studio's folders and the player's disk are the same in both, so only the studio can tell. To ask it about every dropped file
-would refuse the README's command for ordinary builds. Setting the file aside is reported and can be undone, while a pak that stays is a wrong game.
+A save that shows no sign [stays with the player](a-played-copy-moves-a-players-save.md) all the same.
 
 **Test.** `a_file_that_the_record_never_listed_stays_though_a_testers_copy_had_the_same`, `the_last_release_tells_a_testers_save_from_the_game`, `a_file_that_no_release_is_known_to_have_had_is_never_deleted`, `it_is_set_aside_and_not_deleted_if_the_record_may_be_stale`
 and `a_played_copy_with_no_record_is_asked_about_if_a_dropped_file_has_a_saves_name_or_came_late`, which fail without the fix.
 
 **Cost.** An old pak that a player copies back into a sound install now counts as the player's own, for `verify` too. A studio's first release with patchswarm frees no disk by the files that it drops, since they are set aside.
 That release needs `--force` if it drops a file of the game's that shows one of the signs.
-
-**Still open.** If `--from` is a played copy that neither `update` nor `--keys` knows, `release` stops only for saves that have a usual name or are newer than the build. Any other counts as a dropped file, and players with no record have theirs set aside, and are told. None is deleted. Read the `drops` lines of `release`, and use a clean build or `--exclude`.
-The expected failure is `a_players_save_stays_though_the_old_build_was_a_testers_copy_with_no_record`.

@@ -17,6 +17,9 @@ use crate::derived_keys::carry_on;
 use crate::failure::Failure;
 use crate::screen::{answer, bar_style};
 
+/// The name of a plain patch's manifest in `--out`.
+pub(crate) const PATCH_MANIFEST: &str = "patch.manifest";
+
 #[derive(Debug, Args)]
 pub(crate) struct PublishArgs {
     /// The patch: a file, or a folder
@@ -66,7 +69,7 @@ pub(crate) struct LaunchArgs {
     publisher_key: Option<PathBuf>,
     /// Use all the keys in this earlier --out folder, so that one origin can serve both launches
     #[arg(long, value_name = "DIR")]
-    keys: Option<PathBuf>,
+    pub(crate) keys: Option<PathBuf>,
     /// Make a new origin-N.key, in place of the one in --keys; may be repeated
     #[arg(long, value_name = "N", requires = "keys")]
     new_origin_key: Vec<usize>,
@@ -89,7 +92,7 @@ struct Out {
 }
 
 pub(crate) fn publish(args: &PublishArgs) -> Result<(), Failure> {
-    let manifest_path = args.launch.out.join("patch.manifest");
+    let manifest_path = args.launch.out.join(PATCH_MANIFEST);
     let launch = Launch::prepare(&args.launch, manifest_path, &[&args.path])?;
     let (block_len, terms) = (args.launch.block_len(), launch.terms.clone());
     let manifest = hash_and_sign(&args.path, block_len, terms, &launch.publisher)?;
@@ -285,6 +288,7 @@ fn hash_and_sign(
 ) -> Result<Manifest, Failure> {
     let salt = rand::random();
     let first = sign_as_read(path, block_len, salt, terms.clone(), publisher)?;
+    listing::ensure_no_key(path, first.listing().map(AsRef::as_ref))?;
     match sign_as_read(path, block_len, salt, terms, publisher)?.id() == first.id() {
         true => Ok(first),
         false => Err(Failure::PatchChanged(path.into())),

@@ -1,11 +1,12 @@
 //! `patchswarm release`.
 
 pub(crate) mod bases;
+mod inherited;
 mod summary;
 
 use std::fs;
 use std::io::{IsTerminal, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError};
 
 use clap::Args;
@@ -40,10 +41,10 @@ pub(crate) struct ReleaseArgs {
     /// Must rise from one release to the next [default: the time, in milliseconds]
     #[arg(long, value_name = "N")]
     number: Option<u64>,
-    /// Leave out the paths that match, such as '*.pdb'; may be repeated
+    /// Leave out the paths that match, such as '*.pdb'; may be repeated [default: as in the last release]
     #[arg(long, value_name = "GLOB")]
     exclude: Vec<String>,
-    /// Let players run the files that match, whatever their mode here; may be repeated
+    /// Let players run the files that match, whatever their mode here; may be repeated [default: as in the last release]
     #[arg(long, value_name = "GLOB")]
     executable: Vec<String>,
     /// Write the files that match, such as settings, only where they are absent; may be repeated [default: as in the last release]
@@ -94,7 +95,7 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
         .for_each(|url| *url = Release::patch_url(Release::OBJECTS, url));
     launch.terms.web_confirms = args.web_confirms;
     let defaults = Recipe::new(args.build.clone());
-    let recipe = Recipe {
+    let mut recipe = Recipe {
         from: args.from.clone(),
         base: args
             .base
@@ -102,7 +103,6 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
             .map(|it| bases::read(it, args.launch.earlier_out()))
             .transpose()?,
         scratch: Some(args.launch.out.clone()),
-        earlier: args.launch.earlier_out().and_then(release_in),
         exclude: args.exclude.clone(),
         executable: args.executable.clone(),
         keep: args.keep.clone(),
@@ -116,6 +116,7 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
         block_len: args.launch.block_len(),
         ..defaults
     };
+    inherited::add_to(&mut recipe, &args.launch, args.base.as_deref())?;
 
     files::create_folder(&public)?;
     // Under another name, so that a run that fails leaves nothing in the way of the next.
@@ -134,6 +135,7 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
     })?;
     crate::statement_files::write_current(&public, release.manifest(), &launch.publisher)?;
     bases::note(&args.launch.out, recipe.base.as_ref())?;
+    inherited::note(&args.launch.out, &release, &recipe)?;
     launch.write(release.manifest())?;
 
     let summary = Summary::of(&release, &recipe, &launch);
@@ -142,15 +144,6 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
     } else {
         summary.print().and_then(|()| launch.print_files())
     }
-}
-
-/// The release that was written to `out`. A damaged one only takes away some checks.
-fn release_in(out: &Path) -> Option<Release> {
-    let path = Some(out.join("public").join(Release::MANIFEST)).filter(|path| path.exists())?;
-    let release = bases::with_its_statements(&path, &[out])
-        .map_err(Into::into)
-        .and_then(|it| bases::open(it, &[out]));
-    release.inspect_err(|error| tracing::warn!("not compared with the last release: {error}")).ok()
 }
 
 fn parse_part(text: &str) -> Result<(String, String), &'static str> {

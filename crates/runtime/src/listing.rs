@@ -1,5 +1,7 @@
 //! Turns a folder on disk into what a manifest is made from: a listing, and one run of bytes.
 
+mod key_search;
+
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -64,7 +66,7 @@ impl Found {
 /// Visits, in no order, what is under `root` and is wanted. An unwanted folder is not entered.
 pub fn walk(
     root: &Path,
-    is_wanted: impl Fn(&str) -> bool,
+    mut is_wanted: impl FnMut(&str) -> bool,
     mut visit: impl FnMut(Found) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let mut unread = vec![(String::new(), root.to_owned())];
@@ -112,6 +114,30 @@ pub fn of_patch(root: &Path) -> Result<Option<Listing>, Error> {
     match reasons.is_empty() {
         true => Listing::new(entries).map(Some).map_err(|error| refuse(vec![error.to_string()])),
         false => Err(refuse(reasons)),
+    }
+}
+
+/// A line that refuses `path` if the file `on_disk` has a secret key anywhere, as an env file or a tar may.
+pub fn key_inside(on_disk: &Path, path: &str) -> Result<Option<String>, Error> {
+    let has_key = File::open(on_disk).and_then(key_search::finds_one).to("read", on_disk)?;
+    Ok(has_key.then(|| line(path, "holds a secret key, which every player would get")))
+}
+
+/// Refuses the patch at `root` for each [`key_inside`].
+pub fn ensure_no_key(root: &Path, listing: Option<&Listing>) -> Result<(), Error> {
+    let mut reasons = Vec::new();
+    match listing {
+        None => reasons.extend(key_inside(root, "it")?),
+        Some(listing) => {
+            for Entry { path, .. } in listing.entries().iter().filter(|it| it.size() > 0) {
+                reasons.extend(key_inside(&root.join(path), path)?);
+            }
+        }
+    }
+    if reasons.is_empty() {
+        Ok(())
+    } else {
+        Err(Error::Unpublishable { path: root.into(), reasons })
     }
 }
 

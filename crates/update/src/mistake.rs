@@ -1,7 +1,7 @@
 //! What `release` refuses unless it is forced.
 
 /// What would reach every player if it were released. [`Recipe::force`](crate::Recipe::force) overrides each.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message is its documentation")]
 pub enum Mistake {
     #[error("the build has no files, or only empty ones; check the job that made it")]
@@ -34,6 +34,47 @@ pub enum Mistake {
     NumberDoesNotRise { earlier: String, number: u64 },
     #[error("the last release kept files that --keep now leaves out, so players' own would be reset: {}", .0.join(", "))]
     NoLongerKept(Vec<String>),
+    #[error(
+        "only files can be kept, so players' own would be reset at these links; put a copy in the place of \
+         each: {}", some(.0)
+    )]
+    KeptLink(Vec<String>),
+    #[error("the last release let players run files that --executable now leaves out: {}", some(.0))]
+    NoLongerRuns(Vec<String>),
+    #[error("the last release's --exclude left out files that every player would now get: {}", some(.0))]
+    NoLongerExcluded(Vec<String>),
+    #[error("{option} {pattern} matches no file; a pattern with a / starts inside the build")]
+    NoMatch { option: &'static str, pattern: String },
+    #[error(
+        "{option} {pattern} does not match {}; give each pattern an option of its own, in the same upper and \
+         lower case, and start it inside the build", some(.missed)
+    )]
+    NearMiss { option: &'static str, pattern: String, missed: Vec<String> },
+    #[error(
+        "the build has next to nothing of {earlier} unchanged, like a folder of only the changed files, and \
+         players would lose {}; give the whole game", largest(.lost)
+    )]
+    OnlyChangedFiles { earlier: String, lost: Vec<(String, u64)> },
+    #[error(
+        "these files move into the part {part}, so players who have chosen other parts would lose them; \
+         have the launcher choose it too: {}", some(.paths)
+    )]
+    MovedIntoPart { part: String, paths: Vec<String> },
+    #[error(
+        "the old build {name} seems to be that of {version}, which is still sealed, and this release would \
+         list its files; leave it out of --from"
+    )]
+    ShowsASealedBuild { name: String, version: String },
+    #[error(
+        "the last release cannot be read ({0}), so its kept files and parts would be lost; give it to \
+         --base, or give all the patterns again, with --keep '' if there are none"
+    )]
+    LastReleaseUnknown(String),
+    #[error(
+        "the earlier release {0} left paths out, and the excluded.txt of its --out is not at hand; give \
+         --exclude again"
+    )]
+    ExclusionsUnknown(String),
     #[error("no file is in the part {0}; check its --part")]
     EmptyPart(String),
     #[error(
@@ -52,16 +93,27 @@ pub enum Mistake {
     FollowsOnlyASealedOne(String),
 }
 
+/// How many paths of a long list a message names.
+const NAMED: usize = 5;
+
+impl Mistake {
+    /// The mistake of this kind, if there is any path.
+    pub(crate) fn about(paths: Vec<String>, kind: fn(Vec<String>) -> Self) -> Option<Self> {
+        (!paths.is_empty()).then(|| kind(paths))
+    }
+}
+
+fn some(paths: &[String]) -> String {
+    match paths.split_at(paths.len().min(NAMED)) {
+        (named, []) => named.join(", "),
+        (named, rest) => format!("{} and {} more files", named.join(", "), rest.len()),
+    }
+}
+
 /// Names the largest of these files, which are given with their sizes.
 fn largest(files: &[(String, u64)]) -> String {
-    const NAMED: usize = 5;
     let mut files = Vec::from_iter(files);
     files.sort_by_key(|(_, size)| std::cmp::Reverse(*size));
-    let named = files.iter().take(NAMED).map(|(path, size)| format!("{path} ({size} bytes)"));
-    let named = Vec::from_iter(named).join(", ");
-    match files.len() {
-        0 => "what its files hold".into(),
-        1..=NAMED => named,
-        count => format!("{named} and {} more files", count - NAMED),
-    }
+    let named = Vec::from_iter(files.iter().map(|(path, size)| format!("{path} ({size} bytes)")));
+    if named.is_empty() { "what its files hold".into() } else { some(&named) }
 }

@@ -72,7 +72,7 @@ impl<'a> Summary<'a> {
             new_bytes: manifest.layout().size() - base_bytes,
             base_bytes,
             deltas: (1..index.payloads.len()).map(delta).collect(),
-            drops: drops(index, recipe.predecessor()),
+            drops: drops(index, recipe),
         }
     }
 
@@ -106,8 +106,9 @@ impl<'a> Summary<'a> {
     }
 }
 
-fn drops<'a>(index: &'a Index, last: Option<&'a Index>) -> Vec<Dropped<'a>> {
-    let builds = index.direct_deltas().map(|it| &it.from).chain(last.map(|it| &it.build));
+fn drops<'a>(index: &'a Index, recipe: &'a Recipe) -> Vec<Dropped<'a>> {
+    let builds =
+        index.direct_deltas().map(|it| &it.from).chain(recipe.predecessors().map(|it| &it.build));
     let is_file = |kind: &Kind| *kind != Kind::Folder;
     let stays = |path| index.build.find(path).is_some_and(|it| is_file(&it.kind));
     let lost =

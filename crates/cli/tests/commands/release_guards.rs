@@ -154,10 +154,12 @@ fn a_forgotten_product_and_a_number_that_does_not_rise_are_refused() {
 }
 
 #[test]
-fn a_damaged_earlier_manifest_stops_no_release() {
+fn a_damaged_earlier_manifest_stops_no_release_that_gives_its_own_patterns() {
     let launch = released("");
     launch.write("r1/public/release.manifest", "rot");
-    let output = launch.command("release v1 --keys r1 --origin localhost:1 --out r2").output();
+    refused(&launch, "v1 --keys r1", "--keep");
+    let output =
+        launch.command("release v1 --keys r1 --keep= --origin localhost:1 --out r2").output();
     let output = output.unwrap();
     assert!(output.status.success() && files::text(&output.stderr).contains("not compared"));
 }
@@ -169,7 +171,7 @@ fn dropped_files_are_named_and_carried_on_until_their_path_comes_back() {
     build(&launch, "v3", &[GAME[0], GAME[1], "data/c.pak"]);
     build(&launch, "v4", &[GAME[0], GAME[1], "data/c.pak", GAME[3]]);
     let drops = |number: u32| {
-        let options = format!("--keys r{} --out r{number}", number - 1);
+        let options = format!("--keys r{} --out r{number} --force", number - 1);
         let printed = release(&launch, &format!("v{number}"), &options);
         Vec::from_iter(printed.lines().filter(|it| it.starts_with("drops")).map(String::from))
     };
@@ -199,6 +201,7 @@ fn a_played_copy_gives_only_what_its_record_lists_and_takes_no_save_away() {
     launch.write("studio/crash: 1.log", "a name that no release could have");
     launch.write("studio/data/b.pak", [7; 20_000]);
     build(&launch, "v2", &GAME[..3]);
+    launch.copy("v1/data/a.pak", "v2/data/a.pak");
     // The record's pieces then have another length than the release's.
     for (out, options) in [("r2", ""), ("r3", "--block-size 64")] {
         release(&launch, "v2", &format!("--open --from studio --out {out} {options}"));
@@ -252,6 +255,7 @@ fn a_played_copy_with_no_record_is_asked_about_if_a_dropped_file_has_a_saves_nam
     let dropped = ["old/intro.bik", "ui/save.png"];
     let saves = ["Profile.dat", "Game/Saved/a.bin", "saves/1", "data/hero.SAV", "data/world.db"];
     build(&launch, "v2", &kept);
+    launch.copy("v1/data/a.pak", "v2/data/a.pak");
     build(&launch, "v1", &[&kept[..], &dropped].concat());
     release(&launch, "v2", "--from v1 --open --out clean");
 

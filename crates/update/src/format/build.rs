@@ -109,6 +109,11 @@ impl Build {
         place.ok().map(|place| &*self.entries[place])
     }
 
+    /// Its files and links.
+    pub(crate) fn leaves(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().map(|it| &**it).filter(|it| it.kind != Kind::Folder)
+    }
+
     /// Whether it has a file or a link at `path`.
     pub(crate) fn has_leaf(&self, path: &str) -> bool {
         self.find(path).is_some_and(|entry| entry.kind != Kind::Folder)

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 
 use patchswarm_trust::Layout;
+use serde::{Deserialize, Serialize};
 
+use super::limits::{PATTERNS_MAX, at_most};
 use super::segment::{MADE_MAX, READS_MAX};
 use super::{Build, Chunk, Cuts, Entry, FormatError, Kind, Piece, SegmentKey, ensure};
 
@@ -26,6 +28,8 @@ pub struct Index {
     pub cuts: Cuts,
     /// The files that are written only if they are absent, since the game changes them.
     pub kept: BTreeSet<String>,
+    /// What the next release inherits besides the parts.
+    pub wishes: Wishes,
     /// The names of the build's parts, such as languages, in the order in which they are installed.
     pub parts: Vec<String>,
     /// Each pattern that made a part, after that part's name. The next release takes them over.
@@ -42,6 +46,19 @@ pub struct Index {
     /// The paths in `dropped` at which only an old build with no record had a file or a link. That
     /// build may have been a played copy, and they its saves.
     pub unproven: BTreeSet<String>,
+}
+
+/// The patterns that a release was made with. Players go by the marks on its entries instead.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wishes {
+    /// Those of `--keep`.
+    #[serde(deserialize_with = "at_most::<PATTERNS_MAX, _, _>")]
+    pub keep: Vec<String>,
+    /// Those of `--executable`.
+    #[serde(deserialize_with = "at_most::<PATTERNS_MAX, _, _>")]
+    pub executable: Vec<String>,
+    /// Whether it had any of `--exclude`. Those stay with the studio.
+    pub excludes: bool,
 }
 
 /// What makes the chunks of a later build that `from` lacks.
@@ -87,6 +104,7 @@ impl Index {
             build,
             cuts,
             kept,
+            wishes: Wishes::default(),
             parts,
             part_patterns,
             part_of,

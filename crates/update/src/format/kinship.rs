@@ -39,6 +39,19 @@ impl Index {
     /// add-on or a folder of changed files brings the game's code along, so code does not count.
     pub(crate) fn lost_data<'a>(&self, game: &[&'a Entry]) -> Option<Vec<&'a Entry>> {
         let data = Vec::from_iter(game.iter().copied().filter(|it| it.size() > 0 && !is_code(it)));
+        let lost = self.lost(&data);
+        // A folder of changed files has no unchanged one, so there a smaller loss is suspect.
+        let has_unchanged =
+            game.iter().any(|it| it.size() > 0 && self.build.find(&it.path) == Some(it));
+        let shrinkage = size(&lost).min(size(game).saturating_sub(self.build.size()));
+        let is_much = size(&lost) > size(&data) / 2
+            || lost.len() > data.len() / 2
+            || !has_unchanged && shrinkage > size(&data) / 3;
+        (is_much && size(&lost) > size(game) / TRIFLE).then_some(lost)
+    }
+
+    /// Those of these files whose path is gone, and of whose bytes less than half live on.
+    pub(crate) fn lost<'a>(&self, old: &[&'a Entry]) -> Vec<&'a Entry> {
         let paths: HashSet<_> = files(&self.build).map(|it| folded(&it.path)).collect();
         let pieces: HashSet<_> = files(&self.build).flat_map(Entry::hashes).collect();
         let weighed = self.dropped.iter().flat_map(files).chain(self.read_by_deltas());
@@ -50,15 +63,7 @@ impl Index {
                 && !weighed.contains(&unnumbered(&file.path))
                 && 2 * reused < file.hashes().len()
         };
-        let lost = Vec::from_iter(data.iter().copied().filter(is_lost));
-        // A folder of changed files has no unchanged one, so there a smaller loss is suspect.
-        let has_unchanged =
-            game.iter().any(|it| it.size() > 0 && self.build.find(&it.path) == Some(it));
-        let shrinkage = size(&lost).min(size(game).saturating_sub(self.build.size()));
-        let is_much = size(&lost) > size(&data) / 2
-            || lost.len() > data.len() / 2
-            || !has_unchanged && shrinkage > size(&data) / 3;
-        (is_much && size(&lost) > size(game) / TRIFLE).then_some(lost)
+        old.iter().copied().filter(is_lost).collect()
     }
 
     /// Every file stays or has a successor of its own with another number, and most stay.

@@ -9,6 +9,7 @@ mod chunks;
 mod cipher;
 mod index;
 mod kinship;
+mod limits;
 mod outline;
 mod packed;
 mod parts;
@@ -20,9 +21,10 @@ pub(crate) use build::{OWN_FOLDER, is_listable, link_objection};
 pub use chunks::{Chunk, Cuts};
 pub(crate) use chunks::{Cutter, with_starts};
 pub use cipher::SegmentKey;
-pub use index::{DELTAS_MAX, Index, Payload, Segment};
+pub use index::{DELTAS_MAX, Index, Payload, Segment, Wishes};
+pub(crate) use limits::PATTERNS_MAX;
 pub(crate) use outline::{Holding, Need, Outline, Preload, Prints, Sealed};
-pub(crate) use packed::{DROPPED_MAX, PATTERNS_MAX, UNPACKED_MAX};
+pub(crate) use packed::{DROPPED_MAX, UNPACKED_MAX};
 pub(crate) use route::{Leg, Placed, Route, Start};
 
 /// Why an index or a segment cannot be used.

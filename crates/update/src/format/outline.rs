@@ -7,7 +7,8 @@ use patchswarm_trust::{Digest, Layout, Salt, UnlockKey};
 use serde::{Deserialize, Serialize};
 
 use super::cipher::Seal;
-use super::packed::{at_most, decode, decompress};
+use super::limits::at_most;
+use super::packed::{decode, decompress};
 use super::{Build, DELTAS_MAX, FormatError, UNPACKED_MAX, ensure};
 
 /// Takes the place of an index's first byte.

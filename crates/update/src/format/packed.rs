@@ -3,17 +3,17 @@
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, HashMap};
 use std::io::Read;
-use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::Arc;
 
 use patchswarm_trust::{Additions, ENTRIES_MAX, Layout};
-use serde::de::{self, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
+use super::limits::{PATTERNS_MAX, at_most};
 use super::segment::MADE_MAX;
 use super::{
-    Build, Chunk, Cuts, DELTAS_MAX, Entry, FormatError, Index, Payload, Segment, SegmentKey, ensure,
+    Build, Chunk, Cuts, DELTAS_MAX, Entry, FormatError, Index, Payload, Segment, SegmentKey,
+    Wishes, ensure,
 };
 
 /// The most lists of dropped files: one for each release, weekly for twenty years.
@@ -29,12 +29,10 @@ pub(crate) const UNPACKED_MAX: usize = 64 << 20;
 /// average none has this many.
 const MAKERS_MAX: usize = 4;
 
-/// The tags of the additions: the encrypted segments' keys by their offsets, and [`PartPatterns`].
+/// The tags of the additions: the encrypted segments' keys by their offsets, [`PartPatterns`] and [`Wishes`].
 const KEYS: u32 = 1;
 const PATTERNS: u32 = 2;
-
-/// The most patterns that make a release's parts.
-pub(crate) const PATTERNS_MAX: usize = 4096;
+const WISHES: u32 = 3;
 
 const NEWER: &str = "its index is for a newer patchswarm";
 
@@ -204,7 +202,13 @@ impl Index {
         let patterns = PartPatterns(self.part_patterns.clone());
         let keys = (!keys.is_empty()).then(|| (KEYS, postcard::to_stdvec(&keys)));
         let patterns = (!patterns.0.is_empty()).then(|| (PATTERNS, postcard::to_stdvec(&patterns)));
-        keys.into_iter().chain(patterns).map(|(tag, it)| (tag, it.expect("plain data"))).collect()
+        let wishes =
+            (self.wishes != Wishes::default()).then(|| (WISHES, postcard::to_stdvec(&self.wishes)));
+        [keys, patterns, wishes]
+            .into_iter()
+            .flatten()
+            .map(|(tag, it)| (tag, it.expect("plain data")))
+            .collect()
     }
 
     fn of_format_1(packed: Packed<FirstSegment, u64>) -> Result<Self, FormatError> {
@@ -232,6 +236,7 @@ impl Index {
             match tag {
                 KEYS => keys = decode(bytes)?,
                 PATTERNS => PartPatterns(index.part_patterns) = decode(bytes)?,
+                WISHES => index.wishes = decode(bytes)?,
                 _ => return Err(FormatError::Malformed(NEWER)),
             }
         }
@@ -353,29 +358,4 @@ impl PackedHistory<'_> {
 
 fn check_piece_len(piece_len: u32) -> Result<(), FormatError> {
     ensure((1024..=MADE_MAX).contains(&(piece_len as usize)), "its pieces have a bad length")
-}
-
-/// Refuses a long list before it is read. An entry takes forty times more room in memory than in an
-/// index, and a few compressed bytes could list millions.
-pub(super) fn at_most<'de, const MAX: usize, D: Deserializer<'de>, T: Deserialize<'de>>(
-    deserializer: D,
-) -> Result<Vec<T>, D::Error> {
-    struct List<const MAX: usize, T>(PhantomData<T>);
-    impl<'de, const MAX: usize, T: Deserialize<'de>> Visitor<'de> for List<MAX, T> {
-        type Value = Vec<T>;
-
-        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-            write!(f, "at most {MAX} items")
-        }
-
-        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Vec<T>, A::Error> {
-            match items.size_hint() {
-                Some(len) if len <= MAX => {
-                    std::iter::from_fn(|| items.next_element().transpose()).collect()
-                }
-                len => Err(de::Error::invalid_length(len.unwrap_or(usize::MAX), &self)),
-            }
-        }
-    }
-    deserializer.deserialize_seq(List::<MAX, T>(PhantomData))
 }

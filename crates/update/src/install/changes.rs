@@ -152,6 +152,7 @@ impl<'a> Job<'a> {
             let is_unrecorded = matches!(self.record.state, State::Unrecorded(_));
             let is_any_versions = || is_unrecorded && self.known_builds().iter().any(lists_it);
             let mut goes = was_installed
+                && (is_exact || is_in_the_way || !self.may_be_a_save(path, earlier, survey))
                 || leftovers.iter().any(|build| lists_it(&build))
                 || is_exact
                 || (is_in_the_way && is_any_versions());
@@ -178,6 +179,15 @@ impl<'a> Job<'a> {
         }
         changes.add_emptied_folders(build);
         Ok(())
+    }
+
+    /// Whether only an old build with no record had this path, and with other bytes in every piece. That build
+    /// may have been a played copy.
+    fn may_be_a_save(&self, path: &str, earlier: &[&Build], survey: &Survey) -> bool {
+        let Some(file) = survey.file(path) else { return false };
+        let mut forms = earlier.iter().filter_map(|build| survey.entry_at(path, build));
+        !self.was_released(path, survey)
+            && !forms.any(|form| form.hashes().iter().zip(&file.pieces).any(|(a, b)| a == b))
     }
 
     /// Whether any known build has a file or a link where this path was found.

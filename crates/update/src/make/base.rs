@@ -6,7 +6,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use patchswarm_runtime::files::{FileContext, if_present};
+use patchswarm_runtime::files::{self, FileContext, Readers, if_present};
 use patchswarm_trust::Object;
 
 use super::Progress;
@@ -75,7 +75,9 @@ impl Base {
         progress: &Progress,
     ) -> Result<Places, Error> {
         let (layout, path) = (self.release.manifest().layout(), Arc::<Path>::from(scratch));
-        let mut file = File::create(scratch).to("create", scratch)?;
+        // The base may be sealed, and a kill leaves this file behind.
+        files::write_durably(scratch, &[], Readers::OwnerOnly)?;
+        let mut file = File::options().write(true).open(scratch).to("open", scratch)?;
         let (mut places, mut end) = (Places::new(), 0);
         for (generation, mut segments) in self.whole_by_generation() {
             progress.add(layout.file_len(generation) as u64);

@@ -1,17 +1,15 @@
-//! What a release knows of those before it: the mistakes that this shows, and what has been dropped.
+//! What a release lists of those before it: the files that have been dropped or replaced.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
-use patchswarm_trust::{ENTRIES_MAX, folded};
+use patchswarm_trust::ENTRIES_MAX;
 
 use super::Recipe;
-use super::listing::Unhashed;
-use super::patterns::Patterns;
 use super::played::seeming_saves;
 use super::tree::Tree;
+use crate::Mistake;
 use crate::format::{Build, DROPPED_MAX, Entry, Index, Kind};
-use crate::{Error, Mistake, Release};
 
 /// Every player fetches the index, and dropped files matter only to one who has lost its record. This
 /// holds about 40,000 of them. The oldest are forgotten first.
@@ -21,123 +19,22 @@ const DROPPED_LEN_MAX: usize = 4 << 20;
 const REPLACED_LEN_MAX: usize = 1 << 20;
 
 impl Recipe {
-    /// The release before this one, unless it is of another product.
-    pub fn predecessor(&self) -> Option<&Index> {
-        self.known_releases().filter(|it| it.product == self.product).max_by_key(|it| it.number)
-    }
-
-    /// That, or else one that is still sealed. It may only warn of what a script has forgotten, and
-    /// nothing that it names may be copied.
-    pub(super) fn last_made(&self) -> Option<&Index> {
-        let sealed =
-            self.earlier.as_ref().map(Release::index).filter(|it| it.product == self.product);
-        self.predecessor().or(sealed)
-    }
-
-    fn known_releases(&self) -> impl Iterator<Item = &Index> {
-        let base = self.base.as_ref().map(|it| &it.release);
-        let is_base =
-            move |it: &Release| base.is_some_and(|base| base.manifest().id() == it.manifest().id());
-        // The files of one that is still sealed would be listed as dropped.
-        self.earlier
-            .iter()
-            .filter(move |it| !is_base(it) && !it.is_secret())
-            .chain(base)
-            .map(Release::index)
-    }
-
-    /// Those that show before anything is hashed.
-    pub(super) fn plain_mistakes(&self, new: &Unhashed, old: &[Unhashed]) -> Vec<Mistake> {
-        let mut mistakes = Vec::from_iter((new.size() == 0).then_some(Mistake::EmptyBuild));
-        mistakes.extend(Some(new.strays()).filter(|it| !it.is_empty()).map(Mistake::Played));
-        let empty = old.iter().filter(|it| it.size() == 0);
-        mistakes.extend(empty.map(|it| Mistake::EmptyOldBuild(it.root.display().to_string())));
-        let base = self.base.iter().map(|it| &it.release);
-        let shown = base.filter(|it| it.is_secret() && self.seal.is_none());
-        mistakes.extend(shown.map(|it| Mistake::ShowsASealedBase(it.index().version.clone())));
-        let sealed =
-            self.earlier.iter().filter(|it| it.is_sealed() && self.predecessor().is_none());
-        let is_ours = |it: &&Index| self.product.is_empty() || it.product == self.product;
-        let sealed = sealed.map(Release::index).filter(is_ours);
-        mistakes.extend(sealed.map(|it| Mistake::FollowsOnlyASealedOne(it.version.clone())));
-
-        let earlier = self.known_releases();
-        let installs = old.iter().filter_map(|it| it.record.as_ref()).map(|(it, _)| it);
-        let known = (earlier.map(|it| (&it.version, &it.product, it.number)))
-            .chain(installs.map(|it| (&it.version, &it.product, it.number)));
-        for (version, product, number) in known {
-            let earlier = format!("the earlier release {version}");
-            if *product == self.product {
-                mistakes.extend(
-                    (self.number <= number)
-                        .then_some(Mistake::NumberDoesNotRise { earlier, number }),
-                );
-            } else if self.product.is_empty() {
-                mistakes.push(Mistake::NoProduct { earlier, product: product.clone() });
-            } else {
-                tracing::warn!(
-                    "{earlier} is of the product {product:?}, so this is no update for its players"
-                );
-            }
-        }
-        mistakes
-    }
-
-    /// A mistake for each earlier build that the new one is not the next version of.
-    pub(super) fn unrelated(&self, index: &Index, old: &[Tree]) -> Vec<Mistake> {
-        let earlier =
-            self.predecessor().map(|it| (format!("the earlier release {}", it.version), &it.build));
-        let old = old.iter().map(|it| (format!("the old build {}", it.name), it.released()));
-        let mistake = |(earlier, build): (String, &Build)| {
-            let entries = Vec::from_iter(build.entries().iter().map(|it| &**it));
-            // A player may lack this knowledge, so `follows` lets a renumbered pak pass.
-            let is_sure = index.follows(entries.clone()) && index.lost_data(&entries).is_none();
-            let lost = entries.iter().filter(|it| index.build.find(&it.path).is_none());
-            let lost = lost.filter(|it| it.size() > 0).map(|it| (it.path.clone(), it.size()));
-            (!is_sure).then(|| Mistake::Unrelated { earlier, lost: lost.collect() })
-        };
-        earlier.into_iter().chain(old).filter_map(mistake).collect()
-    }
-
-    pub(super) fn refuse_unless_forced(&self, mistakes: Vec<Mistake>) -> Result<(), Error> {
-        if !mistakes.is_empty() && !self.force {
-            return Err(Error::Mistakes(mistakes));
-        }
-        mistakes.iter().for_each(|mistake| tracing::warn!("forced, although {mistake}"));
-        Ok(())
-    }
-
     /// [`Index::dropped`] and [`Index::replaced`]. They take at most `room` bytes of the index.
     pub(super) fn history(
         &self,
-        new: &Build,
+        index: &Index,
         old: &[Tree],
         room: usize,
     ) -> (Vec<Build>, Vec<Build>) {
+        let (new, earlier) = (&index.build, self.weighed(index));
         let dropped_room = room.min(DROPPED_LEN_MAX);
         let mut list = EarlierFiles::new(dropped_room);
-        self.gather(&mut list, old, |entry| new.find(&entry.path).is_none());
+        list.gather(&earlier, old, |entry| new.find(&entry.path).is_none());
         let count = list.builds.len();
         list.bytes_left = REPLACED_LEN_MAX.min(room - dropped_room);
-        self.gather(&mut list, old, |entry| new.find(&entry.path).is_some_and(|it| it != entry));
+        list.gather(&earlier, old, |entry| new.find(&entry.path).is_some_and(|it| it != entry));
         let replaced = list.builds.split_off(count);
         (list.builds, replaced)
-    }
-
-    /// See [`Index::kept`]. A script that forgets the patterns must not reset every player's settings.
-    pub(super) fn kept(&self, patterns: &Patterns, new: &Build) -> Result<BTreeSet<String>, Error> {
-        let files = new.entries().iter().filter(|it| matches!(it.kind, Kind::File { .. }));
-        let (mut kept, mut others): (Vec<_>, Vec<_>) =
-            files.map(|it| it.path.clone()).partition(|path| patterns.cover(path));
-        let marked = self.last_made().into_iter().flat_map(|it| &it.kept);
-        let marked: HashSet<_> = marked.map(|path| folded(path)).collect();
-        others.retain(|path| !marked.is_empty() && marked.contains(&folded(path)));
-        if self.keep.is_empty() {
-            kept = others;
-        } else if !others.is_empty() {
-            self.refuse_unless_forced(vec![Mistake::NoLongerKept(others)])?;
-        }
-        Ok(kept.into_iter().collect())
     }
 
     /// See [`Index::unproven`].
@@ -156,26 +53,8 @@ impl Recipe {
 
     /// Whether the last release or a record shows that the game has had a file or a link here.
     fn was_released(&self, path: &str, old: &[Tree]) -> bool {
-        self.predecessor().is_some_and(|it| it.build.has_leaf(path) || it.once_had(path))
+        self.predecessors().any(|it| it.build.has_leaf(path) || it.once_had(path))
             || old.iter().filter_map(|it| it.recorded.as_ref()).any(|it| it.has_leaf(path))
-    }
-
-    /// Adds the wanted entries of every earlier build that is known, newest first.
-    fn gather<'a>(
-        &'a self,
-        list: &mut EarlierFiles<'a>,
-        old: &'a [Tree],
-        is_wanted: impl Fn(&Entry) -> bool,
-    ) {
-        let earlier = self.predecessor();
-        earlier.iter().for_each(|it| list.add(&it.build, &is_wanted));
-        old.iter().for_each(|it| list.add(it.released(), &is_wanted));
-        if let Some(earlier) = earlier {
-            // Older versions of its own files. An earlier program let a tester's files in here too.
-            let is_own = |it: &Entry| earlier.build.find(&it.path).is_some() && is_wanted(it);
-            earlier.payloads.iter().for_each(|it| list.add(&it.from, is_own));
-            earlier.history().for_each(|it| list.add(it, &is_wanted));
-        }
     }
 }
 
@@ -191,6 +70,23 @@ impl<'a> EarlierFiles<'a> {
     fn new(bytes_left: usize) -> Self {
         let (builds, listed) = Default::default();
         Self { builds, listed, bytes_left, entries_left: ENTRIES_MAX }
+    }
+
+    /// Adds the wanted entries of every earlier build that is known, newest first.
+    fn gather(
+        &mut self,
+        earlier: &[&'a Index],
+        old: &'a [Tree],
+        is_wanted: impl Fn(&Entry) -> bool,
+    ) {
+        earlier.iter().for_each(|it| self.add(&it.build, &is_wanted));
+        old.iter().for_each(|it| self.add(it.released(), &is_wanted));
+        for earlier in earlier {
+            // Older versions of its own files. An earlier program let a tester's files in here too.
+            let is_own = |it: &Entry| earlier.build.find(&it.path).is_some() && is_wanted(it);
+            earlier.payloads.iter().for_each(|it| self.add(&it.from, is_own));
+            earlier.history().for_each(|it| self.add(it, &is_wanted));
+        }
     }
 
     fn add(&mut self, old: &'a Build, is_wanted: impl Fn(&Entry) -> bool) {

@@ -5,13 +5,13 @@ use std::path::{Component, Path, PathBuf};
 use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_runtime::listing::{self, Found};
 
-use super::Recipe;
-use super::patterns::Patterns;
+use super::wishes::InForce;
 use crate::format::{Build, Entry, Kind, OWN_FOLDER, is_listable, link_objection};
 use crate::install::recorded;
 use crate::{Error, Installed, Release, platform};
 
 /// A folder that has been listed. Its entries have no hashes yet.
+#[derive(Default)]
 pub(super) struct Unhashed {
     pub(super) root: PathBuf,
     pub(super) entries: Vec<Entry>,
@@ -21,22 +21,16 @@ pub(super) struct Unhashed {
     pub(super) record: Option<(Installed, Build)>,
     /// Programs that no player could start.
     pub(super) unrunnable: Vec<String>,
+    /// The paths that were not wanted, without what lies beneath them.
+    pub(super) left_out: Vec<String>,
 }
 
 /// The studio's wishes for all of a release's builds.
-pub(super) struct Lister {
-    exclude: Patterns,
-    executable: Patterns,
-}
+pub(super) struct Lister<'a>(pub(super) &'a InForce);
 
-impl Lister {
-    pub(super) fn new(recipe: &Recipe) -> Result<Self, Error> {
-        let Recipe { exclude, executable, .. } = recipe;
-        Ok(Self { exclude: Patterns::new(exclude)?, executable: Patterns::new(executable)? })
-    }
-
+impl Lister<'_> {
     pub(super) fn list_new(&self, root: &Path) -> Result<Unhashed, Error> {
-        let listed = self.list(root, |path| path != OWN_FOLDER && !self.exclude.cover(path))?;
+        let listed = self.list(root, |path| path != OWN_FOLDER && !self.0.exclude.cover(path))?;
         Ok(Unhashed { record: recorded(root)?, ..listed })
     }
 
@@ -49,7 +43,7 @@ impl Lister {
         let record = recorded(root)?;
         let listed = self.list(root, |path| match &record {
             Some((_, build)) => build.find(path).is_some(),
-            None => is_listable(path) && !self.exclude.cover(path),
+            None => is_listable(path) && !self.0.exclude.cover(path),
         })?;
         let mut objections = objections(&listed.entries);
         if record.is_none() && root.join(OWN_FOLDER).exists() {
@@ -61,6 +55,12 @@ impl Lister {
 
     fn list(&self, root: &Path, is_wanted: impl Fn(&str) -> bool) -> Result<Unhashed, Error> {
         let (mut entries, mut refused, mut unrunnable) = (Vec::new(), Vec::new(), Vec::new());
+        let mut left_out = Vec::new();
+        let is_wanted = |path: &str| {
+            let is_wanted = is_wanted(path);
+            left_out.extend((!is_wanted).then(|| path.to_owned()));
+            is_wanted
+        };
         listing::walk(root, is_wanted, |found| {
             match self.kind_of(root, &found)? {
                 Err(reason) => refused.push(listing::line(&found.path, reason)),
@@ -77,7 +77,14 @@ impl Lister {
         refused.extend(objections(&entries));
         refused.sort();
         unrunnable.sort();
-        Ok(Unhashed { root: root.into(), entries, objections: refused, record: None, unrunnable })
+        Ok(Unhashed {
+            root: root.into(),
+            entries,
+            objections: refused,
+            record: None,
+            unrunnable,
+            left_out,
+        })
     }
 
     /// The inner error ends a sentence about the path.
@@ -100,7 +107,7 @@ impl Lister {
             Ok(Kind::Folder)
         } else {
             let has_bit = files::is_executable(metadata).unwrap_or(false);
-            let executable = has_bit || self.executable.cover(path);
+            let executable = has_bit || self.0.executable.cover(path);
             Ok(Kind::File { len: metadata.len(), executable, pieces: Vec::new() })
         })
     }

@@ -2,8 +2,10 @@
 
 mod anchors;
 mod base;
+mod forerunners;
 mod history;
 mod listing;
+mod maker;
 mod matcher;
 mod packer;
 mod parts;
@@ -12,8 +14,8 @@ mod payload;
 mod played;
 mod sealing;
 mod tree;
+mod wishes;
 
-use std::collections::{BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
@@ -22,19 +24,15 @@ use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_trust::{Identity, Layout, Manifest, Salt, Terms, UnlockKey};
 
 use crate::format::segment::MADE_MAX;
-use crate::format::{Cuts, DELTAS_MAX, Index, Payload, Piece, Sealed, UNPACKED_MAX};
-use crate::{Error, Release};
-use anchors::Anchors;
+use crate::format::{DELTAS_MAX, Index, Sealed, UNPACKED_MAX};
+use crate::{Error, Mistake, Release};
 pub use base::Base;
 use listing::{Lister, Unhashed};
+use maker::Maker;
 use packer::Packer;
-use parts::{Ownership, Partition};
-use patterns::Patterns;
-use payload::Encoder;
+use parts::Partition;
 use tree::Tree;
-
-/// A delta is small and many players fetch it, so it is worth zstd's best.
-const DELTA_LEVEL: i32 = 19;
+use wishes::InForce;
 
 /// Longer pieces would shorten the index, but two must fit in a segment.
 const PIECE_MAX: usize = MADE_MAX / 2;
@@ -55,19 +53,24 @@ pub struct Recipe {
     pub earlier: Option<Release>,
     /// Patterns for the paths that are no part of the game, as in `.gitignore`.
     pub exclude: Vec<String>,
-    /// The same for the files that may be run, whatever their mode on this disk.
+    /// The [exclusions](Self::exclusions) of the releases that this one follows, which hold if it has none. No
+    /// index has them, since they name what players are not to learn of.
+    pub excluded_before: Vec<String>,
+    /// Patterns for the files that may be run, whatever their mode on this disk. With none, they are inherited.
     pub executable: Vec<String>,
-    /// The same for [`Index::kept`]. With none, the files are those of the last release.
+    /// The same for [`Index::kept`].
     pub keep: Vec<String>,
-    /// The same for parts, each after its part's name. With none, they are those of the last release.
+    /// The same for parts, each after its part's name.
     pub parts: Vec<(String, String)>,
     /// With a key, the release shows nothing of its files until the publisher has signed that key.
     pub seal: Option<UnlockKey>,
     // Gains a release that is meant to look like a mistake, such as a game whose files are all new.
     // Off because such a release deletes or strands every install. Turn it on for that one release.
     // See journal/guarding-a-release.md.
-    /// Makes the release in spite of any [`Mistake`](crate::Mistake).
+    /// Makes the release in spite of any [`Mistake`].
     pub force: bool,
+    /// Those that the caller has found, so that all are shown together.
+    pub mistakes: Vec<Mistake>,
     /// See [`Index::product`].
     pub product: String,
     /// See [`Index::version`].
@@ -93,16 +96,6 @@ struct Progress<'a> {
     watcher: Watcher<'a>,
 }
 
-/// A build and its older versions, hashed.
-struct Maker<'a> {
-    recipe: &'a Recipe,
-    new: Tree,
-    old: Vec<Tree>,
-    parts: &'a Partition,
-    packer: Packer<'a>,
-    watcher: Watcher<'a>,
-}
-
 impl Recipe {
     /// zstd's level for the whole build, unless the studio has time for a higher one.
     pub const LEVEL: i32 = 12;
@@ -115,11 +108,13 @@ impl Recipe {
             scratch: None,
             earlier: None,
             exclude: Vec::new(),
+            excluded_before: Vec::new(),
             executable: Vec::new(),
             keep: Vec::new(),
             parts: Vec::new(),
             seal: None,
             force: false,
+            mistakes: Vec::new(),
             product: String::new(),
             version: name_of(&build),
             number: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
@@ -143,9 +138,10 @@ impl Recipe {
         }
         self.base.iter().try_for_each(|it| it.release.ensure_open())?;
         terms.check().map_err(|reason| Error::Manifest(reason.into()))?;
-        let (lister, keep) = (Lister::new(self)?, Patterns::new(&self.keep)?);
-        let parts = &Partition::new(&self.parts, self.predecessor())?;
+        let in_force = self.in_force()?;
+        let lister = Lister(&in_force);
         let new = lister.list_new(&self.build)?;
+        let parts = &Partition::new(self.part_patterns(&new.entries)?)?;
         let old: Vec<_> =
             self.from.iter().map(|it| lister.list_old(it)).collect::<Result<_, _>>()?;
         let block_len = self.block_len_for(new.size())?;
@@ -153,50 +149,74 @@ impl Recipe {
             Layout::new(new.size(), block_len).map_err(|it| Error::Manifest(it.into()))?.stride();
         let piece_len = stride.min(PIECE_MAX as u64) as u32;
         self.check_listings(&new, &old, piece_len)?;
+        let mut mistakes =
+            [self.mistakes.clone(), self.plain_mistakes(&new, &old), self.slips(&new, &old)?]
+                .concat();
 
         let total = old.iter().chain([&new]).map(Unhashed::size).sum();
         let progress = Progress::new("hashing the builds".into(), total, watcher);
         // An install's files are released as they are now, whatever its record says.
         let new = Unhashed { record: None, ..new }.hash(piece_len, &progress)?;
-        let last = self.predecessor().map(|it| &it.build);
+        let last = self.predecessors().last().map(|it| &it.build);
         let old = old.into_iter().map(|it| it.hash_old(last, piece_len, &progress));
         let old: Vec<_> = old.collect::<Result<_, _>>()?;
         let entries = Vec::from_iter(old.iter().map(|it| it.build.entries()));
         self.check_index_len(Index::least_len(new.build.entries(), &entries, piece_len))?;
-        let kept = self.kept(&keep, &new.build)?;
-        refuse(&self.build, Vec::from_iter(parts.overlap(&new.build)))?;
-        let mut mistakes = parts.mistakes(&new.build, self.last_made());
+        let progress = Progress::new("searching for secret keys".into(), new.build.size(), watcher);
+        let reasons = new.keys_inside(&progress)?.into_iter().chain(parts.overlap(&new.build));
+        refuse(&self.build, reasons.collect())?;
+        let index = self.index_of(&new, &in_force, parts);
+        mistakes.extend(self.lapses(&in_force, &index)?);
+        mistakes.extend(self.mistakes_in_parts(&index));
         mistakes.extend(old.iter().filter_map(|it| self.played(it, &new.build, &old)));
-        self.refuse_unless_forced(mistakes)?;
+        mistakes.extend(old.iter().filter_map(|it| self.shows_a_sealed_build(it, &new.build)));
+        // One `--force` passes all, so a refusal must show all. Only the deltas can tell whether files
+        // that seem lost have merely moved.
+        if !self.force && !mistakes.is_empty() && self.unrelated(&index, &old).is_empty() {
+            return Err(Error::Mistakes(mistakes));
+        }
 
         files::create_folder(output)?;
         let on_servers = self.base.iter().flat_map(|it| it.release.manifest().objects()).collect();
         let packer = Packer::new(output, stride, on_servers, self.seal.is_some());
         let mut maker = Maker { recipe: self, new, old, parts, packer, watcher };
         let scratch = self.scratch.as_deref().unwrap_or(output).join("base.unpacked");
-        let index = maker.pack(kept, &scratch);
+        let index = maker.pack(index, &scratch);
         files::if_present(std::fs::remove_file(&scratch)).to("delete", &scratch)?;
         let (mut index, objects) = (index?, maker.packer.finish()?);
         let progress = Progress::new("checking the build".into(), maker.new.build.size(), watcher);
         maker.new.check_unchanged(&lister, &progress)?;
 
+        mistakes.extend(self.unrelated(&index, &maker.old));
+        self.refuse_unless_forced(mistakes)?;
         self.add_history(&mut index, &maker.old)?;
-        let index = match &self.seal {
-            None => index.to_bytes(),
-            Some(key) => {
-                let layout = Layout::of_objects(&objects, block_len)
-                    .map_err(|it| Error::Manifest(it.into()))?;
-                let base = self.base.as_ref().map(|it| &it.release);
-                Sealed::to_bytes(
-                    sealing::outline(&index, &layout, parts, (base, &maker.old)),
-                    index.to_bytes(),
-                    key,
-                )
-            }
-        };
+        let layout =
+            Layout::of_objects(&objects, block_len).map_err(|it| Error::Manifest(it.into()))?;
+        let index = self.bytes_of(&index, &layout, parts, &maker.old);
         let manifest =
             Manifest::sign_objects(&objects, &index, self.salt, block_len, terms, publisher)?;
         Release::maybe_sealed(manifest, self.seal)
+    }
+
+    /// It has no payloads and no history yet.
+    fn index_of(&self, new: &Tree, in_force: &InForce, parts: &Partition) -> Index {
+        Index {
+            product: self.product.clone(),
+            version: self.version.clone(),
+            number: self.number,
+            kept: self.kept(in_force, &new.build),
+            wishes: in_force.signed.clone(),
+            parts: parts.names.clone(),
+            part_patterns: parts.patterns.clone(),
+            part_of: parts.marks(&new.build),
+            ..Index::of(new.build.clone())
+        }
+    }
+
+    fn bytes_of(&self, index: &Index, layout: &Layout, parts: &Partition, old: &[Tree]) -> Vec<u8> {
+        let Some(key) = &self.seal else { return index.to_bytes() };
+        let base = self.base.as_ref().map(|it| &it.release);
+        Sealed::to_bytes(sealing::outline(index, layout, parts, (base, old)), index.to_bytes(), key)
     }
 
     /// Objects and chunks are cut to suit the block length, so only releases of the same share them.
@@ -215,7 +235,7 @@ impl Recipe {
         }
     }
 
-    /// Tells all that can be told before the slow work begins.
+    /// Refuses what no release may hold, before the slow work begins.
     fn check_listings(
         &self,
         new: &Unhashed,
@@ -234,7 +254,6 @@ impl Recipe {
         let entries = Vec::from_iter(old.iter().map(|it| &it.entries[..]));
         reasons.extend(overlong(Index::least_len(&new.entries, &entries, piece_len)));
         refuse(&self.build, reasons)?;
-        self.refuse_unless_forced(self.plain_mistakes(new, old))?;
         for path in &new.unrunnable {
             tracing::warn!(
                 "{path} is a program, but players could not start it; name it with --executable"
@@ -247,13 +266,11 @@ impl Recipe {
         refuse(&self.build, Vec::from_iter(overlong(len)))
     }
 
-    /// Whether the build follows the earlier ones shows only now, since a small delta speaks for it.
     fn add_history(&self, index: &mut Index, old: &[Tree]) -> Result<(), Error> {
-        self.refuse_unless_forced(self.unrelated(index, old))?;
         let len = index.unpacked().len();
         self.check_index_len(len)?;
         // Half, since an entry may take a little more than `Entry::packed_len`.
-        (index.dropped, index.replaced) = self.history(&index.build, old, (UNPACKED_MAX - len) / 2);
+        (index.dropped, index.replaced) = self.history(index, old, (UNPACKED_MAX - len) / 2);
         index.unproven = self.unproven(&index.dropped, old);
         Ok(())
     }
@@ -277,96 +294,6 @@ fn overlong(index_len: usize) -> Option<String> {
     })
 }
 
-impl Maker<'_> {
-    /// Returns the index, but for its history. What is needed of the base is unpacked to `scratch`.
-    fn pack(&mut self, kept: BTreeSet<String>, scratch: &Path) -> Result<Index, Error> {
-        let Recipe { product, version, number, base, .. } = self.recipe;
-        let (product, version, number) = (product.clone(), version.clone(), *number);
-        let (cuts, build) = (self.cut()?, self.new.build.clone());
-        let mut index = Index { product, version, number, cuts, kept, ..Index::of(build) };
-        (index.parts, index.part_patterns) =
-            (self.parts.names.clone(), self.parts.patterns.clone());
-        index.part_of = self.parts.marks(&index.build);
-
-        let earlier = base.as_ref().filter(|it| it.release.index().product == index.product);
-        let is_given =
-            |base: &Base| self.old.iter().any(|it| it.build == base.release.index().build);
-        if let Some(base) = earlier.filter(|it| !is_given(it)) {
-            if self.old.len() == DELTAS_MAX {
-                return Err(Error::TooManyDeltas);
-            }
-            let size = base.release.index().payloads[0].size();
-            let progress = Progress::new("unpacking the base".into(), size, self.watcher);
-            let others = self.old.iter().chain([&self.new]);
-            self.old.push(base.tree(others, &index.cuts, scratch, &progress)?);
-        }
-        let owners = self.parts.ownership(&index.cuts, &index.build, &BTreeSet::new());
-        self.pack_whole(&mut index, &owners)?;
-        self.pack_deltas(&mut index, &owners)?;
-        earlier.inspect(|base| base.carry_deltas(&mut index, &mut self.packer));
-        Ok(index)
-    }
-
-    fn cut(&self) -> Result<Cuts, Error> {
-        let known = self.recipe.base.as_ref().map(|it| it.release.index().cuts.clone());
-        let (mut cuts, trees) = (known.unwrap_or_default(), self.old.iter().chain([&self.new]));
-        let total = trees.clone().map(|it| it.build.size()).sum();
-        let progress = Progress::new("cutting the builds".into(), total, self.watcher);
-        trees.into_iter().try_for_each(|tree| tree.cut(&mut cuts, &progress))?;
-        Ok(cuts)
-    }
-
-    /// A segment makes no more than a piece, so that a repair or a hotfix touches little besides.
-    fn pack_whole(&mut self, index: &mut Index, owners: &Ownership) -> Result<(), Error> {
-        if let Some(base) = &self.recipe.base {
-            index.payloads[0].segments = base.whole(owners, &mut self.packer);
-        }
-        let chunks = index.chunks_lacking(&index.payloads[0]);
-        let progress =
-            Progress::new("compressing the build".into(), size_of_all(&chunks), self.watcher);
-        let segment_len = self.new.build.piece_len() as usize;
-        let encoder = Encoder { new: &self.new, old: None, segment_len, level: self.recipe.level };
-        for chunks in owners.groups(chunks).values() {
-            index.payloads[0].segments.extend(encoder.write(
-                chunks,
-                &mut self.packer,
-                &progress,
-            )?);
-        }
-        Ok(())
-    }
-
-    /// A part's delta reads only what the players of that part have, and no file that the game changes.
-    fn pack_deltas(&mut self, index: &mut Index, owners: &Ownership) -> Result<(), Error> {
-        for old @ Tree { name, build, .. } in &self.old {
-            let mut delta = Payload::new(name.clone(), build.clone());
-            let (had, mut seen) =
-                (self.parts.ownership(&index.cuts, build, &index.kept), HashSet::new());
-            let mut groups =
-                owners.groups(index.cuts.of(&index.build).filter(|it| seen.insert(it.chunk())));
-            groups.retain(|parts, chunks| {
-                chunks.retain(|it| !had.is_had_by(parts, &it.chunk()));
-                !chunks.is_empty()
-            });
-            if !groups.is_empty() {
-                let progress =
-                    Progress::new(format!("indexing {name}"), build.size(), self.watcher);
-                let anchors = Anchors::new(old, &progress)?;
-                let segment_len = MADE_MAX.min(16 * build.piece_len() as usize);
-                let total = groups.values().map(|it| size_of_all(it)).sum();
-                let progress = Progress::new(format!("delta from {name}"), total, self.watcher);
-                for (parts, chunks) in groups {
-                    let old = Some((old, &anchors, had.lacked_by(parts, &index.cuts, build)));
-                    let encoder = Encoder { new: &self.new, old, segment_len, level: DELTA_LEVEL };
-                    delta.segments.extend(encoder.write(&chunks, &mut self.packer, &progress)?);
-                }
-            }
-            index.payloads.push(delta);
-        }
-        Ok(())
-    }
-}
-
 impl<'a> Progress<'a> {
     fn new(task: String, total: u64, watcher: Watcher<'a>) -> Self {
         watcher(&task, 0, total);
@@ -381,10 +308,6 @@ impl<'a> Progress<'a> {
         let done = self.done.fetch_add(bytes, Ordering::Relaxed) + bytes;
         (self.watcher)(&self.task, done, self.total);
     }
-}
-
-fn size_of_all(chunks: &[Piece]) -> u64 {
-    chunks.iter().map(|chunk| u64::from(chunk.len)).sum()
 }
 
 /// The last name in a path, even if it is given as `.`.

@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use patchswarm_trust::folded;
 
+use super::Recipe;
 use super::patterns::Patterns;
-use crate::format::{Build, Chunk, Cuts, Index, PATTERNS_MAX, Piece, with_starts};
+use crate::format::{Build, Chunk, Cuts, Entry, Index, PATTERNS_MAX, Piece, with_starts};
 use crate::{Error, Mistake, Parts};
 
 pub(super) struct Partition {
@@ -24,12 +25,74 @@ pub(super) type Owners = Vec<u8>;
 #[derive(Default)]
 pub(super) struct Ownership(HashMap<Chunk, Owners>);
 
+impl Recipe {
+    /// With none of its own it has the base's, or a script that forgets them would send every language to every
+    /// player. A later release adds those for files that are new since the base, and so moves none of the base's.
+    pub(super) fn part_patterns(&self, new: &[Entry]) -> Result<Vec<(String, String)>, Error> {
+        let mut earlier = self.predecessors().filter(|_| self.parts.is_empty());
+        let Some(first) = earlier.next() else { return Ok(self.parts.clone()) };
+        let mut all = first.part_patterns.clone();
+        for pair @ (_, pattern) in earlier.flat_map(|it| &it.part_patterns) {
+            let set = Patterns::new(std::slice::from_ref(pattern))?;
+            let is_for_new_files = new.iter().any(|it| set.cover(&it.path))
+                && !first.build.leaves().any(|it| set.cover(&it.path));
+            all.extend((is_for_new_files && !all.contains(pair)).then(|| pair.clone()));
+        }
+        Ok(all)
+    }
+
+    pub(super) fn mistakes_in_parts(&self, index: &Index) -> Vec<Mistake> {
+        let used = BTreeSet::from_iter(index.part_of.values().map(|&it| usize::from(it)));
+        let empty = (1..).zip(&index.parts).filter(|(number, _)| !used.contains(number));
+        let empty = empty.map(|(_, name)| Mistake::EmptyPart(name.clone()));
+        let mut had =
+            BTreeSet::from_iter(self.forerunners().take(1).flat_map(|it| it.parts.clone()));
+        if let (Some(later), Some(base)) = (self.predecessors().nth(1), self.predecessors().next())
+        {
+            let added = &later.parts_in(&index.build) - &later.parts_in(&base.build);
+            had.extend(later.names_of(&added));
+        }
+        let lost = had.into_iter().filter(|it| !index.parts.contains(it)).map(Mistake::PartLeftOut);
+        let mut moved = BTreeMap::<_, BTreeSet<_>>::new();
+        for (part, path) in self.forerunners().flat_map(|it| moved_into_parts(it, index)) {
+            moved.entry(part).or_default().insert(path);
+        }
+        let moved = moved
+            .into_iter()
+            .map(|(part, paths)| Mistake::MovedIntoPart { part, paths: Vec::from_iter(paths) });
+        empty.chain(lost).chain(moved).collect()
+    }
+}
+
+/// Each part and path at which the `new` release has a file that the `old` one gave to other players too. While
+/// a game has no parts, nobody has left one out.
+fn moved_into_parts(old: &Index, new: &Index) -> Vec<(String, String)> {
+    if old.parts.is_empty() {
+        return Vec::new();
+    }
+    let part_in = |index: &Index, path: &str| {
+        Some(index.parts[usize::from(*index.part_of.get(path)?) - 1].clone())
+    };
+    let mut added = HashMap::<_, Vec<_>>::new();
+    for file in new.build.leaves().filter(|it| it.size() > 0 && !old.build.has_leaf(&it.path)) {
+        added.entry(file.hashes()).or_default().push(file);
+    }
+    let by_path = HashMap::<_, _>::from_iter(new.build.leaves().map(|it| (folded(&it.path), it)));
+    let moved = |was: &Entry| {
+        // A file that has become several copies may have one for each part.
+        let renamed = || added.get(was.hashes()).filter(|it| it.len() == 1)?.first();
+        let now = by_path.get(&folded(&was.path)).or_else(renamed)?;
+        let (before, part) = (part_in(old, &was.path), part_in(new, &now.path)?);
+        // A part that is left out is a mistake of its own.
+        let is_moved = before.is_none_or(|it| it != part && new.parts.contains(&it));
+        is_moved.then(|| (part, now.path.clone()))
+    };
+    old.build.leaves().filter_map(moved).collect()
+}
+
 impl Partition {
-    /// With no patterns of its own it has the `last` release's, or a script that forgets them would send
-    /// every language to every player.
-    pub(super) fn new(patterns: &[(String, String)], last: Option<&Index>) -> Result<Self, Error> {
-        let inherited = last.filter(|_| patterns.is_empty()).map(|it| &it.part_patterns[..]);
-        let (patterns, mut names) = (inherited.unwrap_or(patterns).to_vec(), Vec::new());
+    pub(super) fn new(patterns: Vec<(String, String)>) -> Result<Self, Error> {
+        let mut names = Vec::new();
         for (place, (name, pattern)) in patterns.iter().enumerate() {
             names.extend((!names.contains(name)).then(|| name.clone()));
             let is_plain = name.chars().all(|it| it.is_alphanumeric() || "-_.".contains(it));
@@ -75,14 +138,6 @@ impl Partition {
             let (path, (one, _), (other, _)) = (&entry.path, claims.next()?, claims.next()?);
             Some(format!("{path} is in the parts {one} and {other}; put it in one, or in none"))
         })
-    }
-
-    pub(super) fn mistakes(&self, build: &Build, last: Option<&Index>) -> Vec<Mistake> {
-        let is_empty = |(_, set): &(_, &Patterns)| !build.ends().any(|it| set.cover(&it.path));
-        let empty = self.names.iter().cloned().zip(&self.sets).filter(is_empty);
-        let lost = last.iter().flat_map(|it| &it.parts).filter(|it| !self.names.contains(it));
-        let empty = empty.map(|(name, _)| Mistake::EmptyPart(name));
-        empty.chain(lost.cloned().map(Mistake::PartLeftOut)).collect()
     }
 
     /// Nobody can be counted on to have the files at the `changing` paths, in any spelling.

@@ -1,6 +1,9 @@
 //! Patterns by which a studio names some of a build's paths.
 
+use std::path::Path;
+
 use globset::{GlobBuilder, GlobSet, GlobSetBuilder};
+use patchswarm_trust::folded;
 
 use crate::Error;
 
@@ -29,6 +32,37 @@ impl Patterns {
 
     pub(super) fn cover(&self, path: &str) -> bool {
         self.0.is_match(path)
+    }
+}
+
+/// What a pattern would cover but for a slip in typing it.
+pub(super) struct NearMiss(Vec<Patterns>);
+
+impl NearMiss {
+    /// Any pattern may have the wrong case. One that matches nothing in its `build` may also be a list, have kept
+    /// its quotes, or begin with the way to that build.
+    pub(super) fn of(pattern: &str, build: Option<&Path>) -> Self {
+        let plain = |text: &str| folded(&text.replace('\\', "/"));
+        let pattern = plain(pattern);
+        let mut meant = vec![pattern.clone()];
+        if let Some(build) = build {
+            let typed = build.file_name().unwrap_or_default().to_string_lossy();
+            let names = [&*typed, &super::name_of(build)].map(|it| format!("/{}/", plain(it)));
+            for item in pattern.split([',', ';', ' ']).chain([&*pattern]) {
+                let item = item.trim().trim_matches(['\'', '"']);
+                let rooted = format!("/{item}");
+                let inside = names.iter().flat_map(|name| rooted.match_indices(name));
+                meant.extend(inside.map(|(at, name)| rooted[at + name.len() - 1..].to_owned()));
+                meant.push(item.into());
+            }
+        }
+        meant.retain(|it| !it.trim_matches('/').is_empty());
+        Self(meant.into_iter().filter_map(|it| Patterns::new(&[it]).ok()).collect())
+    }
+
+    /// The path must be [`folded`].
+    pub(super) fn covers(&self, path: &str) -> bool {
+        self.0.iter().any(|it| it.cover(path))
     }
 }
 

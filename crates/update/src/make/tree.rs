@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use patchswarm_runtime::files::FileContext;
+use patchswarm_runtime::listing;
 use patchswarm_trust::Digest;
 use rayon::prelude::*;
 
@@ -61,8 +62,7 @@ impl Unhashed {
             return Ok(tree);
         }
         let entries = tree.build.entries().iter().map(|entry| Entry::clone(entry)).collect();
-        let (objections, record, unrunnable) = Default::default();
-        let copy = Self { root: tree.root.clone(), entries, objections, record, unrunnable };
+        let copy = Self { root: tree.root.clone(), entries, ..Self::default() };
         let copy = copy.hash_as(Some(last.clone()), piece_len, &Progress::silent())?;
         if leaves(&copy.build).len() < released.len() {
             return Ok(tree);
@@ -151,6 +151,17 @@ impl Tree {
             starts,
             extents,
         }
+    }
+
+    /// A line for each file that holds a secret key.
+    pub(super) fn keys_inside(&self, progress: &Progress) -> Result<Vec<String>, Error> {
+        let search = |file: &Arc<Entry>| {
+            let found = listing::key_inside(&self.root.join(&file.path), &file.path);
+            progress.add(file.size());
+            found.transpose()
+        };
+        let files = self.build.entries().par_iter().filter(|it| it.size() > 0);
+        Ok(files.filter_map(search).collect::<Result<_, _>>()?)
     }
 
     /// Adds the chunks of the files that `cuts` does not know.

@@ -313,14 +313,24 @@ fn a_file_that_no_release_is_known_to_have_had_is_never_deleted() {
 
 /// See journal/bugs/a-played-copy-with-no-record-sets-saves-aside.md.
 #[test]
-#[should_panic(expected = "known issue: the save is set aside")]
 fn a_players_save_stays_though_the_old_build_was_a_testers_copy_with_no_record() {
     let new = tree([("game", file(2, 9))]);
     let (made, mut player) = (release(&new, &[&with_save(3)]), Player::with(&with_save(4)));
     player.update(&made).unwrap();
     let is_aside = player.set_aside().get("saves/slot") == Some(&file(4, 9));
-    assert!(!is_aside, "known issue: the save is set aside");
+    assert!(!is_aside);
     player.assert_holds(&[&with_save(4), &new]);
+}
+
+#[test]
+fn a_damaged_pak_of_an_old_build_with_no_record_is_not_taken_for_a_save() {
+    let (new, mut pak) = (tree([("game", file(2, 9))]), noise(3, 3 * PIECE));
+    let with = |pak: &[u8]| tree([("game", file(1, 9)), ("old.pak", Node::File(pak.into()))]);
+    let made = release(&new, &[&with(&pak)]);
+    pak[0] ^= 1;
+    let mut player = Player::with(&with(&pak));
+    player.update(&made).unwrap();
+    player.assert_holds(&[&new]);
 }
 
 #[test]

@@ -1,0 +1,75 @@
+//! What a release takes over from the `--out` folders of those before it.
+
+use std::path::Path;
+
+use patchswarm_runtime::files::{self, FileContext, Readers};
+use patchswarm_update::{Mistake, Recipe, Release};
+
+use super::bases;
+use crate::failure::Failure;
+use crate::publish::{LaunchArgs, PATCH_MANIFEST};
+
+/// A file in `--out`: the release's id, and then a line for each pattern of `--exclude`.
+pub(super) const NOTE: &str = "excluded.txt";
+
+/// Gives the recipe its earlier release and the earlier exclusions, or a mistake for what cannot be read.
+pub(super) fn add_to(
+    recipe: &mut Recipe,
+    args: &LaunchArgs,
+    base: Option<&Path>,
+) -> Result<(), Failure> {
+    match last_release(args) {
+        Ok(release) => recipe.earlier = release,
+        Err(error) if recipe.followed().next().is_none() && recipe.keep.is_empty() => {
+            recipe.mistakes.push(Mistake::LastReleaseUnknown(error.to_string()));
+        }
+        Err(error) => tracing::warn!("not compared with the last release: {error}"),
+    }
+    let base = base.and_then(|it| it.canonicalize().ok());
+    let of_objects = recipe.base.iter().flat_map(|it| &it.folders);
+    let around = base.iter().chain(of_objects).flat_map(|it| it.ancestors().take(3));
+    let outs = Vec::from_iter(args.earlier_out().into_iter().chain(around));
+    let (mut patterns, mut unknown) = (Vec::new(), Vec::new());
+    for release in recipe.followed().filter(|it| it.index().wishes.excludes) {
+        match exclusions_of(release, &outs)? {
+            Some(found) => patterns.extend(found),
+            None => unknown.push(Mistake::ExclusionsUnknown(release.index().version.clone())),
+        }
+    }
+    recipe.excluded_before = patterns;
+    if recipe.exclude.is_empty() {
+        recipe.mistakes.extend(unknown);
+    }
+    Ok(())
+}
+
+pub(super) fn note(out: &Path, release: &Release, recipe: &Recipe) -> Result<(), Failure> {
+    let patterns = recipe.exclusions()?;
+    if !patterns.is_empty() {
+        let text = format!("{}\n{}\n", release.manifest().id(), patterns.join("\n"));
+        files::write_durably(out.join(NOTE), text.as_bytes(), Readers::Anyone)?;
+    }
+    Ok(())
+}
+
+/// A folder of keys has had a release, unless it is that of a plain patch. A publisher's key may lie alone.
+fn last_release(args: &LaunchArgs) -> Result<Option<Release>, Failure> {
+    let Some(out) = args.earlier_out() else { return Ok(None) };
+    let path = out.join("public").join(Release::MANIFEST);
+    let is_expected = args.keys.is_some() && !out.join(PATCH_MANIFEST).exists();
+    if !is_expected && files::if_present(path.metadata()).to("read", &path)?.is_none() {
+        return Ok(None);
+    }
+    bases::open(bases::with_its_statements(&path, &[out])?, &[out]).map(Some)
+}
+
+fn exclusions_of(release: &Release, outs: &[&Path]) -> Result<Option<Vec<String>>, Failure> {
+    for path in outs.iter().map(|out| out.join(NOTE)).filter(|it| it.is_file()) {
+        let text = files::text(&files::read_small(&path)?);
+        let mut lines = text.lines().map(String::from);
+        if lines.next() == Some(release.manifest().id().to_string()) {
+            return Ok(Some(Vec::from_iter(lines)).filter(|it| !it.is_empty()));
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,143 @@
+//! Patterns pass from one release to the next, and one that misses its files is not taken in silence.
+
+use std::fs;
+
+use patchswarm_update::format::Kind;
+
+use crate::harness::{Launch, Process};
+use crate::release_guards::{build, index_in, paths, refused};
+use crate::updates::release;
+
+const GAME: [&str; 4] = ["game", "data/a.pak", "data/b.pak", "video.ini"];
+
+/// `v1` is released into `r1`, and `v2` is a copy of it.
+pub(crate) fn released(more: &[&str], options: &str) -> Launch {
+    let launch = Launch::new(0, "");
+    build(&launch, "v1", &[&GAME, more].concat());
+    release(&launch, "v1", &format!("--out r1 {options}"));
+    launch.copy("v1", "v2");
+    launch
+}
+
+/// All that a release which succeeds has said.
+pub(crate) fn warnings(launch: &Launch, options: &str) -> String {
+    let (code, said) = Process::spawn(launch.command(&format!("release {options}"))).end();
+    assert_eq!(code, Some(0), "{said}");
+    said
+}
+
+fn kept(launch: &Launch, out: &str) -> Vec<String> {
+    Vec::from_iter(index_in(launch, out).kept)
+}
+
+#[test]
+fn every_kind_of_pattern_is_inherited_and_covers_new_files() {
+    let launch = released(&["a.pdb"], "--keep *.ini --executable game* --exclude *.pdb");
+    build(&launch, "v2", &["input.ini", "b.pdb", "game-editor"]);
+    for (out, last) in [("r2", "--keys r1"), ("r3", "--base r2/public")] {
+        release(&launch, "v2", &format!("--out {out} {last}"));
+        let index = index_in(&launch, out);
+        assert_eq!(kept(&launch, out), ["input.ini", "video.ini"]);
+        let editor = &index.build.find("game-editor").unwrap().kind;
+        assert!(matches!(editor, Kind::File { executable: true, .. }));
+        assert!(!format!("{index:?}").contains(".pdb"), "neither the files nor the pattern show");
+    }
+}
+
+#[test]
+fn a_mark_outlasts_a_release_that_lacks_the_file() {
+    let launch = released(&[], "--keep video.ini");
+    fs::remove_file(launch.path("v2/video.ini")).unwrap();
+    release(&launch, "v2", "--out r2 --keys r1");
+    release(&launch, "v1", "--out r3 --keys r2");
+    assert_eq!(kept(&launch, "r3"), ["video.ini"]);
+}
+
+#[test]
+fn typed_patterns_that_cover_less_than_the_last_are_refused() {
+    let launch = released(&["a.pdb", "tool"], "--keep *.ini --executable game --exclude *.pdb");
+    refused(&launch, "v2 --keys r1 --exclude tool", "would now get: a.pdb");
+    refused(&launch, "v2 --keys r1 --executable tool", "now leaves out: game");
+    refused(&launch, "v2 --keys r1 --keep=", "would be reset: video.ini");
+    release(&launch, "v2", "--out r2 --keys r1 --keep= --exclude= --force");
+    release(&launch, "v2", "--out r3 --keys r2");
+    assert!(
+        kept(&launch, "r3").is_empty() && paths(&index_in(&launch, "r3").build).contains(&"a.pdb")
+    );
+
+    fs::remove_file(launch.path("r1/excluded.txt")).unwrap();
+    refused(&launch, "v2 --keys r1", "give --exclude again");
+    release(&launch, "v2", "--out r4 --keys r1 --exclude *.pdb");
+}
+
+#[test]
+fn a_hotfix_has_its_bases_marks_and_parts_whatever_a_beta_has_changed() {
+    let launch = released(&["hd.pak", "notes"], "--keep /video.ini --part hd=hd.pak");
+    fs::rename(launch.path("v2/video.ini"), launch.path("v2/data/video.ini")).unwrap();
+    build(&launch, "v2", &["new/1", "new/2", "new/3", "new/4", "new/5", "new/6", "new/7", "new/8"]);
+    let beta = "--keep data/video.ini --part hd=hd.pak --part story=b.pak --exclude notes";
+    release(&launch, "v2", &format!("--out beta --keys r1 {beta} --force"));
+
+    release(&launch, "v1", "--out hotfix --base r1/public --keys beta");
+    let (live, hotfix) = (index_in(&launch, "r1"), index_in(&launch, "hotfix"));
+    assert_eq!((hotfix.kept, hotfix.parts, hotfix.build), (live.kept, live.parts, live.build));
+}
+
+#[test]
+fn a_release_on_an_old_base_has_the_parts_for_files_that_came_since() {
+    let launch = released(&["en.pak"], "--part en=en.pak");
+    build(&launch, "v2", &["pl.pak"]);
+    release(&launch, "v2", "--out r2 --keys r1 --part en=en.pak --part pl=pl.pak");
+    refused(&launch, "v2 --base r1 --keys r2 --part en=en.pak", "had the part pl");
+    release(&launch, "v2", "--out r3 --base r1 --keys r2");
+    assert_eq!(index_in(&launch, "r3").parts, ["en", "pl"]);
+}
+
+#[test]
+fn a_pattern_that_misses_its_files_is_refused_or_named() {
+    let launch = released(&["private/notes", "GAME.PDB", "a.map", "B.MAP"], "");
+    let absolute = format!("--exclude {}", launch.path("v1/private").display());
+    for (option, advice) in [
+        ("--exclude v1/private/", "does not match private/notes"),
+        (&absolute, "does not match private/notes"),
+        ("--exclude *.pdb", "does not match GAME.PDB"),
+        ("--exclude '*.PDB'", "does not match GAME.PDB"),
+        ("--exclude *.PDB,private", "does not match GAME.PDB, private/notes"),
+        ("--exclude *.map", "does not match B.MAP"),
+        (r"--keep .\v1\video.ini", "does not match video.ini"),
+        ("--keep vidoe.ini", "--keep vidoe.ini matches no file"),
+        ("--executable gaem", "--executable gaem matches no file"),
+    ] {
+        refused(&launch, &format!("v1 {option}"), advice);
+    }
+    let said = warnings(&launch, "v1 --exclude *.log --origin localhost:1 --out r2");
+    assert!(said.contains("--exclude *.log matches nothing"), "{said}");
+
+    let meant = "--keep mods --exclude *.pdb";
+    release(&launch, "v1", &format!("{meant} --out r3 --force"));
+    release(&launch, "v1", &format!("{meant} --out r4 --keys r3"));
+}
+
+#[test]
+#[cfg(unix)]
+fn a_link_that_would_be_kept_is_refused_once() {
+    let launch = released(&["defaults"], "--keep video.ini");
+    fs::remove_file(launch.path("v2/video.ini")).unwrap();
+    std::os::unix::fs::symlink("defaults", launch.path("v2/video.ini")).unwrap();
+    for option in ["--keep video.ini", "--keys r1"] {
+        refused(&launch, &format!("v2 {option}"), "a copy in the place of each: video.ini");
+    }
+    release(&launch, "v2", "--out r2 --keys r1 --force");
+    release(&launch, "v2", "--out r3 --keys r2");
+}
+
+#[test]
+fn keys_whose_release_is_gone_need_a_base_or_the_patterns() {
+    let launch = released(&[], "--keep video.ini");
+    fs::rename(launch.path("r1/public"), launch.path("www")).unwrap();
+    refused(&launch, "v2 --keys r1 --from v1", "kept files and parts would be lost");
+    for (out, option) in [("r2", "--base www"), ("r3", "--keep video.ini")] {
+        release(&launch, "v2", &format!("--out {out} --keys r1 {option}"));
+        assert_eq!(kept(&launch, out), ["video.ini"]);
+    }
+}

@@ -1,0 +1,63 @@
+//! Finds the text of a secret key at any place in a file.
+
+use std::io::{self, Read};
+
+use memchr::memmem;
+use patchswarm_trust::Identity;
+
+/// How much is read at a time.
+const STEP: u64 = 256 << 10;
+
+/// More than the longest key takes in UTF-16, so that one which spans two reads is seen whole.
+const OVERLAP: usize = 256;
+
+/// The hexadecimal digits of a key. The prefix alone is no secret: a game that embeds our library has it.
+const DIGITS: usize = 64;
+
+/// Whether the bytes have a key in UTF-8, or in UTF-16 of either order.
+pub(super) fn finds_one(mut file: impl Read) -> io::Result<bool> {
+    let narrow = Identity::TEXT_PREFIX.as_bytes();
+    let wide = Vec::from_iter(narrow.iter().flat_map(|&byte| [byte, 0]));
+    let mut bytes = Vec::with_capacity(OVERLAP + STEP as usize);
+    while file.by_ref().take(STEP).read_to_end(&mut bytes)? > 0 {
+        for (prefix, width) in [(narrow, 1), (&wide[..], 2)] {
+            let after = |at: usize| bytes[at + prefix.len()..].iter().copied().step_by(width);
+            if memmem::find_iter(&bytes, prefix).any(|at| is_rest_of_a_key(after(at))) {
+                return Ok(true);
+            }
+        }
+        bytes.drain(..bytes.len().saturating_sub(OVERLAP));
+    }
+    Ok(false)
+}
+
+/// The digits may follow a word that tells the kind of key, such as `unlock:`.
+fn is_rest_of_a_key(text: impl Iterator<Item = u8>) -> bool {
+    let text = Vec::from_iter(text.take(DIGITS + "unlock:".len()));
+    let digits = text.strip_prefix(b"unlock:").unwrap_or(&text).get(..DIGITS);
+    digits.is_some_and(|it| it.iter().all(u8::is_ascii_hexdigit))
+}
+
+#[cfg(test)]
+mod tests {
+    use patchswarm_trust::UnlockKey;
+
+    use super::*;
+
+    #[test]
+    fn a_key_is_found_in_any_encoding_and_across_reads_but_a_part_of_one_is_not() {
+        for text in [Identity::from_bytes(&[7; 32]).to_text(), UnlockKey([7; 32]).to_text()] {
+            let units = || text.trim().encode_utf16();
+            let forms: [Vec<u8>; 3] = [
+                text.trim().into(),
+                units().flat_map(u16::to_le_bytes).collect(),
+                units().flat_map(u16::to_be_bytes).collect(),
+            ];
+            for (key, before) in forms.iter().flat_map(|it| (0..OVERLAP).map(move |n| (it, n))) {
+                let file = [&vec![b'x'; STEP as usize - before], &key[..]].concat();
+                assert!(finds_one(&file[..]).unwrap());
+                assert!(!finds_one(&file[..file.len() - 2]).unwrap());
+            }
+        }
+    }
+}
