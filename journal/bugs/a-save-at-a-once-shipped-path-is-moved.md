@@ -10,6 +10,6 @@ Found as B65. Severity S1. Mended.
 
 **Fix.** The nearest known version decides whose a path is. Only a game that has no file in common with any counts as unknown. Otherwise the file stays, and is reported as `left`.
 
-**Test.** `a_mod_does_not_make_a_save_pass_for_an_old_versions_file`.
+**Test.** `a_mod_does_not_make_a_save_pass_for_an_old_versions_file`. The reproduction's `release` was given `--force`, since its second build changes every file and drops one.
 
 **Cost.** With no record, an old file in a form that no release remembers is more often left and reported than set aside.

@@ -255,8 +255,8 @@ fn a_played_copy_with_no_record_is_asked_about_if_a_dropped_file_has_a_saves_nam
     let dropped = ["old/intro.bik", "ui/save.png"];
     let saves = ["Profile.dat", "Game/Saved/a.bin", "saves/1", "data/hero.SAV", "data/world.db"];
     build(&launch, "v2", &kept);
-    launch.copy("v1/data/a.pak", "v2/data/a.pak");
     build(&launch, "v1", &[&kept[..], &dropped].concat());
+    launch.copy("v1/data/a.pak", "v2/data/a.pak");
     release(&launch, "v2", "--from v1 --open --out clean");
 
     build(&launch, "v1", &saves);

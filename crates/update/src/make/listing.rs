@@ -5,7 +5,6 @@ use std::path::{Component, Path, PathBuf};
 use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_runtime::listing::{self, Found};
 
-use super::wishes::InForce;
 use crate::format::{Build, Entry, Kind, OWN_FOLDER, is_listable, link_objection};
 use crate::install::recorded;
 use crate::{Error, Installed, Release, platform};
@@ -26,11 +25,14 @@ pub(super) struct Unhashed {
 }
 
 /// The studio's wishes for all of a release's builds.
-pub(super) struct Lister<'a>(pub(super) &'a InForce);
+pub(super) struct Lister<'a> {
+    pub(super) is_excluded: &'a (dyn Fn(&str) -> bool + Sync),
+    pub(super) is_executable: &'a (dyn Fn(&str) -> bool + Sync),
+}
 
 impl Lister<'_> {
     pub(super) fn list_new(&self, root: &Path) -> Result<Unhashed, Error> {
-        let listed = self.list(root, |path| path != OWN_FOLDER && !self.0.exclude.cover(path))?;
+        let listed = self.list(root, |path| path != OWN_FOLDER && !(self.is_excluded)(path))?;
         Ok(Unhashed { record: recorded(root)?, ..listed })
     }
 
@@ -43,7 +45,7 @@ impl Lister<'_> {
         let record = recorded(root)?;
         let listed = self.list(root, |path| match &record {
             Some((_, build)) => build.find(path).is_some(),
-            None => is_listable(path) && !self.0.exclude.cover(path),
+            None => is_listable(path) && !(self.is_excluded)(path),
         })?;
         let mut objections = objections(&listed.entries);
         if record.is_none() && root.join(OWN_FOLDER).exists() {
@@ -107,7 +109,7 @@ impl Lister<'_> {
             Ok(Kind::Folder)
         } else {
             let has_bit = files::is_executable(metadata).unwrap_or(false);
-            let executable = has_bit || self.0.executable.cover(path);
+            let executable = has_bit || (self.is_executable)(path);
             Ok(Kind::File { len: metadata.len(), executable, pieces: Vec::new() })
         })
     }

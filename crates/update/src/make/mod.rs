@@ -139,7 +139,10 @@ impl Recipe {
         self.base.iter().try_for_each(|it| it.release.ensure_open())?;
         terms.check().map_err(|reason| Error::Manifest(reason.into()))?;
         let in_force = self.in_force()?;
-        let lister = Lister(&in_force);
+        let lister = Lister {
+            is_excluded: &|path| in_force.exclude.cover(path),
+            is_executable: &|path| in_force.executable.cover(path),
+        };
         let new = lister.list_new(&self.build)?;
         let parts = &Partition::new(self.part_patterns(&new.entries)?)?;
         let old: Vec<_> =

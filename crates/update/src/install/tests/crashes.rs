@@ -179,7 +179,9 @@ fn a_staged_update_resumes_from_every_change() {
         let edited = tree([("link-like", file(50, 9)), ("maps", file(51, 9))]);
         let (mut old, new) = versions();
         old.insert("link-like".into(), file(52, 9));
-        let case = Case { edited, is_recorded, ..Case::new((old, new), u64::MAX) };
+        // An edit at a path that no release has had may be a save, and would stay in its place.
+        let made = release_as(&new, &[&old], 1, |it| it.earlier = Some(release(&old, &[]).release));
+        let case = Case { edited, is_recorded, made, ..Case::new((old, new), u64::MAX) };
         assert!(case.sweep(|player, _| case.finish(player)) > 80);
     }
 }
