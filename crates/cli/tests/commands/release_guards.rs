@@ -264,6 +264,7 @@ fn a_played_copy_with_no_record_is_asked_about_if_a_dropped_file_has_a_saves_nam
     let world = fs::File::options().write(true).open(launch.path("v1/data/world.db"));
     world.unwrap().set_modified(an_hour_on).unwrap();
     let said = refused(&launch, "v2 --from v1", "seems to be a played copy");
+    let said = said.lines().find(|it| it.contains("seems to be a played copy")).unwrap();
     assert!(saves.iter().all(|it| said.contains(it)), "{said}");
     assert!(!dropped.iter().any(|it| said.contains(it)), "{said}");
 
