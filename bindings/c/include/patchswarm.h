@@ -37,7 +37,7 @@ typedef enum PatchswarmCode {
   PATCHSWARM_CODE_WITHDRAWN = 11,
   // A bug in patchswarm. Only the C interface reports this; the program aborts instead.
   PATCHSWARM_CODE_BUG = 12,
-  // An update was given no yes in its time. The download is kept, and the game is unchanged.
+  // An update was given no yes in its time. The download is kept, and only parts that had a yes are installed.
   PATCHSWARM_CODE_UNCONFIRMED = 13,
 } PatchswarmCode;
 

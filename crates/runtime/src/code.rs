@@ -31,6 +31,6 @@ pub enum Code {
     Withdrawn = 11,
     /// A bug in patchswarm. Only the C interface reports this; the program aborts instead.
     Bug = 12,
-    /// An update was given no yes in its time. The download is kept, and the game is unchanged.
+    /// An update was given no yes in its time. The download is kept, and only parts that had a yes are installed.
     Unconfirmed = 13,
 }
