@@ -141,3 +141,72 @@ fn keys_whose_release_is_gone_need_a_base_or_the_patterns() {
         assert_eq!(kept(&launch, out), ["video.ini"]);
     }
 }
+
+#[test]
+fn a_later_releases_keep_marks_no_file_of_a_hotfixs_base() {
+    let launch = released(&["servers.ini"], "--keep video.ini");
+    release(&launch, "v2", "--out with --base r1 --keys r1 --sealed --keep *.ini");
+    fs::remove_file(launch.path("v2/servers.ini")).unwrap();
+    release(&launch, "v2", "--out without --base r1 --keys r1 --sealed --keep *.ini");
+    release(&launch, "v2", "--out beta --base r1 --keys r1 --keep *.ini");
+    for later in ["with", "without", "beta"] {
+        release(&launch, "v1", &format!("--out {later}1 --base r1 --keys {later}"));
+        release(&launch, "v1", &format!("--out {later}2 --keys {later}1"));
+        for hotfix in 1..=2 {
+            assert_eq!(kept(&launch, &format!("{later}{hotfix}")), ["video.ini"]);
+        }
+    }
+}
+
+#[test]
+fn a_sealed_releases_exclude_spares_a_hotfix_and_guards_its_own_successor() {
+    let launch = released(&[], "");
+    build(&launch, "v2", &["tools/cook", "twist.pak"]);
+    release(&launch, "v2", "--out r2 --base r1 --keys r1 --sealed --exclude tools");
+    build(&launch, "v1", &["data/tools/axe.pak"]);
+    let said = warnings(&launch, "v1 --out r3 --base r1 --keys r2 --origin localhost:1");
+    assert!(paths(&index_in(&launch, "r3").build).contains(&"data/tools/axe.pak"));
+    assert!(said.contains("players get data/tools/axe.pak"), "{said}");
+    refused(&launch, "v2 --base r1 --keys r2", "would now get: tools/cook");
+}
+
+#[test]
+fn a_file_that_was_dropped_long_ago_does_not_make_a_build_seem_partial() {
+    let launch = released(&["intro"], "");
+    fs::remove_file(launch.path("v2/intro")).unwrap();
+    release(&launch, "v2", "--out r2 --keys r1");
+    build(&launch, "v3", &GAME);
+    release(&launch, "v3", "--out r3 --keys r2 --from v1");
+    fs::remove_file(launch.path("v3/video.ini")).unwrap();
+    refused(&launch, "v3 --keys r2 --from v1", "video.ini");
+}
+
+#[test]
+fn a_name_with_spaces_is_not_taken_for_a_list() {
+    let launch = released(&["system/core", "a.pdb"], "");
+    let names = ["* - Copy*", "* (1).*", "System Volume Information"].map(|it| (it, 0));
+    let lists = ["*.pdb *.map", "system data", "junk, system"].map(|it| (it, 2));
+    for (out, (pattern, expected)) in names.into_iter().chain(lists).enumerate() {
+        let mut command = launch.command(&format!("release v1 --origin localhost:1 --out o{out}"));
+        command.args(["--exclude", pattern]);
+        let (code, said) = Process::spawn(command).end();
+        assert_eq!(code, Some(expected), "{pattern}: {said}");
+    }
+}
+
+#[test]
+fn a_hotfix_keeps_a_file_in_the_part_that_a_sealed_release_took_it_from() {
+    let launch = released(&["en.pak", "fr.pak"], "--part voices=en.pak --part voices=fr.pak");
+    release(&launch, "v2", "--out r2 --base r1 --keys r1 --sealed --part voices=fr.pak");
+    release(&launch, "v1", "--out r3 --base r1 --keys r2");
+    assert_eq!(index_in(&launch, "r3").part_of, index_in(&launch, "r1").part_of);
+}
+
+#[test]
+fn a_folder_that_a_pattern_nearly_matches_is_forced_once() {
+    let launch = released(&["bin/sky", "Sky/a.pak"], "--executable sky --force");
+    build(&launch, "v2", &["Sky/b.pak"]);
+    release(&launch, "v2", "--out r2 --keys r1 --executable sky");
+    build(&launch, "v2", &["arm/SKY"]);
+    refused(&launch, "v2 --keys r2 --executable sky", "does not match arm/SKY");
+}

@@ -31,6 +31,23 @@ impl Recipe {
         self.followed().filter(|it| self.may_show(it)).map(Release::index)
     }
 
+    /// Whether that release is still sealed, while this one is open and has another base.
+    pub fn is_ahead(&self, release: &Release) -> bool {
+        self.seal.is_none() && !self.may_show(release) && self.predecessors().next().is_some()
+    }
+
+    /// The forerunners that players may come from: all but a sealed one beside which `new` is a hotfix.
+    pub(super) fn in_play(&self, new: &Build) -> impl Iterator<Item = &Index> {
+        let is_apart = |it: &Release| self.is_ahead(it) && self.is_beside(it.index(), new);
+        self.followed().filter(move |it| !is_apart(it)).map(Release::index)
+    }
+
+    /// Whether an earlier release has weighed the loss of this path already.
+    fn was_dropped(&self, path: &str) -> bool {
+        !self.predecessors().any(|it| it.build.has_leaf(path))
+            && self.predecessors().flat_map(|it| &it.dropped).any(|it| it.has_leaf(path))
+    }
+
     fn may_show(&self, release: &Release) -> bool {
         !release.is_secret() || self.is_base(release)
     }
@@ -86,13 +103,17 @@ impl Recipe {
         for (name, build) in earlier.chain(old) {
             builds.extend(builds.iter().all(|it| it.1 != build).then_some((name, build)));
         }
-        builds.into_iter().filter_map(|(earlier, build)| loss(index, earlier, build)).collect()
+        builds
+            .into_iter()
+            .filter_map(|(earlier, build)| loss(self, index, earlier, build))
+            .collect()
     }
 
     /// The predecessors whose loss of files has been weighed, the newest first. Only theirs are listed as dropped.
     pub(super) fn weighed(&self, index: &Index) -> Vec<&Index> {
         let is_weighed = |it: &&Index| {
-            !self.is_beside(it, &index.build) || loss(index, String::new(), &it.build).is_none()
+            !self.is_beside(it, &index.build)
+                || loss(self, index, String::new(), &it.build).is_none()
         };
         let mut weighed = Vec::from_iter(self.predecessors().filter(is_weighed));
         weighed.reverse();
@@ -143,7 +164,7 @@ impl Recipe {
 }
 
 /// Whether the players of the `old` build would lose more than an update should take.
-fn loss(index: &Index, earlier: String, old: &Build) -> Option<Mistake> {
+fn loss(recipe: &Recipe, index: &Index, earlier: String, old: &Build) -> Option<Mistake> {
     let files = Vec::from_iter(old.leaves().filter(|it| it.size() > 0));
     let gone = files.iter().filter(|it| index.build.find(&it.path).is_none());
     let lost = gone.map(|it| (it.path.clone(), it.size())).collect();
@@ -157,7 +178,8 @@ fn loss(index: &Index, earlier: String, old: &Build) -> Option<Mistake> {
         now.is_some_and(|it| !can_tell || it.hashes() == was.hashes())
     };
     let unchanged: u64 = files.iter().copied().filter(is_unchanged).map(Entry::size).sum();
-    let missing: u64 = index.lost(&files).into_iter().map(Entry::size).sum();
+    let missing = index.lost(&files).into_iter().filter(|it| !recipe.was_dropped(&it.path));
+    let missing: u64 = missing.map(Entry::size).sum();
     // Nobody adds an old link to such a folder, as they may a licence.
     let keeps_a_link = old
         .leaves()

@@ -56,6 +56,8 @@ pub struct Recipe {
     /// The [exclusions](Self::exclusions) of the releases that this one follows, which hold if it has none. No
     /// index has them, since they name what players are not to learn of.
     pub excluded_before: Vec<String>,
+    /// Those of a release that [is ahead](Self::is_ahead), which are not inherited.
+    pub excluded_ahead: Vec<String>,
     /// Patterns for the files that may be run, whatever their mode on this disk. With none, they are inherited.
     pub executable: Vec<String>,
     /// The same for [`Index::kept`].
@@ -108,6 +110,7 @@ impl Recipe {
             scratch: None,
             earlier: None,
             exclude: Vec::new(),
+            excluded_ahead: Vec::new(),
             excluded_before: Vec::new(),
             executable: Vec::new(),
             keep: Vec::new(),

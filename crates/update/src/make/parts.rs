@@ -54,7 +54,7 @@ impl Recipe {
         }
         let lost = had.into_iter().filter(|it| !index.parts.contains(it)).map(Mistake::PartLeftOut);
         let mut moved = BTreeMap::<_, BTreeSet<_>>::new();
-        for (part, path) in self.forerunners().flat_map(|it| moved_into_parts(it, index)) {
+        for (part, path) in self.in_play(&index.build).flat_map(|it| moved_into_parts(it, index)) {
             moved.entry(part).or_default().insert(path);
         }
         let moved = moved

@@ -69,15 +69,20 @@ impl Recipe {
     }
 
     fn to_keep<'a>(&self, in_force: &InForce, new: &'a Build) -> impl Iterator<Item = &'a Entry> {
-        let was_kept = self.was_kept();
+        let was_kept = self.was_kept(new);
+        let base = self.forerunners().next().filter(|_| self.keep.is_empty());
         new.leaves().filter(move |it| {
-            in_force.keep.cover(&it.path) || self.keep.is_empty() && was_kept(&it.path)
+            // An inherited pattern is for new files. On one of the base's it would hold a fix back.
+            let was = base.and_then(|base| base.build.find(&it.path));
+            let is_settled = was.is_some_and(|it| matches!(it.kind, Kind::File { .. }));
+            !is_settled && in_force.keep.cover(&it.path)
+                || self.keep.is_empty() && was_kept(&it.path)
         })
     }
 
     /// By path, since a mark outlasts a new spelling, and not every release has signed its patterns.
-    fn was_kept(&self) -> impl Fn(&str) -> bool {
-        let marked = self.forerunners().flat_map(|it| &it.kept);
+    fn was_kept(&self, new: &Build) -> impl Fn(&str) -> bool {
+        let marked = self.in_play(new).flat_map(|it| &it.kept);
         let marked: HashSet<_> = marked.map(|path| folded(path)).collect();
         move |path| !marked.is_empty() && marked.contains(&folded(path))
     }
@@ -87,7 +92,8 @@ impl Recipe {
         let before = |of: OfWishes| {
             Patterns::new(&typed_or(&[], self.forerunners().flat_map(|it| of(&it.wishes))))
         };
-        let (was_kept, kept, ran) = (self.was_kept(), before(KEEP)?, before(EXECUTABLE)?);
+        let (was_kept, kept, ran) =
+            (self.was_kept(&index.build), before(KEEP)?, before(EXECUTABLE)?);
         let excluded = Patterns::new(&self.excluded_before)?;
         let paths = |is_hit: &dyn Fn(&Entry) -> bool| {
             Vec::from_iter(index.build.leaves().filter(|it| is_hit(it)).map(|it| it.path.clone()))
@@ -102,9 +108,15 @@ impl Recipe {
         let links = links.filter(|it| is_link(it) && !was_confirmed(it));
         let unkept =
             |it: &Entry| !is_link(it) && was_kept(&it.path) && !index.kept.contains(&it.path);
+        let is_new =
+            |it: &Entry| !self.forerunners().take(1).any(|base| base.build.has_leaf(&it.path));
+        let ahead = Patterns::new(&self.excluded_ahead)?;
+        let is_hotfix = self.in_play(&index.build).count() < self.forerunners().count();
+        for path in paths(&|it| is_hotfix && ahead.cover(&it.path) && is_new(it)) {
+            tracing::warn!("players get {path}, though the sealed release would exclude it");
+        }
         let is_let_in = |it: &Entry| {
-            excluded.cover(&it.path)
-                && !self.forerunners().take(1).any(|base| base.build.has_leaf(&it.path))
+            (excluded.cover(&it.path) || !is_hotfix && ahead.cover(&it.path)) && is_new(it)
         };
         let mistakes = [
             Mistake::about(paths(&unkept), Mistake::NoLongerKept),
@@ -124,6 +136,8 @@ impl Recipe {
         let leaves = new.entries.iter().filter(|it| it.kind != Kind::Folder).map(|it| &it.path);
         let plain = Vec::from_iter(leaves.clone().map(|path| folded(path)));
         let left_out = old.iter().chain([new]).flat_map(|it| &it.left_out);
+        let shipped = self.forerunners().flat_map(|it| it.build.leaves());
+        let filled = HashSet::<_>::from_iter(shipped.flat_map(|it| folders_of(&it.path)));
         let mut mistakes = Vec::new();
         for (option, typed, before) in [
             ("--keep", &self.keep, Some(had(KEEP))),
@@ -141,11 +155,14 @@ impl Recipe {
                 };
                 let is_repeated = before.as_ref().map(|it| it.contains(&&pattern));
                 let was_confirmed = is_repeated.unwrap_or(self.excluded_before.contains(&pattern));
+                let near = NearMiss::of(&pattern, is_idle.then_some(&*self.build), &plain);
+                let is_known_miss =
+                    |folder: &str| filled.contains(folder) && near.covers(&folded(folder));
                 let was_passed = |path: &str| {
                     (was_confirmed || !is_idle)
                         && self.forerunners().any(|it| it.build.has_leaf(path))
+                        || was_confirmed && folders_of(path).any(is_known_miss)
                 };
-                let near = NearMiss::of(&pattern, is_idle.then_some(&*self.build));
                 let near = leaves.clone().zip(&plain).filter(|it| near.covers(it.1)).map(|it| it.0);
                 let missed = near.filter(|it| !all.cover(it) && !was_passed(it));
                 let missed = Vec::from_iter(missed.cloned());
@@ -160,6 +177,10 @@ impl Recipe {
         }
         Ok(mistakes)
     }
+}
+
+fn folders_of(path: &str) -> impl Iterator<Item = &str> {
+    path.match_indices('/').map(|(at, _)| &path[..at])
 }
 
 /// An empty pattern names nothing, and so only keeps the earlier ones from being inherited.
