@@ -35,8 +35,14 @@ impl Health {
             add_troubles(&mut health.warnings, warnings);
         }
         // A manifest that the web does not give is no fault of ours.
-        let mut own =
-            launch.ended.iter().filter(|(_, it)| !matches!(it.0, Code::Network | Code::Manifest));
+        // Nor is a release that was made for other keys, while ours fit another channel's.
+        let serves_a_live =
+            launch.boards.keys().any(|it| launch.is_live(*it) && !launch.ended.contains_key(it));
+        let mut own = launch.ended.iter().filter(|(_, it)| match it.0 {
+            Code::Network | Code::Manifest => false,
+            Code::Usage | Code::Credentials => !serves_a_live,
+            _ => true,
+        });
         let lacks_the_live = own.any(|(&it, _)| !launch.live_on(it).is_empty());
         health.failures.extend(lacks_the_live.then_some("live_release_ended"));
         let of_all = those_that_hold([
@@ -55,6 +61,10 @@ impl Health {
     pub(crate) fn in_launch(launch: &Launch, board: &Board, now: Instant) -> Self {
         let mut health = Self::of(board, now);
         health.warnings.retain(|&it| it != "wrong_port" || launch.is_live(board.manifest.id()));
+        // Its peer stops for a repair, which a restart would cut off with the live release.
+        if board.is_at_other_work && !launch.is_live(board.manifest.id()) {
+            health.failures.retain(|&it| it != "not_disclosing_keys");
+        }
         health
     }
 

@@ -17,6 +17,9 @@ use super::lock;
 /// Ends the name of a note that says where a redirect led.
 const FOUND: &str = ".found";
 
+/// Ends the name of a damaged copy that was moved aside. It holds up deleting until the next promotion.
+const DAMAGED: &str = ".damaged";
+
 pub(super) struct KeptChannels {
     folder: PathBuf,
     followed: Vec<PathBuf>,
@@ -35,7 +38,8 @@ impl KeptChannels {
     ) -> Result<Self, Error> {
         files::create_folder(&folder)?;
         let (mut channels, mut unknown) = (BTreeMap::new(), Vec::new());
-        let is_ours = |path: &PathBuf| file_name_of(path).parse::<Digest>().is_ok();
+        let is_ours =
+            |path: &PathBuf| file_name_of(path).trim_end_matches(DAMAGED).parse::<Digest>().is_ok();
         for path in files::children(&folder)?.into_iter().filter(is_ours) {
             match files::read_small(&path).map(|it| Channel::from_bytes(&it)) {
                 Ok(Ok(channel)) if pinned.is_some_and(|key| !channel.has_key(key)) => {}
@@ -82,8 +86,14 @@ impl KeptChannels {
         let mut unknown = lock(&self.unknown);
         if before.is_some_and(|it| it.grant() != channel.grant()) {
             unknown.drain(..).for_each(|it| remove(&it));
-        } else if unknown.contains(&own) {
-            return Ok(());
+        } else if let Some(path) = unknown.iter_mut().find(|it| **it == own) {
+            // A file that merely could not be read may be sound, and later than this.
+            if !files::read_small(&own).is_ok_and(|it| Channel::from_bytes(&it).is_err()) {
+                return Ok(());
+            }
+            let aside = with_suffix(&own, DAMAGED);
+            fs::rename(&own, &aside).to("rename", &own)?;
+            *path = aside;
         }
         drop(unknown);
         keep_redirect(&own, &loaded.location, loaded.found_at.as_deref())?;

@@ -198,3 +198,40 @@ fn a_mirror_that_was_down_during_a_promotion_is_seen_to_be_back() {
     fs::rename(launch.path("away"), launch.path("r1/public/objects")).unwrap();
     site.wait_until(|it| !has_problem(it, "mirror_down"));
 }
+
+#[test]
+fn a_beta_that_was_made_for_other_keys_is_only_a_warning() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    let mut server = origin(&launch, &format!("{LIVE} beta.channel"), "");
+    let site = Site::of(&mut server);
+    site.wait_until(|it| it.code("/health") == 200);
+    add_release(&launch, 4, "--open --publisher-key r1/publisher.key");
+    launch.succeed("promote r4/public/release.manifest --channel beta.channel --publisher-key r1/publisher.key");
+    expect(&mut server, "ended", &launch, 4);
+    assert_eq!(site.json("/health")["failures"], json!([]));
+    assert_eq!(site.metric(r#"health_troubles{name="release_ended"}"#), Some(1.0));
+}
+
+#[test]
+fn a_slow_repair_of_an_earlier_release_fails_no_health_check() {
+    let launch = studio("--open");
+    [1, 2].into_iter().for_each(|number| drop(promote(&launch, number, "")));
+    let url = format!("{}/{LIVE}", crate::uploads::site(&launch));
+    expect(&mut origin(&launch, &url, ""), "started", &launch, 1);
+    let manifest =
+        patchswarm_runtime::files::read_manifest(&launch.path("r1/public/release.manifest"))
+            .unwrap();
+    let object =
+        format!("store/objects/{}", manifest.objects().max_by_key(|it| it.len).unwrap().path());
+    let time = launch.path(&object).metadata().unwrap().modified().unwrap();
+    launch.write(&object, vec![7; launch.read(&object).len()]);
+    fs::File::open(launch.path(&object)).unwrap().set_modified(time).unwrap();
+    let mut server = origin(&launch, &url, "--down-mbit 0.2");
+    let site = Site::of(&mut server);
+    expect(&mut server, "damaged", &launch, 1);
+    for _ in 0..(manifest.terms().key_interval * 3).as_secs() + 9 {
+        server.expect("progress");
+    }
+    assert_eq!(site.json("/health")["failures"], json!([]));
+}

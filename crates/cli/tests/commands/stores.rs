@@ -207,3 +207,32 @@ fn a_paused_server_copies_nothing() {
     writeln!(orders, r#"{{"command":"resume"}}"#).unwrap();
     expect(&mut server, "started", &launch, 2);
 }
+
+#[test]
+fn a_damaged_copy_of_a_channel_is_written_again_and_still_holds_up_deleting() {
+    let launch = studio("--open");
+    let stale = promoted_twice(&launch);
+    replace(&launch, LIVE, &stale);
+    let kept = fs::read_dir(launch.path("store/channels")).unwrap().next().unwrap().unwrap().path();
+    fs::write(&kept, "rot").unwrap();
+    expect(&mut origin(&launch, LIVE, ""), "started", &launch, 1);
+    assert_eq!(fs::read(&kept).unwrap(), stale);
+    let_it_tidy(&mut origin(&launch, LIVE, ""));
+    assert!(has(&launch, 2));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a finished beta stops all deleting")]
+fn a_finished_beta_keeps_no_later_release_from_being_deleted() {
+    let (launch, both) = (studio("--open"), format!("{LIVE} beta.channel"));
+    launch.succeed("promote r1/public/release.manifest --channel beta.channel --publisher-key r1/publisher.key");
+    expect(&mut origin(&launch, &both, ""), "started", &launch, 1);
+    fs::remove_file(launch.path("beta.channel")).unwrap();
+    promote(&launch, 2, "");
+    let mut server = origin(&launch, &both, "");
+    expect(&mut server, "started", &launch, 2);
+    promote(&launch, 3, "--earlier 0");
+    expect(&mut server, "started", &launch, 3);
+    (0..2).for_each(|_| let_it_tidy(&mut server));
+    assert!(!has(&launch, 2), "known issue: a finished beta stops all deleting");
+}
