@@ -23,6 +23,7 @@ pub struct Archive(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     folders: Vec<PathBuf>,
+    has_store: bool,
     known: Mutex<Known>,
     /// Two writers of one file would share a draft.
     writing: Mutex<()>,
@@ -33,6 +34,8 @@ struct Known {
     channels: Vec<Channel>,
     /// Those of the releases that have been started.
     publishers: Vec<PeerId>,
+    /// Those with a file here that could not be read as a withdrawal.
+    unread: Vec<PatchId>,
     /// By their signers.
     withdrawals: BTreeMap<PeerId, BTreeMap<PatchId, Statement>>,
 }
@@ -40,6 +43,16 @@ struct Known {
 impl Archive {
     /// Reads what these folders hold. Each gets a copy of what is added, so that any one is enough.
     pub fn open<'a>(folders: impl IntoIterator<Item = &'a Path>) -> Self {
+        Self::load(folders, false)
+    }
+
+    /// The same for a server with a store, which it keeps from release to release. A state folder alone
+    /// may be another for each, so only this archive earns a receipt for a release that is not served.
+    pub fn with_store(state: &Path, store: &Path) -> Self {
+        Self::load([state, store], true)
+    }
+
+    fn load<'a>(folders: impl IntoIterator<Item = &'a Path>, has_store: bool) -> Self {
         let folders = Vec::from_iter(folders.into_iter().map(|it| it.join("withdrawn")));
         let mut known = Known::default();
         // What cannot be read keeps its release from starting, and so from a yes.
@@ -47,9 +60,28 @@ impl Archive {
         for path in folders.iter().flat_map(list).flat_map(|it| list(&it)) {
             if let Some((key, patch, withdrawal)) = read(&path) {
                 known.withdrawals.entry(key).or_default().insert(patch, withdrawal);
+            } else {
+                known.unread.extend(patch_of(&path));
             }
         }
-        Self(Arc::new(Shared { folders, known: known.into(), writing: Mutex::default() }))
+        Self(Arc::new(Shared {
+            folders,
+            has_store,
+            known: known.into(),
+            writing: Mutex::default(),
+        }))
+    }
+
+    pub(crate) fn has_store(&self) -> bool {
+        self.0.has_store
+    }
+
+    /// Whether an unexpired channel names this release as live, and nothing here may withdraw it.
+    pub(crate) fn is_live(&self, patch: PatchId, now_ms: u64) -> bool {
+        let known = self.known();
+        known.channels.iter().any(|it| it.live().patch == patch && !it.has_expired(now_ms))
+            && !known.unread.contains(&patch)
+            && !known.withdrawals.values().any(|it| it.contains_key(&patch))
     }
 
     /// The newest state of each channel that the server follows.
@@ -147,9 +179,13 @@ impl Known {
 
 fn read(path: &Path) -> Option<(PeerId, PatchId, Statement)> {
     let key = path.parent()?.file_name()?.to_str()?.parse().ok()?;
-    let patch = path.file_stem()?.to_str()?.parse().ok()?;
+    let patch = patch_of(path)?;
     let statements = Statement::from_file(&files::read_own(path).ok()??).ok()?;
     Some((key, patch, statements.into_iter().find(|it| withdraws(it, patch, key))?))
+}
+
+fn patch_of(path: &Path) -> Option<PatchId> {
+    path.file_stem()?.to_str()?.parse().ok()
 }
 
 fn is_withdrawal(statement: &Statement) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! Silence would leave a player to believe a stale file, and the publisher unable to withdraw a release
 //! that the origin has dropped. So each caller gets the withdrawal or else the channels, and then a no.
+//! A live release that the origin has yet to copy gets no such no, since that would overrule the web's yes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -73,7 +74,8 @@ impl Desk {
             Some(withdrawal) => vec![Message::Statement(withdrawal.into())],
             None => self.archive.channels().iter().filter_map(Message::channel).collect(),
         };
-        news.iter().chain([&Message::NotServed]).for_each(|it| self.send(link, it));
+        let no = (!self.archive.is_live(patch, crate::unix_ms())).then_some(Message::NotServed);
+        news.iter().chain(&no).for_each(|it| self.send(link, it));
         self.silent.insert(link, (alpn, patch));
         self.deadlines.push_back((Instant::now() + CALL_MAX, link));
     }
@@ -90,7 +92,7 @@ impl Desk {
 
     fn confirm(&self, (link, alpn, is_kept): (u64, Vec<u8>, bool)) {
         // A peer that has started meanwhile may not have seen it. The caller will reach that one next.
-        if is_kept && !self.network.has_swarm(&alpn) {
+        if is_kept && self.archive.has_store() && !self.network.has_swarm(&alpn) {
             self.send(link, &Message::Receipt);
         }
         self.network.close(link);

@@ -81,7 +81,7 @@ pub(crate) fn run(
         origin,
         voice,
         store: Store::open(root, &args.follow, args.peer.publisher)?,
-        archive: Archive::open([&state, root]),
+        archive: Archive::with_store(&state, root),
         state,
         former_states,
         read: Mutex::default(),

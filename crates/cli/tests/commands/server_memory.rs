@@ -191,3 +191,35 @@ fn an_origin_with_an_empty_disk_says_that_it_does_not_serve_a_release_that_was_r
     let mirror = format!("--mirror {}/r2/public/", crate::uploads::site(&launch));
     assert_eq!(waits(update(&launch, 2, &format!("{mirror} --ask-for 1s"))), "not_served");
 }
+
+#[test]
+fn an_origin_without_a_store_tells_of_another_releases_withdrawal_but_gives_no_receipt() {
+    let launch = studio("--open");
+    let _origin = channels::origin(&launch, "r2/public", "");
+    let manifest = bare_manifest(&launch, 1, "office");
+    launch.copy("r1/publisher.key", "office/key");
+    let ended = launch
+        .command(&format!("withdraw {manifest} --publisher-key office/key"))
+        .output()
+        .unwrap();
+    assert_eq!(ended.status.code(), Some(7));
+    assert_is_told(&launch, 1);
+}
+
+#[test]
+fn an_origin_that_cannot_copy_the_live_release_does_not_overrule_the_web() {
+    let (launch, site) = channels::mirrored_studio();
+    promote(&launch, 1, "");
+    let root = launch.path("");
+    let lacking = scripted(move |path, caller| match fs::read(root.join(&path[1..])) {
+        Ok(bytes) if !path.contains("r2/") => reply(caller, 200, &bytes),
+        _ => reply(caller, 404, b""),
+    });
+    let mut origin = origin(&launch, &format!("{lacking}/{LIVE}"), "");
+    expect(&mut origin, "started", &launch, 1);
+    promote(&launch, 2, "");
+    expect(&mut origin, "ended", &launch, 2);
+    let pin = channels::pin(&launch);
+    launch.succeed(&format!("update {site}/{LIVE} {pin} --install game --ask-for 15s"));
+    assert_eq!(launch.read("game/version"), [2]);
+}
