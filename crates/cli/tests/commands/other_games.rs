@@ -101,3 +101,21 @@ fn a_handover_in_mid_download_outlasts_the_stages_that_follow_it() {
     update(&launch, LIVE, "").expect_failure(3, "handed over");
     assert_holds(&launch, "game", "v1");
 }
+
+#[test]
+fn a_base_that_shares_only_libraries_and_a_licence_makes_nothing_the_games_kin() {
+    let shared = [("eula.txt", 1), ("engine.dll", 2), ("sound.dll", 3), ("store.dll", 4)];
+    let game = [("sky.exe", 5), ("a.pak", 6), ("b.pak", 7), ("c.pak", 8)];
+    for own in [&["extra.pak"][..], &["extra.dll"], &["racer.exe", "cars.pak"]] {
+        let launch = Launch::new(1_000, "");
+        let other = |byte| Vec::from_iter(own.iter().map(|it| (*it, byte)).chain(shared));
+        let ours = publish(&launch, 1, &[shared, game].concat(), "");
+        launch.write("copied.key", launch.read("r1/publisher.key"));
+        publish(&launch, 2, &other(9), "--publisher-key copied.key --force");
+        let theirs =
+            publish(&launch, 3, &other(10), "--keys r2 --publisher-key copied.key --from v2");
+        launch.start(&format!("update {ours} --install game")).expect_success();
+        launch.start(&format!("update {theirs} --install game")).expect_failure(3, "--replace");
+        assert_holds(&launch, "game", "v1");
+    }
+}

@@ -134,3 +134,18 @@ fn a_copy_from_between_two_promotions_leaves_a_game_that_came_by_a_manifest() {
     let is_left = launch.read("game/version") == [2];
     assert!(is_left, "known issue: a stale channel takes back what a manifest installed");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a rollback misses a game that came by another channel")]
+fn a_rollback_with_no_withdrawal_reaches_a_game_that_came_by_another_channel() {
+    let (launch, _) = mirrored_studio();
+    promote(&launch, 1, "");
+    assert_gives(&launch, LIVE, "v1");
+    launch.succeed(&promotion(2, BETA));
+    promote(&launch, 2, "");
+    install_the_beta(&launch, 2);
+    promote(&launch, 1, "");
+    update(&launch, LIVE, "").end();
+    let is_back = launch.read("game/version") == [1];
+    assert!(is_back, "known issue: a rollback misses a game that came by another channel");
+}

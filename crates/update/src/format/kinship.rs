@@ -177,9 +177,15 @@ impl Index {
 }
 
 impl Build {
-    /// Whether that build has files at most of this one's paths.
+    /// Whether that build has most of this one's paths, with those of a program and of most of its data.
+    /// Libraries and licences alone say nothing, since add-ons and other games have them too.
     pub(crate) fn has_grown_into(&self, later: &Self) -> bool {
-        2 * files(self).filter(|it| later.has_leaf(&it.path)).count() > files(self).count()
+        let kept = Vec::from_iter(files(self).filter(|it| later.has_leaf(&it.path)));
+        let data = Vec::from_iter(files(self).filter(|it| !is_code(it)));
+        let kept_data = Vec::from_iter(kept.iter().copied().filter(|it| !is_code(it)));
+        2 * kept.len() > files(self).count()
+            && (kept.iter().copied().any(may_be_run) || !files(later).any(is_program))
+            && (data.is_empty() || size(&kept_data) > size(&data) / 2)
     }
 }
 

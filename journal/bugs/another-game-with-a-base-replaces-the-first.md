@@ -1,0 +1,15 @@
+# Another game that was made with a base replaces the first
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent test of the updater.
+
+**How it showed.** One key signed two games that shared only an engine's libraries, with no `--product`. A second release of one replaced the other without `--replace`.
+
+**Cause.** A release's old build counted as a forerunner of the installed game if most of its paths were there. Libraries and licences made up that count.
+
+**Fix.** The installed build must also have the path of one of that build's programs, if it has any program, and the paths of most of its data by size.
+
+**Test.** `a_base_that_shares_only_libraries_and_a_licence_makes_nothing_the_games_kin`.
+
+**Cost.** A step back over a large update that also renamed the program or most of the data needs `--replace`, unless a channel vouches for the earlier release.
