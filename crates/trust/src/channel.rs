@@ -4,6 +4,7 @@
 //! can stay offline, and a thief of the other can name no build.
 
 mod handover;
+mod id;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -16,8 +17,10 @@ use crate::domain::{ChannelPart, Message};
 use crate::{Digest, Identity, PatchId, PeerId, Signature};
 
 /// The first bytes of a channel's file, and those that every version of it will have.
-const FILE_LABEL: &[u8] = b"patchswarm channel 1\n";
+const FILE_LABEL: &[u8] = b"patchswarm channel 2\n";
 const ANY_VERSION: &[u8] = b"patchswarm channel ";
+/// Those of a file whose grant has no id.
+const FIRST_LABEL: &[u8] = b"patchswarm channel 1\n";
 
 /// Each costs a reader a signature's check.
 const HANDOVERS_MAX: usize = 64;
@@ -34,6 +37,9 @@ pub struct Channel(Arc<Wire>);
 /// What the publisher says in a [`Channel`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChannelGrant {
+    /// See [`Channel::id`]. Version 1 has none, so it is written and signed apart from the other fields.
+    #[serde(skip)]
+    pub id: Option<[u8; 32]>,
     /// The game, as its releases name it.
     pub product: String,
     /// The name of the channel's file, so that no channel can be served in another's place.
@@ -198,7 +204,12 @@ impl Channel {
 
     /// Reads and checks a channel's file. It may have expired.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, ChannelError> {
-        let Some(body) = bytes.strip_prefix(FILE_LABEL) else {
+        let (id, body) = if let Some(rest) = bytes.strip_prefix(FILE_LABEL) {
+            let (id, body) = rest.split_first_chunk().ok_or(ChannelError::Malformed)?;
+            (Some(*id), body)
+        } else if let Some(body) = bytes.strip_prefix(FIRST_LABEL) {
+            (None, body)
+        } else {
             let is_newer = Self::looks_like_file(bytes) && bytes.len() > FILE_LABEL.len();
             return Err(if is_newer { ChannelError::Newer } else { ChannelError::Malformed });
         };
@@ -206,14 +217,15 @@ impl Channel {
             return Err(ChannelError::TooLong);
         }
         match postcard::take_from_bytes::<Wire>(body) {
-            Ok((wire, [])) => wire.check(),
+            Ok((wire, [])) => Wire { grant: ChannelGrant { id, ..wire.grant }, ..wire }.check(),
             _ => Err(ChannelError::Malformed),
         }
     }
 
     /// The channel as a file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_extend(&*self.0, FILE_LABEL.to_vec()).expect("a channel is plain data")
+        let head = self.grant().id.map_or(FIRST_LABEL.to_vec(), |id| [FILE_LABEL, &id].concat());
+        postcard::to_extend(&*self.0, head).expect("a channel is plain data")
     }
 
     /// What the publisher has signed.
@@ -256,8 +268,9 @@ impl Channel {
         now_ms >= self.0.expires_ms
     }
 
-    /// Whether this is the channel that was `seen`, with the same grant or a later one. A new key may
-    /// count afresh, so that a thief of the old one cannot use up the serials.
+    /// Whether this may lie where that one was `seen`: it has its name, and the same grant or a later one.
+    /// A new key may count afresh, so that a thief of the old one cannot use up the serials.
+    /// One that comes from elsewhere must also [be the same](Self::is_same_as) channel.
     pub fn follows(&self, seen: &Self) -> bool {
         // Should the publisher use a serial twice, everyone still settles on the same grant.
         let rank = |it: &Self| (it.0.grant.serial, it.0.granted.0);
@@ -324,7 +337,10 @@ fn handover(product: &str, next: PeerId) -> Message {
 
 /// It covers the keys too, so that nobody can strip a handover off.
 fn granted(lineage: &Lineage, grant: &ChannelGrant) -> Message {
-    Message::channel(ChannelPart::Grant, &(lineage, grant))
+    match grant.id {
+        Some(id) => Message::channel(ChannelPart::Grant, &(lineage, grant, id)),
+        None => Message::channel(ChannelPart::Grant, &(lineage, grant)),
+    }
 }
 
 #[cfg(test)]

@@ -114,6 +114,9 @@ pub(crate) enum Derive {
     BlockLeaf,
     BlockNode,
     GrantMark,
+    ChannelId,
+    ChannelKey,
+    ChannelNonce,
 }
 
 impl Derive {
@@ -133,6 +136,9 @@ impl Derive {
             Self::BlockLeaf => "patchswarm 1 block leaf",
             Self::BlockNode => "patchswarm 1 block node",
             Self::GrantMark => "patchswarm 1 grant mark",
+            Self::ChannelId => "patchswarm 1 channel file id",
+            Self::ChannelKey => "patchswarm 1 channel file key",
+            Self::ChannelNonce => "patchswarm 1 channel file nonce",
         }
     }
 

@@ -275,6 +275,7 @@ fn channel_file() {
     let mut lineage = Lineage::new(first.id());
     lineage.hand_over("g", &first, key);
     let grant = ChannelGrant {
+        id: None,
         product: "g".into(),
         name: "c".into(),
         serial: 5,
@@ -283,5 +284,23 @@ fn channel_file() {
         renewer: patchswarm_trust::PeerId([3; 32]),
         valid_ms: 20,
     };
+    let first = Channel::sign(lineage.clone(), grant.clone(), &identity(), 10).unwrap();
+    assert_eq!(first.to_bytes(), file.concat());
+    assert_eq!(Channel::from_bytes(&file.concat()), Ok(first));
+
+    let (grant, granted) =
+        (ChannelGrant { id: Some([7; 32]), ..grant }, [&granted[..], &[7; 32]].concat());
+    let renewed =
+        sign(&[b"patchswarm channel renewal\n", blake3::hash(&granted).as_bytes(), &[30]]);
+    let file = [
+        b"patchswarm channel 2\n",
+        &[7; 32][..],
+        &keys,
+        file[2],
+        &sign(&[&granted]),
+        &[30],
+        &renewed,
+    ];
+    assert_eq!(Channel::from_bytes(&file.concat()).unwrap().grant(), &grant);
     assert_eq!(Channel::sign(lineage, grant, &identity(), 10).unwrap().to_bytes(), file.concat());
 }

@@ -225,6 +225,7 @@ impl Promotion<'_> {
         let inherited =
             old.map(|it| Duration::from_millis(it.grant().valid_ms).clamp(VALID.0, VALID.1));
         let grant = ChannelGrant {
+            id: Some(old.map_or_else(rand::random, Channel::id)),
             product: index.product.clone(),
             name: file_name_of(&self.args.channel),
             serial: old

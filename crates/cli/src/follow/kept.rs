@@ -130,8 +130,9 @@ impl KeptChannels {
     }
 
     fn newest(&self, channel: Channel) -> Channel {
-        let later =
-            |best: Channel, it: &Channel| if it.outranks(&best) { it.clone() } else { best };
+        let later = |best: Channel, it: &Channel| {
+            if it.is_same_as(&best) && it.outranks(&best) { it.clone() } else { best }
+        };
         lock(&self.channels).values().fold(channel, later)
     }
 
@@ -148,8 +149,7 @@ impl KeptChannels {
 
 /// Whether they are two states of one channel.
 fn is_the_same(one: &Channel, other: &Channel) -> bool {
-    let name = |it: &Channel| (it.grant().product.clone(), it.grant().name.clone());
-    name(one) == name(other) && one.lineage().keys().any(|it| other.has_key(it))
+    one.is_same_as(other) && one.lineage().keys().any(|it| other.has_key(it))
 }
 
 /// Where `location` led when the `copy` of its file was made. Statements lie there, and not at `location`.

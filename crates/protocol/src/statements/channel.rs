@@ -35,6 +35,11 @@ impl Channels {
         self.newest.iter().filter_map(|(_, channel)| Message::channel(channel))
     }
 
+    /// The channel in such a message, if it is one of ours.
+    pub(super) fn decrypt(&self, message: &[u8]) -> Option<Channel> {
+        self.newest.iter().find_map(|(_, held)| held.decrypt(message))
+    }
+
     /// The grant that this word gives for our manifest's channel.
     pub(super) fn ours_in(&self, word: &Word) -> Option<GrantMark> {
         let (ours, _) = self.newest.first()?;
@@ -44,6 +49,14 @@ impl Channels {
     /// Whether this grant may be later than ours.
     pub(super) fn is_unknown(&self, mark: &GrantMark) -> bool {
         self.newest.iter().all(|(held, _)| held != mark) && !self.outgrown.contains(mark)
+    }
+
+    /// This one has been begun in the place of our manifest's, whose file was lost.
+    fn replace_ours(&mut self, channel: &Channel) {
+        self.outgrown.push_front(self.newest.remove(0).0);
+        self.outgrown.truncate(OUTGROWN_MAX);
+        self.newest.retain(|(_, it)| !it.is_same_as(channel));
+        self.newest.insert(0, (GrantMark::of(channel), channel.clone()));
     }
 
     /// Says whether it is a later grant of a channel that we have.
@@ -84,9 +97,12 @@ pub(super) fn meaning(manifest: &Manifest, answer: &Answer, wall_ms: u64) -> Mea
 }
 
 impl Shared {
-    /// Takes a renewal or a later grant, and says whether it was the latter.
+    /// Takes a renewal or a later grant, and says whether it was the latter. It must have been read
+    /// where our manifest's lies.
     pub(super) fn follow_channel(&mut self, channel: &Channel) -> bool {
+        let mut is_begun_anew = false;
         if let Some(via) = self.manifest.via().filter(|via| channel.outranks(&via.channel)) {
+            is_begun_anew = !channel.is_same_as(&via.channel);
             let live = channel.live().patch;
             let is_news = live != self.manifest.id() && live != via.channel.live().patch;
             self.manifest =
@@ -96,16 +112,27 @@ impl Shared {
                 self.order(Order::Superseded(channel.clone()));
             }
         }
-        self.channels.take(channel)
+        if is_begun_anew {
+            self.channels.replace_ours(channel);
+        }
+        is_begun_anew || self.channels.take(channel)
     }
 
-    /// The same for one that our server follows. Only those of our own product concern our players.
+    /// The same for one that our server follows, or an origin has sent. Only those of our own product
+    /// concern our players.
     pub(super) fn follow_servers_channel(&mut self, channel: &Channel) -> bool {
+        if self.channels.newest.iter().any(|(_, held)| held.is_same_as(channel)) {
+            let is_ours = self.manifest.channel().is_some_and(|it| it.is_same_as(channel));
+            return if is_ours {
+                self.follow_channel(channel)
+            } else {
+                self.channels.take(channel)
+            };
+        }
         let (newest, grant) = (&mut self.channels.newest, channel.grant());
-        let is_new = newest.first().is_some_and(|(_, own)| own.grant().product == grant.product)
-            && newest.iter().all(|(_, held)| held.grant().name != grant.name);
+        let is_new = newest.first().is_some_and(|(_, own)| own.grant().product == grant.product);
         newest.extend(is_new.then(|| (GrantMark::of(channel), channel.clone())));
-        is_new || self.follow_channel(channel)
+        is_new
     }
 
     /// Why the channel allows no commit at this Unix time, whoever says yes.

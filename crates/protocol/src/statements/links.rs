@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use patchswarm_pacing::SlimMap;
-use patchswarm_trust::{Change, Channel, PeerId, Statement};
+use patchswarm_trust::{Change, PeerId, Statement};
 
 use super::{Shared, Statements};
 use crate::wire::{Lane, Message};
@@ -105,8 +105,9 @@ impl Statements {
             }
             // Not yet the origin's say: our own channel may be the next one.
             Message::Channel(file) => {
-                let channel = self.links.origins.contains(&id).then(|| Channel::from_bytes(file));
-                if channel.and_then(Result::ok).is_some_and(|it| self.cx.follow_channel(&it)) {
+                let channel =
+                    self.links.origins.contains(&id).then(|| self.cx.channels.decrypt(file));
+                if channel.flatten().is_some_and(|it| self.cx.follow_servers_channel(&it)) {
                     self.links.tell_origins_of_channels(&mut self.cx);
                 }
                 return Some(Input::Message(id, message));

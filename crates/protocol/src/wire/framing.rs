@@ -72,7 +72,7 @@ pub struct Malformed;
 impl Message {
     /// A [`Message::Channel`], unless this channel is too long for a frame. Players then wait for the web's copy.
     pub fn channel(channel: &Channel) -> Option<Self> {
-        Some(Self::Channel(channel.to_bytes())).filter(|it| it.encoded_len() <= CONTROL_FRAME_MAX)
+        Some(Self::Channel(channel.encrypted())).filter(|it| it.encoded_len() <= CONTROL_FRAME_MAX)
     }
 
     /// The lane that this travels on.

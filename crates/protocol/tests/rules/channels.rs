@@ -13,6 +13,7 @@ pub(crate) const OTHER: PatchId = PatchId([9; 32]);
 pub(crate) fn channel(serial: u64, releases: &[PatchId], expires_ms: u64) -> Channel {
     let listed = |&patch| Listed { patch, place: "manifest".into(), is_served: true };
     let grant = ChannelGrant {
+        id: Some([7; 32]),
         product: String::new(),
         name: "live".into(),
         serial,

@@ -106,8 +106,19 @@ fn an_origin_tells_of_each_channel_of_the_game_that_its_server_follows() {
     let word = rig.word().unwrap();
     assert!(word.is_replaced && word.grants == [&later, &beta].map(GrantMark::of));
     let told = rig.take(ORIGIN, |it| match it {
-        Message::Channel(file) => Channel::from_bytes(file).ok(),
+        Message::Channel(file) => held.decrypt(file).or_else(|| beta.decrypt(file)),
         _ => None,
     });
     assert_eq!(told, [held, later, beta]);
+}
+
+#[test]
+fn only_one_who_has_held_a_channel_can_read_its_message() {
+    let (held, later) = (channel(5, &[OTHER], HOUR_MS), channel(6, &[OTHER], HOUR_MS));
+    let Some(Message::Channel(sent)) = Message::channel(&later) else { panic!("no message") };
+    let place = later.live().place.as_bytes();
+    assert!(sent.windows(place.len()).all(|it| it != place));
+    let grant = ChannelGrant { id: Some([8; 32]), ..held.grant().clone() };
+    let namesake = Channel::sign(held.lineage().clone(), grant, &identity(PUBLISHER), 0).unwrap();
+    assert_eq!([held.decrypt(&sent), namesake.decrypt(&sent)], [Some(later), None]);
 }

@@ -7,6 +7,7 @@ fn grant(serial: u64) -> ChannelGrant {
     let live =
         Listed { patch: PatchId([7; 32]), place: "1/release.manifest".into(), is_served: true };
     ChannelGrant {
+        id: Some([7; 32]),
         product: "game".into(),
         name: "live.channel".into(),
         serial,

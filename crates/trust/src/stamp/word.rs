@@ -32,7 +32,7 @@ pub struct Word {
 /// Tells one grant of a channel from any other, but not which is later. A renewal leaves it as it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GrantMark {
-    /// A hash of the channel's product and name.
+    /// A hash of the channel's product, name and id.
     pub channel: [u8; 8],
     /// A hash of the grant and of its keys.
     pub grant: [u8; 16],
@@ -43,7 +43,7 @@ impl GrantMark {
     pub fn of(channel: &Channel) -> Self {
         let grant = channel.grant();
         Self {
-            channel: short_hash(&(&grant.product, &grant.name)),
+            channel: short_hash(&(&grant.product, &grant.name, channel.id())),
             grant: short_hash(&(channel.lineage(), grant)),
         }
     }

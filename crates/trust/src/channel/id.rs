@@ -1,0 +1,45 @@
+//! What tells a channel from others of its name, and keeps it from those who have never held it.
+
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+
+use super::{Channel, granted};
+use crate::domain::Derive;
+
+impl Channel {
+    /// Drawn for a channel's first grant, and handed on to each later one. A grant of version 1 goes by
+    /// its own hash.
+    pub fn id(&self) -> [u8; 32] {
+        let hash = || Derive::ChannelId.hash(&[granted(self.lineage(), self.grant()).as_bytes()]);
+        self.grant().id.unwrap_or_else(hash)
+    }
+
+    /// Whether the two are states of one channel. It says nothing of their keys or their order.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        let (ours, theirs) = (self.grant(), other.grant());
+        (&ours.product, &ours.name) == (&theirs.product, &theirs.name) && self.id() == other.id()
+    }
+
+    /// The channel's file, for only those who hold a state of it. Its URLs may have secrets.
+    pub fn encrypted(&self) -> Vec<u8> {
+        let mut file = self.to_bytes();
+        let hash = Derive::ChannelNonce.hash(&[&file]);
+        let nonce = *hash.first_chunk().expect("it is shorter than a hash");
+        self.key()
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut file)
+            .expect("a channel is short");
+        [&nonce[..], &file].concat()
+    }
+
+    /// The state of this channel that was [`encrypted`](Self::encrypted), if it is one.
+    pub fn decrypt(&self, encrypted: &[u8]) -> Option<Self> {
+        let (nonce, rest) = encrypted.split_first_chunk::<NONCE_LEN>()?;
+        let (nonce, mut rest) = (Nonce::assume_unique_for_key(*nonce), rest.to_vec());
+        let file = self.key().open_in_place(nonce, Aad::empty(), &mut rest).ok()?;
+        Self::from_bytes(file).ok().filter(|it| it.is_same_as(self))
+    }
+
+    fn key(&self) -> LessSafeKey {
+        let key = UnboundKey::new(&CHACHA20_POLY1305, &Derive::ChannelKey.hash(&[&self.id()]));
+        LessSafeKey::new(key.expect("a hash is as long as a key"))
+    }
+}
