@@ -473,3 +473,24 @@ fn a_lone_origin_with_an_empty_disk_and_nobody_to_ask_says_no_yes() {
         "known issue: nobody is left to tell the origin"
     );
 }
+
+#[test]
+fn a_caches_copy_says_yes_only_if_it_has_just_been_fetched() {
+    let launch = released("--open");
+    copy_manifest(&launch);
+    let update = |age_with_a_query: &'static str| {
+        let current = launch.read(CURRENT);
+        let url = scripted(move |path, caller| {
+            let age = if path.contains('?') { age_with_a_query } else { "900" };
+            let rest = format!("Content-Length: {}\r\nConnection: close", current.len());
+            let head = format!("HTTP/1.1 200 \r\nAge: {age}\r\n{rest}\r\n\r\n");
+            caller.write_all(&[head.as_bytes(), &current].concat()).ok();
+        });
+        crate::update_faults::copy(&launch, "v2", age_with_a_query);
+        launch
+            .start(&format!("update copy --install {age_with_a_query} --mirror {url} --ask-for 1s"))
+    };
+    let [mut just_fetched, old, behind_another] = ["1", "900", "0,900"].map(update);
+    just_fetched.expect_success();
+    assert_eq!([waits(old), waits(behind_another)], ["cached"; 2]);
+}

@@ -7,7 +7,7 @@ use crate::updates::{MANIFEST, released};
 const AS_PUBLISHER: &str = "pub2/public/release.manifest --publisher-key pub2/publisher.key";
 
 /// A release whose public folder has been copied to `image`, from which machines are set up.
-fn imaged(options: &str) -> Launch {
+pub(crate) fn imaged(options: &str) -> Launch {
     let launch = released(&format!("--open {options}"));
     launch.copy("pub2/public", "image");
     launch
@@ -23,12 +23,12 @@ fn start(launch: &Launch, machine: &str, key: &str, port: u16) -> Process {
 }
 
 /// It has its own key, and no other.
-fn on_machine(launch: &Launch, machine: &str, index: u8, port: u16) -> Process {
+pub(crate) fn on_machine(launch: &Launch, machine: &str, index: u8, port: u16) -> Process {
     launch.copy(&format!("pub2/origin-{index}.key"), &format!("{machine}.key"));
     start(launch, machine, &format!("{machine}.key"), port)
 }
 
-fn update(launch: &Launch, install: &str, options: &str) -> Process {
+pub(crate) fn update(launch: &Launch, install: &str, options: &str) -> Process {
     launch.start(&format!("update image/release.manifest --install {install} {options}"))
 }
 

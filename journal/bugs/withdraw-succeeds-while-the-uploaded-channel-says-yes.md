@@ -1,0 +1,13 @@
+# Withdraw succeeds while the uploaded channel says yes
+
+Found as new. Severity S1. **Still open.**
+
+**Found by.** An independent test of the publisher's commands.
+
+**How it showed.** With `--web-confirms`, `withdraw` succeeded while a mirror that held the upload of a `promote --copy` still confirmed the release.
+
+**Cause.** `read_back` looks only at the root of a mirror.
+
+**Fix.** None has been tried. It could read `releases/ID/` there too.
+
+**Test.** `withdraw_fails_while_the_uploaded_site_says_yes`, which is expected to fail.
