@@ -8,103 +8,211 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
-| S1 | [A cache that ignores both `no-cache` and queries says yes to a withdrawn release](a-cache-that-ignores-queries-says-yes.md) | new | partly mended |
-| S1 | [A delta from a played copy that has no record takes saves from their place](a-played-copy-with-no-record-sets-saves-aside.md) | new | partly mended |
-| S1 | [A lone origin with an empty disk says yes to a withdrawn release](a-lone-origin-with-an-empty-disk-says-yes.md) | new | partly mended |
-| S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | new | partly mended |
-| S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | new | no fix is possible |
+| S1 | [A first install with no pin takes any publisher](a-first-install-with-no-pin-takes-any-publisher.md) | B80 | partly mended |
+| S1 | [A lone origin with an old disk says yes to a withdrawn release](a-lone-origin-with-an-empty-disk-says-yes.md) | new | partly mended |
+| S1 | [A manifest passes for a channel whose name has no suffix](a-manifest-passes-for-a-channel-with-no-suffix.md) | B70 | partly mended |
+| S1 | [A retired key still speaks for its releases](a-retired-key-still-speaks-for-its-releases.md) | B82 | open |
+| S1 | [A retired publisher's key still makes an origin](a-retired-publisher-key-still-makes-an-origin.md) | new | partly mended |
+| S1 | [A stale channel takes back a game that came by a manifest](a-stale-channel-takes-back-what-a-manifest-installed.md) | new | open |
+| S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | partly mended |
+| S1 | [Any admission key lets an empty origin say yes](any-admission-key-lets-an-empty-origin-say-yes.md) | new | open |
+| S1 | [Renewing an old copy of a channel undoes a promotion](a-renewal-of-another-copy-undoes-a-promotion.md) | B75 | partly mended |
+| S1 | [The dashboard is fine while the origin is on the wrong port](the-dashboard-is-fine-while-the-origin-is-on-the-wrong-port.md) | new | partly mended |
+| S1 | [The first folder's key withdraws the good release](the-first-folders-key-withdraws-the-good-release.md) | new | open |
+| S1 | [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) | B76 | open |
+| S1 | [Unlock trusts an origin that awaits a vouch](unlock-trusts-an-origin-that-awaits-a-vouch.md) | new | open |
+| S1 | [Vouch misses the withdrawal in the site's copy](vouch-misses-the-withdrawal-in-the-sites-copy.md) | new | open |
+| S1 | [Withdraw succeeds while the uploaded channel says yes](withdraw-succeeds-while-the-uploaded-channel-says-yes.md) | new | open |
+| S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
+| S1 | [`promote` takes a release from a channel of the retired key](promote-takes-a-channel-of-the-retired-key.md) | new | partly mended |
+| S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | open |
+| S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
+| S2 | [A dropped file that the game writes again is set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | open |
+| S2 | [A finished beta fills a restarted server's disk](a-finished-beta-fills-a-restarted-servers-disk.md) | new | open |
+| S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
+| S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | open |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
 | S2 | [A path around a cut, which honest peers could have found, was found late or never](a-path-was-found-late.md) | K14 | partly mended |
+| S2 | [A path through a player that has only a delta carries nothing](a-path-through-a-player-of-a-delta-carries-nothing.md) | new | open |
 | S2 | [A path whose address is only hearsay is not tried for ever](a-path-known-only-by-hearsay.md) | K14 | no fix is possible |
-| S2 | [A player that is cut off before its line has carried a proof lets that culprit in again](the-word-outruns-the-proofs.md) | K8 | no fix is possible |
+| S2 | [A player that is cut off before its line has carried a proof lets that culprit in again](the-word-outruns-the-proofs.md) | K8, B36 | open |
 | S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | partly mended |
 | S2 | [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) | new | partly mended |
 | S2 | [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) | new | no fix is possible |
-| S2 | [A very slow uplink can stay too full to begin a handshake](a-full-slow-uplink-begins-no-handshake.md) | new | open |
+| S2 | [A release that retires the first origin cannot be installed](a-release-that-retires-an-origin-cannot-be-installed.md) | new | open |
+| S2 | [A rollback with no withdrawal misses those who pre-loaded](a-rollback-misses-those-who-pre-loaded.md) | new | open |
+| S2 | [A volume that is unmounted is taken for a wrong copy](a-volume-that-is-unmounted-is-taken-for-a-wrong-copy.md) | new | partly mended |
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | open |
 | S2 | [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) | K19f | open |
 | S2 | [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) | new | no fix is possible |
-| S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7 | no fix is possible |
+| S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7, B39 | open |
 | S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | open |
 | S2 | [Liars keep a slow go-between too busy to pass a proof on](liars-keep-a-go-between-from-passing-a-proof.md) | new | open |
+| S2 | [Moving a dead origin leaves the earlier releases behind](moving-a-dead-origin-leaves-the-earlier-releases-behind.md) | new | open |
 | S2 | [On a machine with no processor time to spare, a newcomer learns of old culprits late](newcomers-start-late-on-a-full-machine.md) | R1, R2, H5 | no fix is possible |
 | S2 | [On an open patch, proofs filled disks without limit](proofs-filled-disks-on-an-open-patch.md) | K19i | partly mended |
 | S2 | [On slow lines, or among colluders, a bad block can take too long to reach a holder](evidence-is-late-to-reach-a-holder.md) | K15, H3 | partly mended |
-| S2 | [One origin whose clock went wrong got right clocks refused](one-wrong-origin-refuses-right-clocks.md) | H4, C7 | no fix is possible |
-| S2 | [Players that are short of processor time collect proofs at full speed](starved-players-collect-proofs-at-full-speed.md) | new | open |
-| S2 | [Some stress launches miss a deadline, for causes that have not been traced](some-late-launches-are-untraced.md) | new | open |
+| S2 | [One origin whose clock went wrong got right clocks refused](one-wrong-origin-refuses-right-clocks.md) | H4, C7, B41, B105 | open |
+| S2 | [Players that are short of processor time collect proofs at full speed](starved-players-collect-proofs-at-full-speed.md) | B16, B87 | open |
+| S2 | [Some faults of real runs were seen once, and not traced](some-faults-of-real-runs-never-came-again.md) | B89, B97, B98, B104, B110 | open |
+| S2 | [Some stress launches miss a deadline, for causes that have not been traced](some-late-launches-are-untraced.md) | B17, B93, B95, B100, B101 | open |
 | S2 | [The only bridge across a cut died before its link had opened](a-bridge-dies-before-its-link-opens.md) | new | partly mended |
+| S2 | [The room for handshakes makes expulsions late among slow players](room-for-handshakes-slows-a-slow-witness.md) | B92 | open |
+| S2 | [Throttled UDP keeps a player from TCP](throttled-udp-keeps-a-player-from-tcp.md) | new | open |
 | S2 | [When a crowd of attackers turns at once, evidence queues on slow lines](evidence-waits-on-slow-lines.md) | K15 | partly mended |
-| S2 | [When a region's servers fail, its players mob some of the others](a-regions-players-mob-the-surviving-seeders.md) | new | partly mended |
+| S2 | [When a region's servers fail, its players mob some of the others](a-regions-players-mob-the-surviving-seeders.md) | B20, B88 | partly mended |
 | S2 | [While control messages filled a line, no block left it](control-messages-stopped-every-block.md) | new | partly mended |
 | S2 | [While no keys come, a few colluders could keep an audit from an honest holder](liars-slow-an-audit.md) | new | partly mended |
-| S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3 | no fix is possible |
-| S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16 | no fix is possible |
+| S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3, B42 | open |
+| S2 | [With no origin in reach, an update never installs](an-update-waits-for-an-origin.md) | B107 | no fix is possible |
+| S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16, B43 | open |
+| S2 | [`get` called a release saved in an old game's folder](get-calls-a-release-saved-in-an-old-game.md) | new | partly mended |
+| S3 | [A channel cannot be a base](a-channel-cannot-be-a-base.md) | new | open |
+| S3 | [A check of the live game deleted a download that had become staged files](a-check-deletes-a-drained-download.md) | new | partly mended |
+| S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
+| S3 | [A fetch counts on staged files that a later run may delete](a-fetch-counts-on-another-releases-stage.md) | new | open |
+| S3 | [A following server's memory grows with promotions](a-following-servers-memory-grows-with-promotions.md) | new | partly mended |
 | S3 | [A lingering `get` kept a game from locking its own file](a-lingering-get-kept-the-game-from-its-file.md) | new | partly mended |
-| S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | new | no fix is possible |
+| S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | B44 | open |
 | S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | partly mended |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
+| S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | open |
+| S3 | [A release that was cut short cannot be run again](a-release-that-was-cut-short-cannot-be-run-again.md) | new | open |
+| S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | open |
 | S3 | [A state folder knows only its last download](a-state-folder-knows-only-its-last-download.md) | new | open |
+| S3 | [A studio's folder that has moved loses its bases](a-moved-studio-folder-loses-its-bases.md) | new | open |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
-| S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | new | no fix is possible |
-| S3 | [A wrong clock passes if it is left alone with an origin that was outvoted](a-wrong-clock-alone-with-a-doubted-origin.md) | new | no fix is possible |
-| S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | new | no fix is possible |
+| S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | B45 | open |
+| S3 | [A wrong clock passes if it is left alone with an origin that was outvoted](a-wrong-clock-alone-with-a-doubted-origin.md) | B46 | open |
+| S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | B47 | open |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
+| S3 | [Acknowledgements pass a low upload limit](acknowledgements-pass-a-low-upload-limit.md) | new | open |
+| S3 | [After a hotfix, a pre-load with the default number is refused as older](a-hotfix-makes-a-pre-load-older.md) | B113 | open |
 | S3 | [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) | new | no fix is possible |
 | S3 | [An origin named four stranded peers to a newcomer, and left out the one that took calls](an-origin-named-only-the-newest-stranded.md) | new | partly mended |
-| S3 | [An origin whose clock is wrong is not refused](a-wrong-origin-goes-on-serving.md) | new | no fix is possible |
-| S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | new | no fix is possible |
+| S3 | [An origin of a very large patch needs more memory than was promised](an-origin-of-a-very-large-patch-needs-more-memory.md) | B115 | open |
+| S3 | [An origin whose clock is wrong is not refused](a-wrong-origin-goes-on-serving.md) | B50 | open |
+| S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | B51 | open |
 | S3 | [An update gave no `progress` between two downloads](no-progress-between-an-updates-downloads.md) | new | open |
 | S3 | [Attackers that make a limited line seem full leave the player almost nothing](teasers-starve-a-limited-player.md) | new | partly mended |
 | S3 | [Attackers that really download can take much more than their share of the seeders' uplink](attackers-that-download-take-a-third.md) | K19 (j) | partly mended |
-| S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | new | partly mended |
-| S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5 | no fix is possible |
+| S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | B94 | partly mended |
+| S3 | [Exit code 13 called an updated game unchanged](exit-13-says-unchanged-of-an-updated-game.md) | new | partly mended |
+| S3 | [HTTPS to an IPv6 address fails through a proxy](an-ipv6-address-fails-through-a-proxy.md) | new | open |
+| S3 | [Jitter is taken for a full line](jitter-is-taken-for-a-full-line.md) | new | open |
+| S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5, B52 | open |
+| S3 | [Links that hold just under the memory mark may slow a seeder](links-just-under-the-memory-mark-may-slow-a-seeder.md) | B84 | open |
+| S3 | [Parts changed the game before the disk was weighed](parts-change-the-game-before-the-disk-is-weighed.md) | new | partly mended |
+| S3 | [Rot is weighed only after the download](rot-is-weighed-only-after-the-download.md) | B114 | open |
+| S3 | [The C library clamps rates that the command refuses](the-library-clamps-rates-that-the-command-refuses.md) | new | open |
+| S3 | [The next release gives an added origin another key](the-next-release-gives-an-added-origin-another-key.md) | new | open |
+| S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | open |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
+| S3 | [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) | new | partly mended |
 
 ## Mended
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
+| S1 | [A Rust launcher misses a withdrawal behind a redirect](rust-misses-a-withdrawal-behind-a-redirect.md) | new | mended |
+| S1 | [A `promote` that waits its turn undoes the one before it](a-waiting-promote-undoes-a-promotion.md) | new | mended |
+| S1 | [A cache that ignores both `no-cache` and queries says yes to a withdrawn release](a-cache-that-ignores-queries-says-yes.md) | new | mended |
+| S1 | [A cache that tells nothing says yes](a-silent-cache-says-yes.md) | B1 | mended |
+| S1 | [A cache's yes outranked its server's 404](a-cached-yes-outranks-the-servers-404.md) | new | mended |
+| S1 | [A cached redirect hid a new release](a-cached-redirect-hides-a-new-release.md) | new | mended |
+| S1 | [A channel of one game replaces another game](a-channel-of-one-game-replaces-another-game.md) | new | mended |
+| S1 | [A confirmed withdrawal was lost with the next release's state folder](a-confirmed-withdrawal-is-lost-with-the-next-releases-state.md) | new | mended |
+| S1 | [A copy from between a rollback and a second promotion takes a game back](a-copy-from-between-two-promotions-rolls-back.md) | new | mended |
+| S1 | [A crash after the receipt forgets a withdrawal](a-crash-after-the-receipt-forgets-a-withdrawal.md) | new | mended |
 | S1 | [A damaged withdrawal beside the manifest passes for another patch's](a-damaged-withdrawal-passes-for-another-patchs.md) | new | mended |
+| S1 | [A deleted game was finished into a withdrawn release](a-deleted-game-is-finished-into-a-withdrawn-release.md) | B74 | mended |
+| S1 | [A delta from a played copy that has no record takes saves from their place](a-played-copy-with-no-record-sets-saves-aside.md) | new | mended |
 | S1 | [A dropped pak that the player had moved to another disk stayed in the game](a-dropped-pak-stayed-behind-a-link.md) | new | mended |
 | S1 | [A file that a killed `update` had just set aside could be lost in a power cut during the next](file-set-aside-was-lost-in-a-later-power-cut.md) | new | mended |
+| S1 | [A file that another account had open was deleted with what it then wrote](another-users-open-file-is-deleted-with-its-writes.md) | B66 | mended |
+| S1 | [A filter's 404 says yes to a release of an earlier format](a-filters-404-says-yes-to-an-earlier-format.md) | B61 | mended |
+| S1 | [A first install takes another game's channel](a-first-install-takes-another-games-channel.md) | new | mended |
+| S1 | [A folder of only the changed files deletes the rest of the game](a-folder-of-changed-files-deletes-the-rest.md) | B64 | mended |
 | S1 | [A folder that the player made let a withdrawn release into an untouched game](a-folder-of-saves-let-a-withdrawn-release-in.md) | new | mended |
+| S1 | [A following origin with an old state folder says yes](a-following-origin-with-an-old-state-folder-says-yes.md) | new | mended |
 | S1 | [A game that had been restored from a backup lost a pak while it was called ready](a-restored-game-was-rewritten-while-called-ready.md) | new | mended |
+| S1 | [A handover during an update is forgotten](a-handover-during-an-update-is-forgotten.md) | new | mended |
+| S1 | [A hit that repeated an inner cache's age said yes](a-hit-with-an-inner-caches-age-says-yes.md) | new | mended |
+| S1 | [A hotfix beside a beta resets every player's settings](a-hotfix-beside-a-beta-resets-every-players-settings.md) | new | mended |
+| S1 | [A kept save did not follow its folder to a new spelling](a-kept-save-does-not-follow-its-folder.md) | new | mended |
 | S1 | [A link planted in a state folder made a peer overwrite any file](links-in-a-state-folder-were-written-through.md) | O1 | mended |
 | S1 | [A link that became an empty folder stayed a link, and the game was called ready](link-stayed-where-a-release-has-an-empty-folder.md) | F5 | mended |
 | S1 | [A link that had closed excused a withdrawal whose upload was cut short](a-closed-link-excused-a-cut-upload.md) | new | mended |
+| S1 | [A list of seeders is misread as it was saved](a-saved-list-of-seeders-is-misread.md) | new | mended |
 | S1 | [A machine that was left running answered for an origin that had been moved](an-old-machine-answered-for-a-moved-origin.md) | new | mended |
 | S1 | [A name that changed only its spelling was deleted, on disks that fold names](update-deleted-a-respelled-name.md) | F6 | mended |
 | S1 | [A neighbour that an update had had long ago excused a withdrawal that was cut short](an-old-link-excused-a-cut-withdrawal.md) | new | mended |
 | S1 | [A new file that was changed with its times kept was called ready](a-staged-file-was-changed-with-its-times-kept.md) | new | mended |
 | S1 | [A new file that was taken away during the last check was installed as zeros](a-quarantined-file-was-installed-as-zeros.md) | new | mended |
+| S1 | [A new file under an inherited pattern is not kept](a-new-file-under-a-keep-pattern-is-reset.md) | new | mended |
+| S1 | [A new part takes files from players who have chosen other parts](a-new-part-takes-files-from-players-unannounced.md) | new | mended |
+| S1 | [A new publisher's key keeps the stolen renewal key](a-new-publisher-key-keeps-the-stolen-renewal-key.md) | new | mended |
+| S1 | [A part that was not chosen stayed in the game at its old version](an-unchosen-part-stays-at-the-old-version.md) | new | mended |
+| S1 | [A pattern that matches nothing is taken in silence](a-pattern-that-matches-nothing-is-taken-silently.md) | new | mended |
 | S1 | [A peer that had kept an amendment never tried the manifest's own address again](an-origin-that-was-moved-back-was-not-found.md) | new | mended |
 | S1 | [A planted `.patchswarm` made `update` write to any file outside the install](update-trusted-its-own-folder.md) | F7, O1 | mended |
+| S1 | [A played copy with no sign of play moves a player's save](a-played-copy-moves-a-players-save.md) | B2 | mended |
+| S1 | [A pre-load lets a stale channel take a game back](a-pre-load-lets-a-stale-channel-roll-back.md) | new | mended |
+| S1 | [A pre-load's choice of parts deleted parts of the live game](a-pre-loads-parts-delete-the-old-games-parts.md) | new | mended |
+| S1 | [A pre-load's parts outranked the player's later choice](a-fetch-outranks-the-players-later-choice.md) | new | mended |
 | S1 | [A quick mirror installed a release whose withdrawal lay on that mirror](a-mirror-outran-the-withdrawal.md) | O10 | mended |
+| S1 | [A quick update called an edited file ready](quick-calls-an-edited-file-ready.md) | new | mended |
 | S1 | [A read error made a half updated game ready as the old version](a-read-error-made-a-mixed-game-ready.md) | new | mended |
 | S1 | [A record that could not be read, or had rotted, left the old version's files in the game](an-unread-record-left-a-mixed-game.md) | new | mended |
 | S1 | [A release that came first and under `--also` too lost the withdrawal in its folder](a-release-listed-twice-lost-its-withdrawal.md) | new | mended |
 | S1 | [A release that was withdrawn between an update's download and its commit was installed](a-withdrawal-after-the-download-was-missed.md) | new | mended |
 | S1 | [A release that was withdrawn while its update was paused was installed](a-withdrawal-during-a-pause-was-missed.md) | new | mended |
+| S1 | [A renewal lets a stale channel take a game back](a-stale-channel-rolls-back-after-a-renewal.md) | new | mended |
+| S1 | [A restart deleted what had been made of a later part](a-restart-deletes-a-later-parts-download.md) | new | mended |
+| S1 | [A restart deletes the live release](a-restart-deletes-the-live-release.md) | new | mended |
+| S1 | [A restarted origin looks for withdrawals in the wrong place](a-restarted-origin-looks-for-withdrawals-in-the-wrong-place.md) | new | mended |
+| S1 | [A restarted origin that copies a fix hides a withdrawal](a-restarted-origin-that-copies-a-fix-hides-a-withdrawal.md) | new | mended |
 | S1 | [A resumed `get` whose download was whole saved a withdrawn patch](a-resumed-download-was-saved-unasked.md) | new | mended |
 | S1 | [A resumed download did not ask an origin that it heard had moved](a-resumed-download-did-not-follow-a-moved-origin.md) | new | mended |
+| S1 | [A rollback in the other order withdraws the good release](a-rollback-in-the-other-order-withdraws-the-good-release.md) | B122 | mended |
+| S1 | [A rollback with no record kept the withdrawn release's files](a-rollback-with-no-record-keeps-the-withdrawn-releases-files.md) | new | mended |
 | S1 | [A rotten note let a withdrawn release into an untouched game](a-rotten-note-lets-a-withdrawn-release-in.md) | new | mended |
 | S1 | [A running origin missed a withdrawal behind a link](a-running-origin-missed-a-withdrawal-behind-a-link.md) | new | mended |
 | S1 | [A running origin never saw a withdrawal that was put beside its manifest](a-running-origin-never-looked-beside-its-manifest.md) | new | mended |
 | S1 | [A running origin passed over a damaged withdrawal in silence](a-running-origin-passed-over-a-damaged-withdrawal.md) | new | mended |
 | S1 | [A running player never looked beside a manifest that was a file](a-running-player-never-looked-beside-a-manifest-file.md) | new | mended |
+| S1 | [A sealed release on a private base is published in clear](a-sealed-release-on-a-private-base-is-published-in-clear.md) | new | mended |
+| S1 | [A sealed release's `--exclude` leaves out a hotfix's new file](a-sealed-releases-exclude-drops-a-hotfixs-file.md) | new | mended |
+| S1 | [A sealed release's `--keep` holds a hotfix back](a-sealed-releases-keep-stops-a-hotfix.md) | new | mended |
+| S1 | [A second withdrawal hides the first on a mirror](a-second-withdrawal-hides-the-first-on-the-mirror.md) | new | mended |
+| S1 | [A secret key in an env file is released](a-secret-key-in-an-env-file-is-released.md) | new | mended |
 | S1 | [A seeder that had missed a move could not tell the origin of a withdrawal](a-withdrawal-came-without-the-origins-address.md) | new | mended |
 | S1 | [A seeder that was killed in a repair later overwrote whatever was put at its path](a-killed-seeder-overwrote-a-newer-build.md) | F10, K2 | mended |
+| S1 | [A seeder without the live release is healthy](a-seeder-without-the-live-release-is-healthy.md) | new | mended |
 | S1 | [A server with `--also` served a withdrawn release again, and forgot its culprits](also-forgot-withdrawals-and-culprits.md) | O2 | mended |
+| S1 | [A short outage of the web installs a release that is no longer live](a-web-hiccup-installs-a-release-that-is-no-longer-live.md) | new | mended |
 | S1 | [A slow `amend` overwrote a withdrawal's file](a-slow-amendment-overwrote-a-withdrawal.md) | new | mended |
+| S1 | [A slow clock believes an expired channel](a-slow-clock-believes-an-expired-channel.md) | B57 | mended |
+| S1 | [A slow clock lets a stale channel take a game back](a-stale-channel-rolls-back-a-slow-clock.md) | new | mended |
 | S1 | [A slow mirror hid a withdrawal from an update](a-slow-mirror-hid-a-withdrawal.md) | new | mended |
 | S1 | [A source at `--listen [::]:PORT` was no longer reached over IPv4](a-source-at-every-ipv6-address-lost-ipv4.md) | new | mended |
+| S1 | [A stale channel installs a release that was rolled back](a-stale-channel-installs-a-release-that-was-rolled-back.md) | B68 | mended |
+| S1 | [A stale channel takes a game back to the old game's last hotfix](a-stale-channel-rolls-back-to-a-later-hotfix.md) | new | mended |
 | S1 | [A stale channel takes back what another channel has installed](a-stale-channel-undoes-another.md) | new | mended |
+| S1 | [A stale manifest takes back a game that has no record](a-lost-record-lets-a-stale-manifest-roll-back.md) | new | mended |
+| S1 | [A stopped release leaves a sealed base's bytes readable](a-stopped-release-leaves-a-sealed-base-readable.md) | new | mended |
 | S1 | [A umask hid a withdrawal from the web server](a-umask-hid-a-withdrawal.md) | new | mended |
+| S1 | [A user's file named `room` in a state folder is destroyed](a-file-named-room-is-destroyed.md) | new | mended |
 | S1 | [A volume that dropped out for a moment made an origin overwrite its sound file](an-outage-passed-for-rot.md) | new | mended |
+| S1 | [A wiped follower lets a withdrawn release in](a-wiped-follower-lets-a-withdrawn-release-in.md) | B56 | mended |
+| S1 | [A withdrawal after the promotion is lost](a-withdrawal-after-the-promotion-is-lost.md) | B55 | mended |
+| S1 | [A withdrawal is forgotten after a handover](a-withdrawal-is-forgotten-after-a-handover.md) | new | mended |
+| S1 | [A withdrawal misses the site's copy of a release that is listed by URL](a-rollback-after-promoting-by-url-leaves-the-web-saying-yes.md) | new | mended |
+| S1 | [A withdrawal that cannot be read is written over](an-unreadable-withdrawal-is-written-over.md) | new | mended |
 | S1 | [A withdrawal that was made by URL was overwritten by an amendment by path](statements-by-url-and-by-path-did-not-meet.md) | new | mended |
 | S1 | [A withdrawal was missed if the manifest's URL redirected, or had a fragment](a-statement-behind-a-redirect-was-missed.md) | new | mended |
 | S1 | [A withdrawal whose upload was cut short passed for none](a-withdrawal-that-was-cut-short-passed-for-none.md) | new | mended |
+| S1 | [A withdrawal's second copy is ignored on a disk](a-withdrawals-second-copy-is-ignored-on-disk.md) | new | mended |
 | S1 | [A withdrawn release was installed again over the version that the player had put back](a-withdrawn-release-undid-a-restored-backup.md) | new | mended |
 | S1 | [A withdrawn release was served again once its folder had been moved](a-moved-release-forgot-its-withdrawal.md) | new | mended |
 | S1 | [A write that kept a new file's times, just before its move, was called ready](a-write-just-before-a-files-move-was-called-ready.md) | new | mended |
@@ -118,23 +226,40 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [After an upgrade, `get` saved a folder with another patch's unfinished files in it](an-upgrade-saved-another-patchs-unfinished-files.md) | new | mended |
 | S1 | [After an upgrade, a list that mixed IPv4 and IPv6 origins was dropped or refused](an-upgrade-refused-a-mixed-list-of-origins.md) | new | mended |
 | S1 | [An add-on that brings the program along replaces a game of few files](an-add-on-with-the-program-replaces-a-small-game.md) | new | mended |
+| S1 | [An add-on that was made with a base deletes the game](an-add-on-with-a-base-deletes-the-game.md) | new | mended |
 | S1 | [An edit that came while a repair was setting the old bytes aside was lost](an-edit-during-a-copy-was-lost.md) | new | mended |
 | S1 | [An edit that kept the file's time was overwritten unasked](an-edit-that-kept-the-time-was-lost.md) | K3 | mended |
+| S1 | [An old pak that was copied back was called right](an-old-pak-that-is-copied-back-is-called-right.md) | B72 | mended |
+| S1 | [An old upload undoes a withdrawal](an-old-upload-undoes-a-withdrawal.md) | B59 | mended |
+| S1 | [An open release names a sealed build's files](an-open-release-names-a-sealed-builds-files.md) | B79 | mended |
 | S1 | [An origin confirmed a withdrawal before it was on the disk](a-confirmed-withdrawal-was-lost.md) | O7 | mended |
+| S1 | [An origin gives private channels to strangers](an-origin-gives-private-channels-to-strangers.md) | new | mended |
+| S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new | mended |
+| S1 | [An origin on a new machine says yes to a withdrawn release](an-origin-with-an-empty-disk-says-yes.md) | B3 | mended |
 | S1 | [An origin served on beside a withdrawal that had not been renamed](a-statement-was-found-only-once-renamed.md) | new | mended |
+| S1 | [An origin that starts to follow forgets a withdrawal](an-origin-that-starts-to-follow-forgets-a-withdrawal.md) | new | mended |
 | S1 | [An origin that was down does not learn of a withdrawal that only players had](nobody-is-left-to-tell-an-origin.md) | new | mended |
 | S1 | [An origin with an IPv6 address was out of reach once another had a name or an IPv4 address](an-ipv6-origin-beside-others-was-out-of-reach.md) | new | mended |
 | S1 | [An origin with an empty state folder served a withdrawn patch, beside seeders that knew](a-new-origin-was-not-told-of-a-withdrawal.md) | new | mended |
+| S1 | [An origin's yes beats a withdrawal on the web](an-origins-yes-beats-a-withdrawal-on-the-web.md) | B58 | mended |
+| S1 | [An outage of reads emptied a download](an-outage-of-reads-empties-a-download.md) | B117 | mended |
+| S1 | [An unreadable note of a withdrawal was ignored](an-unreadable-note-of-a-withdrawal-was-ignored.md) | new | mended |
 | S1 | [An update installed a withdrawn release beside a seeder that knew](the-last-look-asked-no-seeder.md) | new | mended |
 | S1 | [An update that had failed just before its first change later installed a withdrawn release](an-untouched-game-counted-as-begun.md) | new | mended |
 | S1 | [An update that had nothing left to fetch installed a withdrawn release](an-update-with-nothing-to-fetch-asked-nobody.md) | new | mended |
 | S1 | [An update that went on from its kept manifest missed the withdrawal beside it](a-kept-manifest-forgot-where-it-was-found.md) | new | mended |
+| S1 | [An update threw away what `--fetch-only` had fetched to mend rot](an-update-throws-away-what-fetch-only-got-for-rot.md) | new | mended |
 | S1 | [An update's last look did not ask the mirrors that it had just heard of](the-last-look-did-not-follow-mirrors.md) | new | mended |
 | S1 | [An upgraded seeder served a release that it knew to be withdrawn](an-upgrade-forgot-a-seeders-withdrawal.md) | new | mended |
 | S1 | [An upgraded seeder served a withdrawn release that it had under `--also`](an-upgrade-forgot-a-second-releases-withdrawal.md) | new | mended |
+| S1 | [Another game that was made with a base replaces the first](another-game-with-a-base-replaces-the-first.md) | new | mended |
+| S1 | [Another spelling of a channel deletes the live release](another-spelling-of-a-channel-deletes-the-live-release.md) | new | mended |
+| S1 | [Another studio's game with the same file names replaces the first](another-game-with-the-same-names-replaces-the-first.md) | new | mended |
 | S1 | [Another user's file became the output, and another user's folder was stranded by a repair](another-users-partial-became-the-output.md) | new | mended |
+| S1 | [Blank `parts` deleted every part, through the library](blank-parts-delete-every-part-through-the-library.md) | new | mended |
 | S1 | [Failed reads cut off a journal of proofs, or let a rotten key replace its spare](read-errors-spoiled-a-state-folder.md) | new | mended |
 | S1 | [In Node, a `publisher` that was inherited or a getter was silently no pin](node-dropped-an-inherited-pin.md) | new | mended |
+| S1 | [Keys without their manifest drop the kept files and the parts](keys-without-public-silently-drop-keep-and-parts.md) | new | mended |
 | S1 | [No command said to tell a mirror that had been removed](a-removed-mirror-was-not-told.md) | new | mended |
 | S1 | [On Windows, `get` said "saved" of an output that it had not flushed](windows-said-saved-without-a-flush.md) | W8 | mended |
 | S1 | [On Windows, `get` took a newer build with the same round time for rot](windows-took-a-newer-build-for-rot.md) | W7 | mended |
@@ -144,42 +269,76 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [On Windows, a folder or a download of another user passed for our own](windows-compared-no-owners.md) | new | mended |
 | S1 | [On Windows, a pak was rewritten under a game that had mapped it](windows-update-rewrote-a-mapped-pak.md) | W5 | mended |
 | S1 | [On macOS, `update` never noticed a program that had a file open](macos-update-saw-no-running-game.md) | K19b | mended |
+| S1 | [One bad read ends a remembered withdrawal](one-bad-read-ends-a-remembered-withdrawal.md) | new | mended |
 | S1 | [One dead address in an origin's name hid a withdrawal from an update](a-dead-address-hid-a-withdrawal.md) | new | mended |
 | S1 | [One error from a mirror passed for there being no withdrawal](a-mirrors-error-passed-for-no-withdrawal.md) | new | mended |
 | S1 | [One failed `stat` made `update` overwrite a mod, and exit with 0](update-took-an-error-for-absence.md) | F4 | mended |
 | S1 | [One flipped bit in an origin's state folder undid a withdrawal](rot-undid-a-kept-withdrawal.md) | new | mended |
+| S1 | [One game's handover signs for every game](one-games-handover-signs-for-every-game.md) | new | mended |
+| S1 | [One mod made a save pass for an old version's file](a-save-at-a-once-shipped-path-is-moved.md) | B65 | mended |
 | S1 | [One read error at a start deleted an origin's only proof](a-read-error-deleted-a-proof.md) | J1 | mended |
 | S1 | [Putting back a staged pak overwrote a file that the player had just put there](putting-back-a-pak-overwrote-a-file.md) | F8 | mended |
+| S1 | [Running `withdraw` again, as advised, withdraws the good release](withdraw-run-again-withdraws-the-good-release.md) | new | mended |
+| S1 | [Saves stayed behind if a folder was there under both spellings](saves-stay-behind-if-both-spellings-are-there.md) | B77 | mended |
 | S1 | [Secret keys could end up in what is published](secret-keys-were-published.md) | O9 | mended |
+| S1 | [Settings that are a link in the build are not kept](a-kept-link-is-set-aside.md) | new | mended |
 | S1 | [Strangers' forged statements hid a withdrawal from players](strangers-hid-a-withdrawal.md) | new | mended |
+| S1 | [The dashboard is fine while the origin says no yes](the-dashboard-is-fine-while-the-origin-says-no-yes.md) | new | mended |
+| S1 | [The folder that `release` wrote goes on saying yes](the-folder-that-release-wrote-goes-on-saying-yes.md) | B62 | mended |
 | S1 | [The last look did not look beside a manifest that is a file](the-last-look-skipped-a-manifests-file.md) | new | mended |
+| S1 | [The printed uploads replace the live release's statement](the-printed-uploads-replace-the-live-releases-statement.md) | new | mended |
 | S1 | [The record of a download vouched for whatever later took its name](a-stale-record-vouched-for-another-file.md) | new | mended |
+| S1 | [The rollback of a large update is refused as another game](a-rollback-of-a-large-update-is-refused-as-another-game.md) | new | mended |
 | S1 | [Two `amend`s at once both succeeded, and one was lost](two-amendments-at-once-lost-one.md) | new | mended |
+| S1 | [Two damaged copies of a note turned into defaults](two-damaged-copies-of-a-note-became-defaults.md) | new | mended |
 | S1 | [Two overlapping `publish` or `release` commands overwrote each other's secret keys](overlapping-commands-overwrote-keys.md) | F11 | mended |
+| S1 | [Unlocking a copy silently unlocks the public folder](unlocking-a-copy-silently-unlocks-the-public-folder.md) | new | mended |
 | S1 | [With no record, a file that changed before it was dropped stays in the game](a-file-that-changed-before-it-was-dropped-stays.md) | new | mended |
 | S1 | [With the manifest as a URL, statements overwrote each other and were never read](statements-for-urls-shared-a-file.md) | new | mended |
+| S1 | [`--fetch-only` missed what a later part needed](fetch-only-misses-what-a-later-part-needs.md) | new | mended |
+| S1 | [`--follow` forgets what its state folder knows](follow-forgets-what-its-state-folder-knows.md) | new | mended |
+| S1 | [`--force` passes a mistake that was never shown](force-passes-a-mistake-that-was-never-shown.md) | new | mended |
+| S1 | [`--handovers-from` erases a handover](handovers-from-erases-a-handover.md) | new | mended |
+| S1 | [`--previous-key` is ignored, with exit 0](previous-key-is-ignored-with-exit-0.md) | new | mended |
+| S1 | [`--repair` calls a sound large copy damaged](repair-calls-a-sound-large-copy-damaged.md) | new | mended |
 | S1 | [`--repair` changed a backup that was a hard link to the patch](a-repair-changed-a-hard-linked-backup.md) | new | mended |
 | S1 | [`amend` undid an amendment that only a silent origin held](amend-took-one-origins-word-for-all.md) | new | mended |
 | S1 | [`amend` undid an earlier amendment that it had failed to learn of](amend-built-on-a-stale-list.md) | O12 | mended |
+| S1 | [`cancel` deleted a finished pre-load, and ended with 0](cancel-deletes-a-finished-pre-load-and-exits-with-0.md) | new | mended |
 | S1 | [`get --repair` left a wrong executable bit, or set one through a hard link](a-stale-executable-bit-stayed.md) | new | mended |
 | S1 | [`get` and `update` said "saved" of a folder of many files that a FUSE disk had not synced](many-files-were-not-synced-on-fuse.md) | new | mended |
 | S1 | [`get` overwrote a file through a link that took a folder's place during the download](get-followed-a-link-that-came-mid-run.md) | new | mended |
 | S1 | [`get` said `saved`, and a power cut then took an executable bit](an-executable-bit-was-set-after-the-sync.md) | new | mended |
 | S1 | [`installed` called a game ready that an update had found to be gone](a-game-that-was-gone-was-called-ready.md) | new | mended |
+| S1 | [`installed` said ready after `verify` had found damage](installed-says-ready-after-verify-found-damage.md) | B73 | mended |
+| S1 | [`no-cache` kept a player from getting past a cache](no-cache-keeps-a-player-from-getting-past-a-cache.md) | new | mended |
+| S1 | [`promote` makes a release live with a damaged object](promote-keeps-a-damaged-object.md) | B71 | mended |
+| S1 | [`promote` publishes a private channel's password](promote-publishes-a-private-channels-password.md) | new | mended |
 | S1 | [`publish` signed a mix of two versions](publish-signed-a-mix.md) | new | mended |
 | S1 | [`release` overwrote the payloads of an earlier release](release-overwrote-earlier-payloads.md) | new | mended |
 | S1 | [`release` signed a file cut short if it grew meanwhile](release-signed-a-growing-file.md) | F9 | mended |
+| S1 | [`unlock` gives out the key of a release whose withdrawal was confirmed](unlock-gives-out-the-key-of-a-confirmed-withdrawal.md) | new | mended |
+| S1 | [`unlock` takes an origin's silence for no withdrawal](unlock-gives-out-a-withdrawn-releases-key.md) | B78 | mended |
 | S1 | [`update --linger` forgot a withdrawal that it had just been told of](a-lingering-update-forgot-a-withdrawal.md) | new | mended |
 | S1 | [`update` believed the times of files that it had hashed before the download](update-believed-times-after-the-download.md) | F12, W3 | mended |
 | S1 | [`update` changed a mode through a hard link](a-mode-was-changed-through-a-hard-link.md) | new | mended |
 | S1 | [`update` exited with 0 without syncing the files that it had not written](update-did-not-sync-unchanged-files.md) | F3 | mended |
 | S1 | [`update` forgot a withdrawal that it had found beside the manifest](update-forgot-a-withdrawal-from-a-file.md) | new | mended |
 | S1 | [`update` lost a write that came between its check and its rename](update-lost-a-write-before-its-rename.md) | K4, W4 | mended |
+| S1 | [`verify` forgets a withdrawal that the install knows](verify-forgets-a-withdrawal-that-the-install-knows.md) | new | mended |
 | S1 | [`withdraw` moved another release's withdrawal away](withdraw-moved-another-releases-withdrawal-away.md) | new | mended |
+| S1 | [`withdraw` skips a public folder that has no statement](withdraw-skips-an-earlier-formats-public-folder.md) | new | mended |
+| S1 | [`withdraw` succeeds though the web folder was not written](withdraw-succeeds-though-the-web-folder-was-not-written.md) | new | mended |
 | S2 | [1,100 tickets could keep an isolated peer from its only way in](guest-queue-shuts-out.md) | K12 | mended |
+| S2 | [A Rust launcher gets no yes behind a redirect](rust-gets-no-yes-behind-a-redirect.md) | new | mended |
+| S2 | [A URL's token showed on the dashboard and in logs](a-urls-token-shows-on-the-dashboard-and-in-logs.md) | new | mended |
+| S2 | [A `cancel` after a `stop` said that it had deleted the download](cancel-after-stop-says-deleted.md) | new | mended |
+| S2 | [A bad sector in a shared object is never repaired](a-bad-sector-in-a-shared-object-is-never-repaired.md) | new | mended |
 | S2 | [A bad sector or a damaged identity ended every run](rot-needed-a-manual-step.md) | F14 | mended |
 | S2 | [A call through an origin's relay ended the player's link by TCP to that origin](a-relayed-call-ended-a-link-by-tcp.md) | new | mended |
+| S2 | [A caller aims a player's probes at any IPv6 address](a-caller-aims-probes-at-any-ipv6-address.md) | new | mended |
 | S2 | [A caller with no ticket could stop a peer from dialling anyone but origins](stranger-says-full.md) | L4 | mended |
+| S2 | [A channel on an absent share stranded a half updated game](an-absent-share-strands-a-half-updated-game.md) | new | mended |
 | S2 | [A colluder could keep a witness from every holder, by giving a forwarder the case first](a-planted-case-swallowed-the-true-one.md) | J9 | mended |
 | S2 | [A damaged amendment's file stopped `withdraw`](a-damaged-amendment-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A damaged statement in a read-only folder stopped a withdrawal](a-damaged-file-in-a-read-only-folder-stopped-a-withdrawal.md) | new | mended |
@@ -187,23 +346,30 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A deadline left no time to sync many files](a-deadline-left-no-time-for-syncs.md) | new | mended |
 | S2 | [A deadline left no time to sync many folders](a-deadline-left-no-time-to-sync-folders.md) | new | mended |
 | S2 | [A file named `public` beside the publisher's key stopped `withdraw`](a-file-named-public-stopped-a-withdrawal.md) | new | mended |
+| S2 | [A fix cannot be fetched after a rollback](a-fix-after-a-rollback-cannot-be-fetched.md) | new | mended |
 | S2 | [A folder did not finish from a mirror that limits connections](a-folder-passed-a-mirrors-connection-limit.md) | new | mended |
 | S2 | [A folder of small files did not finish from a mirror that failed now and then](small-files-did-not-come-from-a-mirror.md) | new | mended |
 | S2 | [A folder on another disk, or a link on exFAT, left the game half updated on every run](commit-that-could-never-end.md) | F13 | mended |
 | S2 | [A folder's download that was replaced by a copy was fetched over and over](a-copied-partial-was-fetched-for-ever.md) | new | mended |
 | S2 | [A forged source address took over a new link](a-forged-address-took-over-a-link.md) | T3 | mended |
 | S2 | [A full or read-only folder kept `withdraw` from telling anybody](a-full-disk-stopped-a-withdrawal.md) | new | mended |
+| S2 | [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) | B9 | mended |
 | S2 | [A game that was started while its update was paused was updated all the same](a-game-started-during-a-pause-was-not-seen.md) | new | mended |
 | S2 | [A generation was refetched while a mirror's copy of it was being written](refetch-during-an-import.md) | J6, L7 | mended |
+| S2 | [A half fetched hotfix destroyed what a half updated game needed](a-hotfix-destroys-what-a-half-updated-game-needs.md) | new | mended |
 | S2 | [A half updated game could not be finished without the server of its manifest](a-rewrite-needed-its-manifests-server.md) | new | mended |
+| S2 | [A handover keeps a serial that is used up](a-handover-keeps-a-used-up-serial.md) | new | mended |
 | S2 | [A holder's answer came just after a round of inquiries, and cost an interval](a-holders-late-answer-was-ignored.md) | new | mended |
 | S2 | [A hostile relay made a player keep memory without limit](a-relay-filled-its-client.md) | T7 | mended |
+| S2 | [A kill in the repair of a shared object is not resumed](a-kill-in-the-repair-of-a-shared-object-is-not-resumed.md) | new | mended |
 | S2 | [A large server that was killed in a repair took its other rot for an edit](unfound-rot-stopped-a-killed-server.md) | new | mended |
 | S2 | [A lawful answer from the router aborted a player that maps a port](a-pcp-option-aborted-a-player.md) | A3 | mended |
+| S2 | [A lost delta stalled an update although the whole build was there](a-lost-delta-stalls-an-update-beside-the-whole-build.md) | new | mended |
 | S2 | [A mirror that was slow on each connection was never given a second](a-slow-mirror-kept-one-connection.md) | new | mended |
 | S2 | [A mistyped move that was corrected hid where the origin still was](a-corrected-typo-hid-where-an-origin-still-was.md) | new | mended |
 | S2 | [A mistyped origin address was signed, and then nothing could start](a-mistyped-address-was-signed.md) | O4 | mended |
 | S2 | [A neighbour that called itself a seeder aborted whoever dialled it](a-false-seeder-aborted-its-players.md) | T2 | mended |
+| S2 | [A new token in the URL stranded a half updated game](a-new-token-strands-a-half-updated-game.md) | new | mended |
 | S2 | [A newcomer to an open patch got nothing from a seeder while no origin was in reach](a-newcomer-to-an-open-patch-needs-an-origin.md) | new | mended |
 | S2 | [A pak that outgrew the limit on a file left the game unplayable for good](a-pak-that-could-not-grow-was-never-put-back.md) | new | mended |
 | S2 | [A pak was rewritten under a game that had it open through another mount](update-missed-a-game-in-a-sandbox.md) | F17 | mended |
@@ -213,31 +379,45 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A peer ignored the offer of a proof that it had asked for, and then let the culprit back in](an-offered-proof-was-ignored.md) | J10, K7 | mended |
 | S2 | [A peer said `suspended`, lost power, and then served that culprit](suspended-was-said-before-the-sync.md) | new | mended |
 | S2 | [A peer with eight stranded guests called no further contact](stranded-contacts-beyond-eight-were-never-called.md) | new | mended |
+| S2 | [A plan that just fitted filled the disk for good](a-plan-that-just-fits-fills-the-disk-for-good.md) | new | mended |
 | S2 | [A player never dialled a seeder's new address](a-moved-seeder-was-never-dialled.md) | new | mended |
 | S2 | [A player tried only one address of an origin's name, and could wait for ever beside a live origin](only-one-address-of-an-origin-was-tried.md) | new | mended |
+| S2 | [A player tries only four seeders of its list](a-player-tries-only-four-seeders-of-its-list.md) | new | mended |
 | S2 | [A player whose disk was slower than its line expelled a polluter late](a-slow-disk-delayed-verdicts.md) | new | mended |
 | S2 | [A player whose estimate of its downlink had collapsed could stay at a few kB a second](a-downlink-stayed-at-its-floor.md) | new | mended |
 | S2 | [A player whose events were not read ignored `stop` and never exited](unread-events-made-a-player-deaf.md) | O5 | mended |
 | S2 | [A player whose network passed only some UDP never tried TCP](partial-udp-stranded-a-player.md) | T10, K10 | mended |
 | S2 | [A player whose upload budget was spent exited with bad blocks unjudged](a-witness-with-no-budget-left-at-once.md) | new | mended |
+| S2 | [A player without UDP cannot use a seeder in a cloud](a-player-without-udp-cannot-use-a-cloud-seeder.md) | new | mended |
+| S2 | [A player without UDP never links over a long round trip](tcp-never-links-over-a-long-round-trip.md) | new | mended |
 | S2 | [A polluter went free if the player that had its bad block was restarted](a-restart-freed-a-polluter.md) | new | mended |
 | S2 | [A polluter went free if the seeder that had its bad block was restarted](a-fetching-seeder-forgot-its-polluter.md) | new | mended |
 | S2 | [A power cut during a seeder's repair left it needing `--repair`](a-power-cut-emptied-a-repairs-record.md) | new | mended |
 | S2 | [A power cut lost one pak while the next was tried for a mapping](a-power-cut-lost-the-first-of-two-paks.md) | new | mended |
+| S2 | [A pre-load left no room to install it](a-pre-load-leaves-no-room-to-install-it.md) | new | mended |
 | S2 | [A proof that came late was fetched by every player, from the same busy origin](one-late-proof-was-fetched-by-everyone.md) | new | mended |
+| S2 | [A proof was asked of everyone but the neighbour that had told of it](a-proof-was-asked-of-all-but-the-informant.md) | B91 | mended |
 | S2 | [A public player's refusal kept a caller from a seeder's relay](a-players-refusal-outran-a-seeders-relay.md) | new | mended |
 | S2 | [A redirect lost the login for the proxy](a-redirect-lost-the-proxys-login.md) | new | mended |
 | S2 | [A relay noted every pair of clients that had exchanged a datagram](a-relay-noted-every-pair.md) | new | mended |
 | S2 | [A release under `--also` ran on a closed port](also-went-deaf.md) | new | mended |
+| S2 | [A remembered withdrawal keeps the port](a-remembered-withdrawal-keeps-the-port.md) | new | mended |
 | S2 | [A repair took the game away and then had no room to copy a whole file](a-whole-copy-took-a-repairs-room.md) | new | mended |
+| S2 | [A rewrite in place began on bytes that nobody had read](a-rewrite-begins-on-a-source-that-nobody-read.md) | new | mended |
 | S2 | [A rewrite in place began without the room to finish](a-rewrite-began-without-room-to-finish.md) | new | mended |
 | S2 | [A rewrite in place of a pak with holes filled the disk](a-pak-with-holes-filled-the-disk.md) | new | mended |
+| S2 | [A rollback goes back to a moved origin's old address](a-rollback-goes-back-to-a-moved-origins-old-address.md) | new | mended |
 | S2 | [A rotten origin took so long to mend itself that polluters went unnoticed](rotten-origin-mends-slowly.md) | C5 | mended |
+| S2 | [A rotten proof let its culprit in at once](a-rotten-proof-lets-a-culprit-in-at-once.md) | new | mended |
 | S2 | [A running player never looked beside its manifest again](a-running-player-never-looked-beside-its-manifest.md) | new | mended |
 | S2 | [A running server read the amendment beside its manifest, and threw it away](a-running-server-ignored-an-amendment-beside-it.md) | new | mended |
+| S2 | [A second site locks players out of the first](a-second-site-locks-players-out-of-the-first.md) | new | mended |
+| S2 | [A seeder diverts a player's calls at the origin](a-seeder-diverts-a-players-calls-at-the-origin.md) | new | mended |
 | S2 | [A seeder that was started as `withdraw` advised did not tell a moved origin](a-seeder-that-was-started-as-advised-missed-a-moved-origin.md) | new | mended |
 | S2 | [A seeder whose file has holes ended over rot on a full disk](a-source-with-holes-ended-on-a-full-disk.md) | new | mended |
 | S2 | [A server would not start without a withdrawn release's payloads](a-withdrawn-release-needed-its-payloads.md) | new | mended |
+| S2 | [A short id could shut out an honest peer](a-short-id-could-shut-out-an-honest-peer.md) | B86 | mended |
+| S2 | [A slow clock renews a channel into the past](a-slow-clock-renews-a-channel-into-the-past.md) | new | mended |
 | S2 | [A slow uplink kept its router's queue full, so evidence took seconds to cross it](a-slow-uplink-never-saw-its-queue.md) | H3 | mended |
 | S2 | [A socket that was once full ended the signals for good](a-full-socket-ended-the-signals.md) | T5 | mended |
 | S2 | [A source that mended scattered rot was banned by all its neighbours](rot-got-a-source-banned.md) | new | mended |
@@ -250,8 +430,10 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A stranger's statements of empty strings filled an origin's memory](empty-strings-filled-an-origin.md) | new | mended |
 | S2 | [A stranger's unfinished messages filled a source](unfinished-messages-filled-a-relay.md) | A2 | mended |
 | S2 | [A suspect with no hops left could be sent again without end](a-suspect-with-no-hops-was-free.md) | J8 | mended |
+| S2 | [A suspension was forgotten if the disk was full from the first start](a-suspension-is-forgotten-if-the-disk-was-full.md) | B106 | mended |
 | S2 | [A withdrawal erased the amended addresses](a-withdrawal-erased-the-addresses.md) | O6 | mended |
 | S2 | [A withdrawal on the web took the addresses of moved and added origins with it](a-withdrawal-on-the-web-lost-the-addresses.md) | new | mended |
+| S2 | [A withdrawn hotfix stranded a half updated game](a-withdrawn-hotfix-strands-a-half-updated-game.md) | new | mended |
 | S2 | [A witness threw away every accusation but the last 32](a-witness-dropped-accusations.md) | J2 | mended |
 | S2 | [A witness waited two intervals for an origin that could not answer](a-witness-waited-for-a-deaf-origin.md) | new | mended |
 | S2 | [A wrong origin refused a whole swarm that reached it through one peer](a-swarm-behind-one-neighbour-of-a-wrong-origin.md) | new | mended |
@@ -260,12 +442,18 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [After a pause a rewrite in place began unchecked, and with its stage gone could never end](a-rewrite-began-on-what-was-seen-before-a-pause.md) | new | mended |
 | S2 | [After a run with read errors, a half updated game could not be finished while its URL was down](read-errors-left-a-mixed-game-without-its-manifest.md) | new | mended |
 | S2 | [After one stall, a busy origin never again made a tag page in time](origin-never-catches-up-with-tags.md) | L1 | mended |
+| S2 | [An added origin never starts after one failure](an-added-origin-never-starts-after-one-failure.md) | new | mended |
 | S2 | [An earlier statement that could not be read stopped `withdraw`](an-unreadable-statement-stopped-a-withdrawal.md) | new | mended |
 | S2 | [An empty file on a mirror stopped an update whose neighbour was behind a NAT](a-mirror-stopped-an-update-behind-a-nat.md) | new | mended |
 | S2 | [An empty file on a mirror stops a later run of an update whose neighbour is behind a NAT](a-mirror-stops-a-later-run-behind-a-nat.md) | new | mended |
 | S2 | [An origin or a seeder that found rot while its disk was full ended, and could not start again](source-that-found-rot-on-a-full-disk-ended.md) | new | mended |
+| S2 | [An origin that starts to follow forgets its culprits](an-origin-that-starts-to-follow-forgets-its-culprits.md) | new | mended |
 | S2 | [An origin with `--also` went back to the port of a withdrawn release](also-listened-on-a-withdrawn-releases-port.md) | new | mended |
+| S2 | [An origin's full disk stopped updates from the mirror](an-origins-full-disk-stops-updates-from-the-mirror.md) | new | mended |
+| S2 | [An unlock by the manifest is lost with the origin's disk](an-unlock-by-the-manifest-is-lost-with-the-origins-disk.md) | B109 | mended |
 | S2 | [An unsigned manifest or statement made a pinned player take 1.6 GB](unsigned-bytes-filled-memory.md) | O8 | mended |
+| S2 | [An update left with the only proof against a polluter](an-update-leaves-with-the-only-proof.md) | new | mended |
+| S2 | [An update left without judging a bad block](an-update-leaves-without-judging-a-bad-block.md) | B96 | mended |
 | S2 | [An upgraded seeder did not go on with a repair](an-upgrade-ended-a-killed-repair.md) | new | mended |
 | S2 | [Any device in the home could hang a player that maps a port](a-device-hung-a-player.md) | A5 | mended |
 | S2 | [Any device in the home could make a player that maps a port take all memory](a-device-filled-a-player.md) | A4 | mended |
@@ -273,12 +461,15 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Beside three origins that could not hear it, a witness asked no seeder](a-third-origin-kept-audits-from-the-seeders.md) | new | mended |
 | S2 | [Blocks that took over five seconds each were all thrown away, and slower senders were banned](slow-blocks-thrown-away.md) | L5 | mended |
 | S2 | [Callers could push out the honest holder before its turn, again and again](callers-push-out-a-waiting-holder.md) | new | mended |
+| S2 | [Dials to dead addresses filled a slow uplink](dead-dials-filled-a-slow-uplink.md) | new | mended |
+| S2 | [Earlier dials held up the search for a route](calm-dials-held-up-the-search-for-a-route.md) | B90 | mended |
 | S2 | [Eight colluders can hold the places for calls to stranded peers](colluders-hold-the-places-for-the-stranded.md) | new | mended |
 | S2 | [Four obstacles were met only in the middle of a commit](four-obstacles-stopped-a-commit-halfway.md) | new | mended |
 | S2 | [Hostile children could keep tag pages from a seeder's other children](children-keep-pages-from-each-other.md) | K6 | mended |
 | S2 | [In Node, an option of the wrong type could crash the launcher or name another file](node-passed-anything-as-a-string.md) | new | mended |
 | S2 | [Large clusters, or too few inodes, stopped a commit halfway](large-clusters-and-few-inodes-stopped-a-commit.md) | new | mended |
 | S2 | [Liars could push an isolated peer out of its place as soon as it had got one](a-guest-was-pushed-out-at-once.md) | new | mended |
+| S2 | [Links of dropped releases fill an origin for good](links-of-dropped-releases-fill-an-origin-for-good.md) | new | mended |
 | S2 | [Neighbours that invented culprits could take a source past its stated memory](invented-names-filled-a-source.md) | new | mended |
 | S2 | [Neighbours that made a downlink seem full could sit on its requests for ever](false-full-downlink-stops-timeouts.md) | new | mended |
 | S2 | [Neighbours that passed for slow could have the only honest holder banned before each of its blocks](sitters-got-a-slow-holder-banned.md) | new | mended |
@@ -296,22 +487,32 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [One failed `open` spoiled a rewrite in place, which then needed the network](one-error-spoiled-a-rewrite.md) | F15 | mended |
 | S2 | [One failed bind ended UDP for good](a-failed-bind-ended-udp.md) | T4 | mended |
 | S2 | [One failed sync made a seeder call its own file the wrong one](a-failed-sync-of-a-claim-ended-a-source.md) | new | mended |
+| S2 | [One key passes the relay's limit many times over](one-key-passes-the-relays-limit-many-times-over.md) | new | mended |
 | S2 | [One line of HTTP from a stranger aborted any origin or seeder](one-request-aborted-a-source.md) | T1 | mended |
 | S2 | [One neighbour could make players fetch every proof, ahead of those that they owed](one-request-fetched-every-proof.md) | J5 | mended |
 | S2 | [One neighbour's audits could make a player ban an honest holder](audits-got-a-holder-banned.md) | new | mended |
 | S2 | [One read-only file made `get` fail, and after rot the game's folder stayed away](a-read-only-file-stopped-get.md) | W11 | mended |
+| S2 | [One release's repair ends another](one-releases-repair-ends-another.md) | new | mended |
+| S2 | [One release's repair looks like an edit to another](one-releases-repair-looks-like-an-edit-to-another.md) | new | mended |
 | S2 | [One ticket that called again and again filled a source's queue of mixes without limit](calling-again-queues-mixes.md) | L3 | mended |
 | S2 | [One unreadable file in a state folder stopped every start](a-bad-sector-in-a-state-folder-stopped-every-start.md) | new | mended |
 | S2 | [Only a run for the same release found out that an update had changed nothing](only-the-same-release-took-a-record-back.md) | new | mended |
 | S2 | [Players on a site whose border dropped only QUIC never tried a seeder by TCP](a-site-that-drops-quic-never-tried-a-seeder.md) | new | mended |
 | S2 | [Players who could reach each other by UDP, but not the origin, never tried TCP](one-udp-link-kept-a-player-from-tcp.md) | new | mended |
 | S2 | [Playing during the download made a rewrite in place depend on the network](playing-during-the-download-stranded-a-rewrite.md) | new | mended |
+| S2 | [Repairing a shared object ends the other release](repairing-a-shared-object-ends-the-other-release.md) | new | mended |
 | S2 | [Right clocks were refused for good beside a wrong origin and a crowd that was wrong in another way](a-third-time-was-refused.md) | new | mended |
 | S2 | [Rot at a lingering player stranded everyone behind it for good](rot-at-a-lingering-player.md) | K11 | mended |
+| S2 | [Rot in a base keeps the hotfix's server from starting](rot-in-a-base-keeps-the-hotfixs-server-from-starting.md) | new | mended |
+| S2 | [Rot in a large folder freezes an origin](rot-in-a-large-folder-freezes-an-origin.md) | new | mended |
+| S2 | [Rot in a linked object ends its server](rot-in-a-linked-object-ends-its-server.md) | new | mended |
+| S2 | [Silent name servers use up a player's open files](silent-name-servers-use-up-a-players-open-files.md) | new | mended |
 | S2 | [Some stress launches expelled late, for causes that had not been traced](some-stress-launches-expel-late.md) | new | mended |
 | S2 | [Strangers who read slowly filled a source's memory through its relay](slow-readers-filled-a-relay.md) | T6 | mended |
 | S2 | [Strangers' forged statements kept an origin from serving](forged-statements-stopped-an-origin.md) | new | mended |
 | S2 | [Strangers' forged statements made a seeder expel polluters late](strangers-delayed-a-seeders-expulsions.md) | new | mended |
+| S2 | [Terminating a Node worker aborted the whole launcher](terminating-a-worker-aborts-the-node-launcher.md) | new | mended |
+| S2 | [The library said `DOWNLOADING` of a game that was being rewritten](the-library-says-downloading-while-it-rewrites.md) | new | mended |
 | S2 | [The pin remembered a release that was never installed](a-pin-kept-a-release-that-was-taken-back.md) | new | mended |
 | S2 | [Two copies of one game closed each other's links, and crawled](copies-of-a-game-closed-each-others-links.md) | new | mended |
 | S2 | [Two failed reads in a row spoiled a rewrite in place](a-passing-read-error-spoiled-a-rewrite.md) | new | mended |
@@ -326,13 +527,21 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [With every release withdrawn, an origin went back to its old port](all-withdrawn-went-back-to-the-old-port.md) | new | mended |
 | S2 | [With little room, an update of many files was silent and deaf for minutes](many-paks-were-taken-in-silence.md) | new | mended |
 | S2 | [With no keys, two polluters could keep a failed generation to themselves for ever](polluters-take-turns-at-a-refetch.md) | J3, L6 | mended |
+| S2 | [`cancel` said that it had deleted a pre-load that it kept](cancel-says-deleted-and-keeps-the-pre-load.md) | new | mended |
 | S2 | [`get --repair` took a game apart for a patch that was withdrawn](a-repair-took-a-game-apart-for-a-withdrawn-patch.md) | new | mended |
 | S2 | [`get` took the player's link for rot, and deleted it](get-took-a-link-for-rot.md) | F18 | mended |
+| S2 | [`status` offers a release that `update` refuses](status-offers-a-release-that-update-refuses.md) | new | mended |
+| S2 | [`unlock` succeeds though the web folder was not written](unlock-succeeds-though-the-web-folder-was-not-written.md) | new | mended |
 | S2 | [`withdraw` did not call an origin that had not moved yet](withdraw-missed-an-origin-that-had-not-moved-yet.md) | new | mended |
 | S3 | [A Node worker that was terminated left its job running](a-terminated-worker-kept-its-job.md) | new | mended |
 | S3 | [A cancel while the manifest was still being fetched deleted nothing](cancel-during-the-manifests-fetch.md) | new | mended |
+| S3 | [A changed setting spoiled a pre-load](a-changed-setting-spoils-a-pre-load.md) | new | mended |
+| S3 | [A channel behind signed links installed nothing](a-channel-behind-signed-links-installs-nothing.md) | new | mended |
+| S3 | [A channel that was never read stops all deleting](a-channel-that-was-never-read-stops-all-deleting.md) | new | mended |
+| S3 | [A check of the live game deleted an early download](a-check-of-the-live-game-deletes-an-early-download.md) | new | mended |
 | S3 | [A connection that drained with no reason given would have aborted the peer](a-drained-connection-might-abort.md) | new | mended |
 | S3 | [A culprit that had been let in again got two more intervals when it injected again](a-culprit-let-in-again-was-convicted-late.md) | J14 | mended |
+| S3 | [A damaged copy of a channel is not mended](a-damaged-copy-of-a-channel-is-not-mended.md) | new | mended |
 | S3 | [A dial that failed on a lossy path sent hundreds of full packets](a-failed-dial-sent-a-storm.md) | H6 | mended |
 | S3 | [A download by TCP passed `--up-mbit` with its acknowledgements](a-download-by-tcp-passed-the-limit.md) | new | mended |
 | S3 | [A download of which nothing can be read is not fetched again](a-wholly-unreadable-download-is-not-fetched-again.md) | new | mended |
@@ -340,18 +549,28 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A false seeder could leave a peer with any number of connections to relays](a-false-seeder-left-connections-behind.md) | new | mended |
 | S3 | [A fault test needed the MAC to win a race](a-fault-test-needed-the-mac-to-win-a-race.md) | new | mended |
 | S3 | [A few neighbours could take all the room for requests, and sit on it](hogs-take-the-room-for-requests.md) | L9 | mended |
+| S3 | [A file that was stored in several zstd frames was cut](a-file-stored-in-several-zstd-frames-is-cut.md) | new | mended |
 | S3 | [A file with a plus in its name never came from a bucket](a-plus-in-a-name-missed-a-bucket.md) | new | mended |
 | S3 | [A folder that may be entered but not read left an update half done](an-unreadable-folder-left-an-update-half-done.md) | new | mended |
 | S3 | [A folder that was changed under the name of a download does not get its name back](a-changed-folder-did-not-get-its-name-back.md) | new | mended |
 | S3 | [A folder that was made again after a killed update stayed, or was in the way](a-remade-folder-was-not-surveyed.md) | new | mended |
 | S3 | [A folder's download failed under a low limit on open files](a-folder-took-every-descriptor.md) | new | mended |
+| S3 | [A following seeder runs without the list of seeders](a-following-seeder-runs-without-the-list-of-seeders.md) | new | mended |
+| S3 | [A following server ignores `pause` and `set_limits`](a-following-server-ignores-pause-and-set-limits.md) | new | mended |
+| S3 | [A game that saved ended its own install](a-game-that-saves-ends-its-own-install.md) | new | mended |
 | S3 | [A half updated game could not finish once its URL gave an older release](a-rolled-back-url-left-a-game-half-updated.md) | new | mended |
+| S3 | [A hotfix is refused for a sealed release's parts](a-hotfix-is-refused-for-a-later-releases-parts.md) | new | mended |
+| S3 | [A hotfix of the old game deleted a pre-load](a-hotfix-deletes-a-pre-load.md) | new | mended |
 | S3 | [A journal of culprits that one start could not read was never read again](unread-journal-of-culprits-was-never-read-again.md) | new | mended |
+| S3 | [A killed player leaves a port forwarded for good](a-killed-player-leaves-a-port-forwarded-for-good.md) | new | mended |
 | S3 | [A late reader was not told of every file that was set aside](set-aside-files-went-unreported.md) | new | mended |
+| S3 | [A later channel gets another renewal key](a-later-channel-gets-another-renewal-key.md) | new | mended |
+| S3 | [A later part took `playable` back](a-later-part-takes-playable-back.md) | new | mended |
 | S3 | [A lease of one second made a player flood its router and its origin](a-short-lease-made-a-flood.md) | A6 | mended |
 | S3 | [A missing key exited with 1, and a new seeder's `--repair` wanted its folder to exist](a-missing-key-gave-the-wrong-code.md) | O16 | mended |
 | S3 | [A mode that could not be set was found out only after a rewrite in place](a-mode-was-found-out-after-the-rewrite.md) | new | mended |
 | S3 | [A neighbour that flooded a link with packets of no frame could come straight back](a-frameless-flood-was-not-banned.md) | K19c | mended |
+| S3 | [A new seeder never serves an earlier release](a-new-seeder-never-serves-an-earlier-release.md) | new | mended |
 | S3 | [A password in a URL was printed in errors](passwords-in-urls-were-printed.md) | O16 | mended |
 | S3 | [A peer said `withdrawn` before that was on its disk](withdrawn-was-said-before-it-was-kept.md) | new | mended |
 | S3 | [A pipe in a proof's place hung an origin's web pages](a-pipe-hung-the-dashboard.md) | new | mended |
@@ -359,14 +578,25 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A player exited without confirming a withdrawal that it had kept](a-player-exited-without-a-receipt.md) | new | mended |
 | S3 | [A player said that UDP was blocked while its links by UDP were working](udp-was-blamed-for-a-lost-handshake.md) | new | mended |
 | S3 | [A player waited 22 s for its last two blocks, beside a seeder that was delivering](the-last-blocks-waited-out-backlogged-players.md) | new | mended |
+| S3 | [A player's new IPv6 address is never told](a-new-ipv6-address-is-never-told.md) | new | mended |
 | S3 | [A power cut could bring back the journal of a rewrite that had ended](finished-rewrite-came-back.md) | new | mended |
+| S3 | [A promotion fails every server's health check](a-promotion-fails-every-servers-health-check.md) | new | mended |
 | S3 | [A proof that rotted was not fetched again until a restart](a-rotten-proof-was-not-fetched-again.md) | J11 | mended |
 | S3 | [A proxy of an unknown kind was silently gone past](an-unknown-proxy-was-gone-past.md) | new | mended |
 | S3 | [A public player whose UDP was blocked later took a minute to try TCP](udp-lost-later-went-unnoticed.md) | H7 | mended |
+| S3 | [A read-only old release keeps the live one from starting](a-read-only-old-release-keeps-the-live-one-from-starting.md) | new | mended |
+| S3 | [A repair at full speed is called stalled](a-repair-at-full-speed-is-called-stalled.md) | new | mended |
+| S3 | [A replaced pre-load forgot its parts](a-replaced-pre-load-forgets-its-parts.md) | new | mended |
 | S3 | [A resumed download reported less than it had](a-resumed-download-seemed-to-start-again.md) | new | mended |
+| S3 | [A resumed update passed `--max-disk`](a-resumed-update-passes-max-disk.md) | new | mended |
 | S3 | [A right clock was refused until a wrong origin had come to doubt itself](a-newcomer-is-refused-for-a-moment.md) | new | mended |
+| S3 | [A right pattern needs `--force` for each new file](a-right-pattern-needs-force-every-week.md) | new | mended |
+| S3 | [A rollback forgot a new player's parts](a-rollback-forgets-a-new-players-parts.md) | new | mended |
+| S3 | [A rollback was refused for a player of a new part](a-rollback-is-refused-for-a-player-of-a-new-part.md) | new | mended |
 | S3 | [A rotating name server gave dials the same dead address again and again](a-rotating-name-server-gave-dials-a-dead-address.md) | new | mended |
 | S3 | [A second run deleted a whole download, and fetched the same change from another payload](a-rerun-gave-up-a-whole-download.md) | new | mended |
+| S3 | [A second upload stalled a limited player at the cache](a-second-upload-stalls-a-limited-player-at-the-cache.md) | new | mended |
+| S3 | [A seeder keeps the blocks of a dropped release for ever](a-seeder-keeps-the-blocks-of-a-dropped-release-for-ever.md) | new | mended |
 | S3 | [A seeder's key lay in the public folder if the manifest did not](a-seeders-key-lay-beside-the-payloads.md) | new | mended |
 | S3 | [A site that sends missing files to a plain-HTTP page stopped every run](an-error-page-by-plain-http-stopped-every-run.md) | new | mended |
 | S3 | [A source that was given any free port could find it taken on TCP](a-free-port-was-taken-on-tcp.md) | new | mended |
@@ -375,21 +605,33 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A stash that passed the limit on a file left the game without its paks](a-stash-that-could-not-be-made-kept-the-paks.md) | new | mended |
 | S3 | [A stopped peer's lock lived on in a child of the launcher](a-lock-outlived-its-peer.md) | C4 | mended |
 | S3 | [A stranger's flood of signals delayed every tunnel to a source that has `--up-mbit`](a-flood-of-signals-delayed-tunnels.md) | new | mended |
+| S3 | [A switch that a variable turned off counted as given](a-switch-of-0-counts-as-given.md) | new | mended |
+| S3 | [A terminated worker left its job running](a-terminated-worker-leaves-its-job-running.md) | new | mended |
 | S3 | [A test failed if it did not kill an origin in time](a-test-had-to-kill-an-origin-in-time.md) | new | mended |
 | S3 | [A test of fleets could miss its own start](a-fleet-test-missed-its-start.md) | new | mended |
 | S3 | [A thawed origin counted the votes of neighbours that had gone](a-thawed-origin-counts-old-votes.md) | K5 | mended |
 | S3 | [A thawed peer threw its stamps away, and asked for no new one](keys-voided-a-seal-and-none-followed.md) | new | mended |
 | S3 | [A web page could read the dashboard, and idle callers held up `/health`](the-dashboard-answered-any-name.md) | O16 | mended |
+| S3 | [A whole build is refused because of an old `--from`](an-old-from-is-taken-for-a-folder-of-changed-files.md) | new | mended |
 | S3 | [A withdrawal left a rotten output under the name of a download](a-withdrawal-left-a-rotten-output-renamed.md) | new | mended |
 | S3 | [A withdrawn first release hid another's end from `/health`](a-withdrawn-release-hid-anothers-end.md) | new | mended |
 | S3 | [A withdrawn origin went on counting neighbours that had gone](a-withdrawn-origins-metrics-froze.md) | new | mended |
+| S3 | [A withdrawn release's download blocked the rollback](a-withdrawn-download-blocks-the-rollback.md) | new | mended |
+| S3 | [A withdrawn release's download stayed for a month](a-withdrawn-download-stays.md) | new | mended |
+| S3 | [A wrong beta fails every server's health](a-wrong-beta-fails-every-servers-health.md) | new | mended |
+| S3 | [A wrong clock deleted a pre-load](a-wrong-clock-deletes-a-pre-load.md) | new | mended |
 | S3 | [After a save on a full disk, later rot needed `--repair`](a-save-on-a-full-disk-was-never-noted.md) | new | mended |
 | S3 | [After a withdrawal, thousands of seeders would keep an origin busy with their calls](seeders-keep-calling-after-a-withdrawal.md) | new | mended |
+| S3 | [An `--exclude` with a space is refused for a clean build](an-idle-exclude-with-a-space-is-refused.md) | new | mended |
 | S3 | [An `update` exited without judging a block of another payload](an-update-left-a-spare-unjudged.md) | new | mended |
+| S3 | [An added origin sets off an alert for earlier releases](an-added-origin-sets-off-an-alert-for-earlier-releases.md) | new | mended |
+| S3 | [An early `unlock` does not end the deadline](an-early-unlock-does-not-end-the-deadline.md) | B111 | mended |
 | S3 | [An edit that blanked a file and kept its time left no trace](an-edit-of-zeros-was-not-set-aside.md) | new | mended |
 | S3 | [An empty `HTTP_PROXY` sent requests past the proxy in `http_proxy`](an-empty-variable-hid-a-proxy.md) | new | mended |
+| S3 | [An error showed a password that begins with digits](a-refused-url-shows-a-password-that-begins-with-digits.md) | B85 | mended |
 | S3 | [An event was dropped if its path was not Unicode](events-with-odd-paths-were-dropped.md) | new | mended |
 | S3 | [An expelled key kept a connection to a relay that it already had](an-expelled-key-kept-its-relay.md) | K19g | mended |
+| S3 | [An expired copy of the channel is not reported](an-expired-copy-of-the-channel-is-not-reported.md) | new | mended |
 | S3 | [An install forgot its pin, and another publisher's game could wipe it](install-forgot-its-pin.md) | F20, O16 | mended |
 | S3 | [An install with no record had its own empty folder refused as "in the way"](unrecorded-install-was-in-its-own-way.md) | F22 | mended |
 | S3 | [An origin at port 0 was signed](an-origin-could-have-port-zero.md) | new | mended |
@@ -398,17 +640,24 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An update said `saved` and then failed, and `saved` left bytes out](an-update-failed-after-saved.md) | new | mended |
 | S3 | [An update that was aimed at the wrong folder left its pin there](the-wrong-folder-got-a-pin.md) | new | mended |
 | S3 | [An update that was stopped while it asked about a withdrawal began to rewrite the game](a-stop-while-asking-began-a-rewrite.md) | new | mended |
+| S3 | [An update was silent while it waited for a ticket](an-update-is-silent-while-it-waits-for-a-ticket.md) | new | mended |
 | S3 | [An update's last look is sent on top of `--up-mbit`](a-last-look-is-sent-on-top-of-the-limit.md) | new | mended |
+| S3 | [Another release reset the budget for uploads](another-release-resets-the-upload-budget.md) | new | mended |
+| S3 | [Asking for the key voided a moved game's ticket](asking-for-the-key-voids-a-moved-games-ticket.md) | new | mended |
+| S3 | [Counters fall while an update runs](counters-fall-while-an-update-runs.md) | new | mended |
 | S3 | [Errors still showed a password with a space, or with a mark that divides a URL](odd-passwords-were-still-printed.md) | new | mended |
+| S3 | [Finishing a mix set files aside without a word](finishing-a-mix-sets-files-aside-unreported.md) | new | mended |
 | S3 | [Five sentences about options were false](options-did-not-work-as-documented.md) | O16 | mended |
 | S3 | [Friends that a caller named as stranded passed for our own choice](friends-named-as-stranded-passed-for-our-choice.md) | new | mended |
 | S3 | [Honest neighbours' departures made a player ask in turn, which slowed it beside a slow origin](honest-misses-started-turns.md) | new | mended |
+| S3 | [Idle launchers held up the example account service](idle-launchers-hold-up-the-account-service.md) | new | mended |
 | S3 | [Idle liars could cut an honest player's share of a source to a thousandth of a liar's](idle-liars-set-the-median.md) | L8 | mended |
 | S3 | [If an update's plan changed, what was fetched and not applied was fetched again](changed-plan-fetched-everything-again.md) | K19h | mended |
 | S3 | [If the disk was still full when `get` ended, later rot needed `--repair`](disk-that-stayed-full-left-the-save-unnoted.md) | new | mended |
 | S3 | [In Node, an undefined `publisher` meant no pin](node-took-undefined-for-no-pin.md) | O16 | mended |
 | S3 | [In a flood of throwaway proofs, honest peers banned each other](honest-peers-banned-each-other-in-a-flood-of-proofs.md) | new | mended |
 | S3 | [News of a stranded peer aimed dials at a third party, and nobody paid](news-of-the-stranded-aimed-at-a-former-address.md) | new | mended |
+| S3 | [No alert fires for an origin that lacks the release](no-alert-fires-for-an-origin-that-lacks-the-release.md) | new | mended |
 | S3 | [No event came while a manifest was fetched](a-slow-manifest-is-fetched-in-silence.md) | new | mended |
 | S3 | [Nothing could stop a job that was fetching its manifest](the-manifests-fetch-could-not-be-stopped.md) | O11 | mended |
 | S3 | [On Windows, `update` misjudged locked files, sparse files and protected folders](windows-update-smaller-faults.md) | W13 | mended |
@@ -418,18 +667,23 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [On exFAT an update asked twice for room](exfat-asked-twice-for-room.md) | new | mended |
 | S3 | [Once its folder of proofs was moved away, a running peer kept no more](a-moved-evidence-folder-ended-the-keeping-of-proofs.md) | new | mended |
 | S3 | [One flipped bit in an amendment ended a running origin](a-flipped-bit-in-an-amendment-ended-an-origin.md) | new | mended |
+| S3 | [One lookup that hangs hides name servers that work](one-hung-lookup-hides-working-name-servers.md) | new | mended |
 | S3 | [One neighbour could keep a holder from giving proofs to those who collect them](one-neighbour-takes-the-share-for-collectors.md) | new | mended |
 | S3 | [One of the lab's attackers sent bad blocks while the checker counted it as honest](a-lab-attacker-turned-before-its-time.md) | new | mended |
 | S3 | [One release's damaged statement stopped the next release](a-damaged-statement-stopped-the-next-release.md) | new | mended |
 | S3 | [Players whose only source was one slow line missed the random launches' deadline](late-behind-a-thin-source.md) | thin-source | mended |
+| S3 | [Playing mode held a mirror to 4 Mbit/s](playing-mode-holds-a-mirror-to-4-mbit.md) | new | mended |
 | S3 | [Publishing the same file with the same keys gave the withdrawn patch again](publishing-again-gave-the-withdrawn-patch.md) | new | mended |
 | S3 | [Redirects led from HTTPS to HTTP](redirects-led-from-https-to-http.md) | new | mended |
+| S3 | [Rot in an earlier release fails an origin's health](rot-in-an-earlier-release-fails-an-origins-health.md) | new | mended |
 | S3 | [Rot that a server found at its start was mended, but not reported](rot-at-a-start-was-not-reported.md) | new | mended |
 | S3 | [Signals were not counted against `--up-mbit`](signals-pass-the-limit-on-what-is-sent.md) | new | mended |
+| S3 | [Sparing far players left their work to the seeders](sparing-far-players-left-the-work-to-seeders.md) | new | mended |
 | S3 | [Stalled handshakes from one address kept every other caller out](stalled-handshakes-took-every-place.md) | T12 | mended |
 | S3 | [Strangers filled an origin's register of players behind NATs](strangers-filled-the-register.md) | T11 | mended |
 | S3 | [Surveys missed most of the swarm after their origin's clock was set back](surveys-after-a-clock-goes-back.md) | R3 | mended |
 | S3 | [Tests passed without running, and said nothing](silent-skips.md) | C8 | mended |
+| S3 | [The 257th daily release cannot be promoted](a-year-of-daily-releases-cannot-be-promoted.md) | new | mended |
 | S3 | [The README and the tests had been narrowed around known failures](documents-and-tests-were-narrowed.md) | K18 | mended |
 | S3 | [The Rust example launcher ignored a statement beside its manifest](the-example-launcher-ignored-statements.md) | new | mended |
 | S3 | [The answer to a late command followed the `error`](an-answer-followed-the-error.md) | new | mended |
@@ -437,6 +691,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The check of killed updates failed by chance, when no kill hit the commit](no-kill-hit-the-commit.md) | new | mended |
 | S3 | [The check of those who only take broke by chance](the-check-of-takers-broke-by-chance.md) | new | mended |
 | S3 | [The dashboard did not count an origin that was added](the-dashboard-missed-an-added-origin.md) | new | mended |
+| S3 | [The dashboard is fine while every release is sealed](the-dashboard-is-fine-while-every-release-is-sealed.md) | B119 | mended |
+| S3 | [The example launcher in Rust stranded a half updated game](the-rust-example-strands-a-half-updated-game.md) | new | mended |
 | S3 | [The example launchers said nothing of a file that was set aside](launchers-said-nothing-of-what-was-set-aside.md) | new | mended |
 | S3 | [The fetch of a manifest ignored the limits](a-manifests-fetch-ignored-the-limits.md) | new | mended |
 | S3 | [The fuzz target for text failed on one of its own seeds](the-text-fuzzer-failed-on-a-seed.md) | A8 | mended |
@@ -450,12 +706,14 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The programs aborted if the system refused them a thread](a-refused-thread-aborted.md) | new | mended |
 | S3 | [The removal of a mirror could not be run again while the origin was down](a-removal-could-not-be-run-again-with-the-origin-down.md) | new | mended |
 | S3 | [The repeats of unanswered dials passed `--up-mbit`](unanswered-dials-passed-the-limit.md) | new | mended |
+| S3 | [The same command did not resume after `set_ticket`](the-same-command-does-not-resume-after-set-ticket.md) | new | mended |
 | S3 | [The simulator queued calls in a downlink without limit](the-simulator-queued-calls-without-limit.md) | new | mended |
 | S3 | [The swarm and a mirror together exceeded `--down-mbit`](swarm-and-mirror-passed-the-limit.md) | O15 | mended |
 | S3 | [The systemd units did not suit releases](the-units-did-not-suit-releases.md) | new | mended |
 | S3 | [The test of a rotten proof hung once](the-test-of-a-rotten-proof-hung-once.md) | new | mended |
 | S3 | [The transport counted a shared frame once for each link, and closed honest links](a-shared-frame-counted-for-each-link.md) | K19e | mended |
 | S3 | [The transport's tests hid their skips, and one failed on starved cores](transport-tests-hid-skips.md) | C8 | mended |
+| S3 | [The weekly commands fail after a new key](the-weekly-commands-fail-after-a-new-key.md) | new | mended |
 | S3 | [Twenty handshakes a second from a stranger filled a slow uplink](handshakes-filled-a-slow-uplink.md) | K19d | mended |
 | S3 | [Two players behind one router that started together met late, and fetched the same blocks](housemates-meet-late.md) | C8 | mended |
 | S3 | [What a player sent to a mirror did not count against `--up-mbit`](what-is-sent-to-a-mirror-is-not-counted.md) | new | mended |
@@ -464,8 +722,11 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Whoever served the manifest could have a first pin dropped](a-first-pin-could-be-dropped-by-the-server.md) | new | mended |
 | S3 | [With `--also`, a seeder of open releases could not replace a lost identity](also-could-not-replace-a-lost-identity.md) | new | mended |
 | S3 | [With a long key interval, a player that waited for a key was told that nobody sent blocks](a-far-key-was-blamed-on-the-neighbours.md) | new | mended |
+| S3 | [`--max-disk` counted the whole game against a part](max-disk-counts-the-whole-game-against-a-part.md) | new | mended |
 | S3 | [`--up-mbit 0.01` sent nearly three times that](the-lowest-limits-were-not-kept.md) | O16 | mended |
 | S3 | [`/health` said nothing of a release under `--also` that had ended](an-ended-release-left-health-silent.md) | new | mended |
+| S3 | [`DiskRots` does not fire for a following server](disk-rots-does-not-fire-for-a-following-server.md) | new | mended |
+| S3 | [`Retry-After` was forgotten while a channel was followed](retry-after-is-forgotten-while-a-channel-is-followed.md) | new | mended |
 | S3 | [`amend` and `withdraw` never printed a warning](amend-and-withdraw-printed-no-warning.md) | new | mended |
 | S3 | [`amend` and `withdraw` printed a mirror's password](statements-printed-a-mirrors-password.md) | new | mended |
 | S3 | [`amend` did not know a release's mirrors](amend-did-not-know-a-releases-mirrors.md) | O13 | mended |
@@ -473,11 +734,17 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`cancel` deleted a saved patch that was being repaired](cancel-deleted-a-saved-patch.md) | F19 | mended |
 | S3 | [`cancel` of a half updated game deleted the download that it said was kept](cancel-deleted-what-it-said-was-kept.md) | new | mended |
 | S3 | [`get --repair` took the output away and then found no room](a-repair-without-room-renamed-the-output.md) | new | mended |
+| S3 | [`get` repairs rot without saying `damaged`](get-repairs-rot-without-saying-damaged.md) | new | mended |
+| S3 | [`installed` called a verified game changed](installed-says-changed-of-a-verified-game.md) | new | mended |
+| S3 | [`mirror_down` stays after a promotion](mirror-down-stays-after-a-promotion.md) | new | mended |
 | S3 | [`patchswarm_free` returned while the job still held its folders](a-freed-job-still-held-its-folders.md) | O14 | mended |
+| S3 | [`planned` counted what was already fetched](planned-counts-what-is-already-fetched.md) | new | mended |
+| S3 | [`promote` makes a folder that the web server cannot read](promote-makes-a-folder-that-the-web-server-cannot-read.md) | new | mended |
 | S3 | [`publish` could write its keys inside the patch](keys-got-into-the-patch-by-a-missing-folder.md) | new | mended |
 | S3 | [`publish` could write its keys inside the patch by way of a link that led nowhere yet](keys-got-into-the-patch-by-a-dangling-link.md) | new | mended |
 | S3 | [`release` made the withdrawn release again](releasing-again-gave-the-withdrawn-release.md) | new | mended |
 | S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 | mended |
+| S3 | [`status` beside a rewrite left the game half updated](status-beside-a-rewrite-leaves-the-game-half-updated.md) | new | mended |
 | S3 | [`update` exited with 1 after it had said "saved", if its download could not be deleted](update-failed-after-it-had-saved.md) | new | mended |
 | S3 | [`update` failed at its last step if a folder of the game became a link](update-synced-through-a-new-link.md) | new | mended |
 | S3 | [`withdraw URL` told nobody if an earlier upload was cut short](a-cut-upload-stopped-a-withdrawal.md) | new | mended |

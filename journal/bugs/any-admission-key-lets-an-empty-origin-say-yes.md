@@ -1,6 +1,6 @@
 # Any admission key lets an empty origin say yes
 
-Found as new. Severity S1. **Still open.**
+Found as new. Severity S1. Open.
 
 **Found by.** An independent test of the publisher's commands.
 
@@ -11,3 +11,5 @@ Found as new. Severity S1. **Still open.**
 **Fix.** None has been tried. It could also require the manifest there to be this one.
 
 **Test.** `a_new_origin_beside_an_admission_key_awaits_a_vouch`, which is expected to fail.
+
+**Still open.** An origin on a new disk needs no vouch if its key lies in any release's `--out`, so it can say yes to a later release that was withdrawn.

@@ -1,6 +1,6 @@
 # Moving a dead origin leaves the earlier releases behind
 
-Found as new. Severity S2. **Still open.**
+Found as new. Severity S2. Open.
 
 **Found by.** An independent test of the publisher's commands.
 
@@ -11,3 +11,5 @@ Found as new. Severity S2. **Still open.**
 **Fix.** None has been tried. It could go on, and keep the channel in its advice.
 
 **Test.** `a_dead_origin_is_moved_for_the_earlier_releases_too`, which is expected to fail.
+
+**Still open.** If the origin is down, the advice of `amend CHANNEL --move-origin` moves it only for the live release, so a rollback goes back to its old address.

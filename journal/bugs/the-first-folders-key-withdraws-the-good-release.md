@@ -1,6 +1,6 @@
 # The first folder's key withdraws the good release
 
-Found as new. Severity S1. **Still open.**
+Found as new. Severity S1. Open.
 
 **Found by.** An independent test of the publisher's commands.
 
@@ -11,3 +11,5 @@ Found as new. Severity S1. **Still open.**
 **Fix.** None has been tried. It could ask for `--release` then.
 
 **Test.** `the_first_folders_key_withdraws_nothing_after_a_rollback`, which is expected to fail.
+
+**Still open.** After a rollback, `withdraw CHANNEL` withdraws the good release if the key lies in that release's folder. Name the bad one with `--release`.

@@ -1,6 +1,6 @@
 # Vouch misses the withdrawal in the site's copy
 
-Found as new. Severity S1. **Still open.**
+Found as new. Severity S1. Open.
 
 **Found by.** An independent test of the publisher's commands.
 
@@ -11,3 +11,5 @@ Found as new. Severity S1. **Still open.**
 **Fix.** None has been tried. It could gather statements as `withdraw` does.
 
 **Test.** `vouch_finds_a_withdrawal_in_the_sites_copy`, which is expected to fail.
+
+**Still open.** `vouch` does not see a withdrawal that lies only in the copy that `promote --copy` made, so a new origin then says yes to that release.

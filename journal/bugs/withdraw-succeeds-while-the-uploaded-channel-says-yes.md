@@ -1,6 +1,6 @@
 # Withdraw succeeds while the uploaded channel says yes
 
-Found as new. Severity S1. **Still open.**
+Found as new. Severity S1. Open.
 
 **Found by.** An independent test of the publisher's commands.
 
@@ -11,3 +11,5 @@ Found as new. Severity S1. **Still open.**
 **Fix.** None has been tried. It could read `releases/ID/` there too.
 
 **Test.** `withdraw_fails_while_the_uploaded_site_says_yes`, which is expected to fail.
+
+**Still open.** Under `--web-confirms`, `withdraw` can exit with 0 while an uploaded copy of the channel still confirms the release. Upload the channel's folder again.
