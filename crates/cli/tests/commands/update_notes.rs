@@ -50,7 +50,7 @@ fn a_withdrawn_download_makes_way_for_the_rollback_on_a_short_disk() {
         fs::create_dir(launch.path(&format!("v{number}"))).unwrap();
         launch.write(&format!("v{number}/pak"), pak);
         let web = format!("--open --web-confirms --mirror {site}/r{number}/public");
-        let options = format!("--out r{number} --number {number} --keys r1 {web}");
+        let options = format!("--out r{number} --number {number} --keys r1 --force {web}");
         updates::release(&launch, &format!("v{number}"), &options);
         promote(&launch, number, "");
     }
