@@ -28,7 +28,7 @@ pub(crate) fn release(
     fs::create_dir(&key_folder)?;
     keys.into_iter().try_for_each(|(name, text)| fs::write(key_folder.join(name), text))?;
     let mut command = Command::new(program);
-    command.args(["release", "--level=1"]).arg(build_folder(folder, 0.0));
+    command.args(["release", "--level=1", "--keep="]).arg(build_folder(folder, 0.0));
     write_build(plan, 0.0, &build_folder(folder, 0.0))?;
     for older in plan.older_versions() {
         write_build(plan, older, &build_folder(folder, older))?;
