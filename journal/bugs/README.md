@@ -8,12 +8,15 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
+| S1 | [A day-one patch resets the settings that its sealed release keeps](a-day-one-patch-resets-kept-settings.md) | new | open |
 | S1 | [A first install with no pin takes any publisher](a-first-install-with-no-pin-takes-any-publisher.md) | B80 | partly mended |
 | S1 | [A lone origin with an old disk says yes to a withdrawn release](a-lone-origin-with-an-empty-disk-says-yes.md) | new | partly mended |
 | S1 | [A manifest passes for a channel whose name has no suffix](a-manifest-passes-for-a-channel-with-no-suffix.md) | B70 | partly mended |
 | S1 | [A retired key still speaks for its releases](a-retired-key-still-speaks-for-its-releases.md) | B82 | open |
 | S1 | [A retired publisher's key still makes an origin](a-retired-publisher-key-still-makes-an-origin.md) | new | partly mended |
+| S1 | [A stale channel of format 1 undoes a rollback](a-format-1-channel-undoes-a-rollback.md) | new | open |
 | S1 | [A stale channel takes back a game that came by a manifest](a-stale-channel-takes-back-what-a-manifest-installed.md) | new | open |
+| S1 | [An editor's release that has a base deletes the game](an-editor-with-a-base-deletes-the-game.md) | new | partly mended |
 | S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | partly mended |
 | S1 | [Any admission key lets an empty origin say yes](any-admission-key-lets-an-empty-origin-say-yes.md) | new | open |
 | S1 | [Renewing an old copy of a channel undoes a promotion](a-renewal-of-another-copy-undoes-a-promotion.md) | B75 | partly mended |
@@ -29,6 +32,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
 | S2 | [A dropped file that the game writes again is set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | open |
 | S2 | [A finished beta fills a restarted server's disk](a-finished-beta-fills-a-restarted-servers-disk.md) | new | open |
+| S2 | [A fix of the old game is refused as another game](a-fix-of-the-old-game-is-refused.md) | new | open |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | open |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
@@ -47,6 +51,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) | new | no fix is possible |
 | S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7, B39 | open |
 | S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | open |
+| S2 | [Channels that are begun anew end an origin's yes](channels-begun-anew-end-an-origins-yes.md) | new | open |
 | S2 | [Liars keep a slow go-between too busy to pass a proof on](liars-keep-a-go-between-from-passing-a-proof.md) | new | open |
 | S2 | [Moving a dead origin leaves the earlier releases behind](moving-a-dead-origin-leaves-the-earlier-releases-behind.md) | new | open |
 | S2 | [On a machine with no processor time to spare, a newcomer learns of old culprits late](newcomers-start-late-on-a-full-machine.md) | R1, R2, H5 | no fix is possible |
@@ -75,6 +80,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A lingering `get` kept a game from locking its own file](a-lingering-get-kept-the-game-from-its-file.md) | new | partly mended |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | B44 | open |
 | S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | partly mended |
+| S3 | [A part that was fetched of a beta keeps the live game out](a-fetched-betas-part-blocks-the-live-game.md) | new | open |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | open |
 | S3 | [A release that was cut short cannot be run again](a-release-that-was-cut-short-cannot-be-run-again.md) | new | open |

@@ -119,3 +119,48 @@ fn a_base_that_shares_only_libraries_and_a_licence_makes_nothing_the_games_kin()
         assert_holds(&launch, "game", "v1");
     }
 }
+
+#[test]
+fn an_editor_that_shares_a_small_program_with_the_game_needs_replace() {
+    let shared = [("eula.txt", 1), ("engine.dll", 2), ("crash_handler.exe", 3)];
+    let game = [("sky.exe", 5), ("a.pak", 6), ("b.pak", 7), ("c.pak", 8), ("d.pak", 9)];
+    let launch = Launch::new(100_000, "");
+    let ours = publish(&launch, 1, &[&shared[..], &game].concat(), "");
+    launch.write("copied.key", launch.read("r1/publisher.key"));
+    publish(&launch, 2, &shared, "");
+    launch.write("v2/editor.exe", &launch.bytes);
+    launch.copy("v2", "v3");
+    launch.write("v3/editor.exe", &launch.bytes[1..]);
+    let web = format!("--open --web-confirms --mirror {}/r3/public", site(&launch));
+    release(&launch, "v3", &format!("--from v2 --publisher-key copied.key --out r3 {web}"));
+    launch.start(&format!("update {ours} --install game")).expect_success();
+    launch.start("update r3/public/release.manifest --install game").expect_failure(3, "--replace");
+    assert_holds(&launch, "game", "v1");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the fix is refused")]
+fn a_channel_goes_on_to_a_fix_of_the_old_game_after_a_large_update_that_renamed_its_pak() {
+    let launch = Launch::new(1_000, "");
+    let maps = ["a.pak", "b.pak", "c.pak", "d.pak", "e.pak", "f.pak"].into_iter().zip(10..);
+    let grown = Vec::from_iter([("sky.exe", 1), ("main-2.pak", 2)].into_iter().chain(maps));
+    publish(&launch, 1, &[("sky.exe", 1), ("main-1.pak", 2)], "");
+    publish(&launch, 2, &grown, "--keys r1 --force");
+    publish(&launch, 3, &[("sky.exe", 3), ("main-1.pak", 2)], "--keys r1 --from v1");
+    promote(&launch, 2, "");
+    assert_gives(&launch, LIVE, "v2");
+    promote(&launch, 3, "");
+    assert_eq!(update(&launch, LIVE, "").end().0, Some(0), "known issue: the fix is refused");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the beta's part")]
+fn a_part_that_was_fetched_of_a_beta_does_not_keep_the_live_game_out() {
+    let launch = Launch::new(1_000, "");
+    let files = [("sky.exe", 1), ("en.pak", 2), ("de.pak", 3)];
+    let live = publish(&launch, 1, &files[..2], "--part en=en.pak");
+    let beta = publish(&launch, 2, &files, "--keys r1 --part en=en.pak --part de=de.pak");
+    launch.start(&format!("update {beta} --install game --fetch-only --parts de")).expect_success();
+    let (code, _) = launch.start(&format!("update {live} --install game")).end();
+    assert_ne!(code, Some(2), "known issue: the beta's part is asked of the live game");
+}

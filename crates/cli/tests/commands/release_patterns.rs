@@ -210,3 +210,14 @@ fn a_folder_that_a_pattern_nearly_matches_is_forced_once() {
     build(&launch, "v2", &["arm/SKY"]);
     refused(&launch, "v2 --keys r2 --executable sky", "does not match arm/SKY");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the mark is lost")]
+fn a_day_one_patch_keeps_what_its_sealed_release_keeps() {
+    let launch = released(&[], "");
+    build(&launch, "v2", &["game"]);
+    release(&launch, "v2", "--sealed --base r1 --keys r1 --keep video.ini --out r2");
+    build(&launch, "v2", &["game"]);
+    release(&launch, "v2", "--base r1 --keys r2 --out r3");
+    assert!(index_in(&launch, "r3").kept.contains("video.ini"), "known issue: the mark is lost");
+}

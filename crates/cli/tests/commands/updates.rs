@@ -37,7 +37,7 @@ pub(crate) fn release(launch: &Launch, build: &str, options: &str) -> String {
 pub(crate) fn release_both(launch: &Launch) {
     fs::remove_dir_all(launch.path("pub2")).unwrap();
     release(launch, "v1", "--out pub1 --open");
-    release(launch, "v2", "--from v1 --keys pub1 --out pub2 --open");
+    release(launch, "v2", "--from v1 --keys pub1 --out pub2 --open --force");
 }
 
 fn publisher(printed: &str) -> String {

@@ -57,7 +57,7 @@ pub(crate) fn released_without_links() -> Launch {
         fs::remove_file(launch.path(&format!("{build}/link"))).unwrap();
     }
     fs::remove_dir_all(launch.path("pub2")).unwrap();
-    updates::release(&launch, "v2", "--from v1 --out pub2 --open");
+    updates::release(&launch, "v2", "--from v1 --out pub2 --open --force");
     launch
 }
 

@@ -177,13 +177,14 @@ impl Index {
 }
 
 impl Build {
-    /// Whether that build has most of this one's paths, with those of a program and of most of its data.
+    /// Whether that build has most of this one's paths, by count and by size, with those of a program and of most of its data.
     /// Libraries and licences alone say nothing, since add-ons and other games have them too.
     pub(crate) fn has_grown_into(&self, later: &Self) -> bool {
         let kept = Vec::from_iter(files(self).filter(|it| later.has_leaf(&it.path)));
         let data = Vec::from_iter(files(self).filter(|it| !is_code(it)));
         let kept_data = Vec::from_iter(kept.iter().copied().filter(|it| !is_code(it)));
         2 * kept.len() > files(self).count()
+            && size(&kept) > self.size() / 2
             && (kept.iter().copied().any(may_be_run) || !files(later).any(is_program))
             && (data.is_empty() || size(&kept_data) > size(&data) / 2)
     }
