@@ -8,6 +8,6 @@ Found as new. Severity S1. Open.
 
 **Cause.** A grant of format 1 has [no id](an-origin-mixes-up-two-channels-of-one-name.md) but its own hash, so two such grants pass for different channels.
 
-**What to try.** Compare a grant of format 1 by product and name. It has no test yet.
+**What to try.** Compare a grant of format 1 by product and name.
 
-**Still open.** A stale copy of a channel that an earlier version of patchswarm wrote is not known to be stale by origins or by `renew`, so it can install a release that was rolled back. Withdraw such a release.
+**Still open.** A stale copy of a channel that an earlier version of patchswarm wrote is not known to be stale by origins or by `renew`, so it can install a release that was rolled back. Withdraw such a release. The expected failure is `two_grants_of_format_1_are_states_of_one_channel`.

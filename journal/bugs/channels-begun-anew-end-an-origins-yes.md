@@ -8,6 +8,6 @@ Found as new. Severity S2. Open.
 
 **Cause.** The origin keeps each channel's id, also once no place gives that channel, and its list has a limit.
 
-**What to try.** Forget an id when its place gives another. It has no test yet.
+**What to try.** Forget an id when its place gives another.
 
-**Still open.** After the channels that an origin follows have been deleted and begun anew 256 times, it confirms no install until it is restarted.
+**Still open.** After the channels that an origin follows have been deleted and begun anew 256 times, it confirms no install until it is restarted. The expected failure is `an_origin_forgets_a_channel_that_has_been_begun_anew`.

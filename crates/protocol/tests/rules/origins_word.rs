@@ -122,3 +122,25 @@ fn only_one_who_has_held_a_channel_can_read_its_message() {
     let namesake = Channel::sign(held.lineage().clone(), grant, &identity(PUBLISHER), 0).unwrap();
     assert_eq!([held.decrypt(&sent), namesake.decrypt(&sent)], [Some(later), None]);
 }
+
+fn with_id(channel: &Channel, id: Option<[u8; 32]>) -> Channel {
+    let grant = ChannelGrant { id, name: "nightly".into(), ..channel.grant().clone() };
+    Channel::sign(channel.lineage().clone(), grant, &identity(PUBLISHER), 0).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known issue: they pass for two channels")]
+fn two_grants_of_format_1_are_states_of_one_channel() {
+    let [stale, later] = [5, 6].map(|serial| with_id(&channel(serial, &[OTHER], HOUR_MS), None));
+    assert!(later.is_same_as(&stale), "known issue: they pass for two channels");
+}
+
+#[test]
+#[should_panic(expected = "known issue: it keeps every id")]
+fn an_origin_forgets_a_channel_that_has_been_begun_anew() {
+    let (mut rig, held) = following(Role::Origin, HOUR_MS);
+    for id in 100..110 {
+        rig.hear(Heard::Channels(vec![held.clone(), with_id(&held, Some([id; 32]))]));
+    }
+    assert_eq!(rig.word().unwrap().grants.len(), 2, "known issue: it keeps every id");
+}
