@@ -17,6 +17,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A stale channel of format 1 undoes a rollback](a-format-1-channel-undoes-a-rollback.md) | new | open |
 | S1 | [A stale channel takes back a game that came by a manifest](a-stale-channel-takes-back-what-a-manifest-installed.md) | new | open |
 | S1 | [An editor's release that has a base deletes the game](an-editor-with-a-base-deletes-the-game.md) | new | partly mended |
+| S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new | partly mended |
 | S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | partly mended |
 | S1 | [Any admission key lets an empty origin say yes](any-admission-key-lets-an-empty-origin-say-yes.md) | new | open |
 | S1 | [Renewing an old copy of a channel undoes a promotion](a-renewal-of-another-copy-undoes-a-promotion.md) | B75 | partly mended |
@@ -240,7 +241,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [An open release names a sealed build's files](an-open-release-names-a-sealed-builds-files.md) | B79 | mended |
 | S1 | [An origin confirmed a withdrawal before it was on the disk](a-confirmed-withdrawal-was-lost.md) | O7 | mended |
 | S1 | [An origin gives private channels to strangers](an-origin-gives-private-channels-to-strangers.md) | new | mended |
-| S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new | mended |
 | S1 | [An origin on a new machine says yes to a withdrawn release](an-origin-with-an-empty-disk-says-yes.md) | B3 | mended |
 | S1 | [An origin served on beside a withdrawal that had not been renamed](a-statement-was-found-only-once-renamed.md) | new | mended |
 | S1 | [An origin that starts to follow forgets a withdrawal](an-origin-that-starts-to-follow-forgets-a-withdrawal.md) | new | mended |
