@@ -1,6 +1,6 @@
 # Acknowledgements pass a low upload limit
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent test of the transport.
 
@@ -8,6 +8,8 @@ Found as new. Severity S3. Open.
 
 **Cause.** Acknowledgements leave outside the budget, and their debt is forgiven beyond about a second. Each busy link is acknowledged at least every 50 ms, so capping the senders' rates is not enough.
 
-**What to try.** Under a low limit, acknowledge less often, or take blocks from fewer links at once.
+**Fix.** While a configured limit is overdrawn by more than 80 ms, an acknowledgement of nothing but blocks waits for as long as the debt lasts, and so does the credit for more blocks. Pings, control messages and evidence are acknowledged as before, so no deadline waits for it.
 
-**Still open.** A fast download's acknowledgements can exceed an `--up-mbit` of about 0.1 or less. The expected failure is `acknowledgements_keep_to_the_least_upload_limit`.
+**Test.** `acknowledgements_keep_to_the_least_upload_limit` was the expected failure. The script says mended.
+
+**Cost.** Under such a limit a download is slower, since its senders wait for acknowledgements. Nothing changes without a limit.

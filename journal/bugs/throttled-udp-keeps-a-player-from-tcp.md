@@ -1,6 +1,6 @@
 # Throttled UDP keeps a player from TCP
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent test of the transport.
 
@@ -8,6 +8,8 @@ Found as new. Severity S2. Open.
 
 **Cause.** Only a handshake that times out, or a link that carries nothing at all, counts against UDP. One acknowledgement clears the doubt.
 
-**What to try.** Open a tunnel beside a source's link that stays slow and lossy, and keep the faster.
+**Fix.** A link that a player has dialled to a public address is judged every 4 s. If it brought under 1 Mbit/s and lost a twentieth of its packets, the player asks the same peer for its key by TCP, 24 times. If none of those takes 150 ms longer than the quickest, TCP is losing nothing, and the link is dialled anew by TCP. On a line that is really slow or lossy, TCP loses packets too, and the link stays.
 
-**Still open.** A player whose firewall lets through only a trickle of UDP does not turn to TCP, and crawls without reporting a stall. The expected failure is `a_player_whose_udp_is_throttled_to_a_trickle_turns_to_tcp`.
+**Test.** `a_player_whose_udp_is_throttled_to_a_trickle_turns_to_tcp` was the expected failure. `a_player_whose_line_loses_tcp_too_stays_on_udp` shows the other side. The script says mended.
+
+**Cost.** A few short TCP connections for a slow, lossy link, at pauses that double. A firewall that lets through over 1 Mbit/s of a link is not noticed, and the player goes on at that speed.

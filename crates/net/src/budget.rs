@@ -136,6 +136,12 @@ impl Budget {
         }
     }
 
+    /// The debt under a configured limit, if it is more than chunks alone run up.
+    pub(crate) fn limit_overrun(&self) -> Option<Duration> {
+        let debt = self.bucket.debt(self.now);
+        (self.is_at_limit() && debt > CONTROL_OVERDRAFT).then_some(debt)
+    }
+
     pub(crate) fn handshake_time(&self) -> Duration {
         Duration::from_secs_f64(HANDSHAKE_BYTES / self.estimator.speed())
     }

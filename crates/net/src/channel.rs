@@ -218,6 +218,11 @@ impl Channel {
         self.owes_ping = true;
     }
 
+    /// Puts off an acknowledgement of nothing but blocks, and their credit, unless it has been put off before.
+    pub(crate) fn hold_ack(&mut self, until: Instant) {
+        self.arrivals.hold(until);
+    }
+
     /// Reads a packet. Returns whether it was genuine and newer than any other.
     ///
     /// One with a piece of a lane below `lowest` is dropped, as a full link would drop it.
@@ -234,6 +239,7 @@ impl Channel {
         let Some((_, number)) = header.filter(is_fresh) else { return Ok(false) };
         let Some(mut parts) = self.opening.open(packet) else { return Ok(false) };
         let (mut ack_delay, mut challenge, first) = (None, None, arrivals.len());
+        let mut has_bulk = false;
         while !parts.is_empty() {
             match Part::decode(&mut parts).ok_or(Misuse("a malformed packet"))? {
                 Part::Piece(piece) => {
@@ -244,6 +250,7 @@ impl Channel {
                         arrivals.retain(|arrival| !matches!(arrival, Arrival::Note(_)));
                         return Ok(false);
                     }
+                    has_bulk |= piece.lane == Lane::Bulk;
                     ack_delay.get_or_insert(ACK_DELAY);
                 }
                 Part::Ack(ack) if ack.ranges[0].end > self.next_number => {
@@ -283,6 +290,9 @@ impl Channel {
         let is_newest = number >= self.arrivals.end();
         self.flight.traffic.missed_packets += u64::from(number.saturating_sub(self.arrivals.end()));
         self.arrivals.add(number, ack_delay, now);
+        if ack_delay.is_some() && !has_bulk {
+            self.arrivals.never_hold();
+        }
         Ok(is_newest)
     }
 
@@ -356,7 +366,10 @@ impl Channel {
         self.owes_ping
             || self.owes_credit
             || self.owes_response.is_some()
-            || self.inboxes.iter().any(|inbox| inbox.has_grown(CREDIT_ALONE))
+            || Lane::ALL.into_iter().any(|lane| {
+                self.inboxes[lane as usize].has_grown(CREDIT_ALONE)
+                    && !(lane == Lane::Bulk && self.arrivals.is_held())
+            })
     }
 }
 

@@ -46,7 +46,7 @@ pub(crate) struct Opened {
 
 /// A link that is up.
 pub(crate) struct Link {
-    number: u64,
+    pub(crate) number: u64,
     peer: Key,
     path: Path,
     place: OwnedSemaphorePermit,

@@ -53,6 +53,8 @@ pub(crate) struct Pacer {
     pump_at: Option<Instant>,
     /// A pump is under way, and will itself see what its changes call for.
     is_pumping: bool,
+    /// When the configured limit last turned packets away.
+    dropped_at: Option<Instant>,
     scheduler: Scheduler,
     budget: Budget,
     /// The configured limit on what is sent, in bytes a second.
@@ -138,6 +140,7 @@ impl Pacer {
             sweep_at: now,
             pump_at: None,
             is_pumping: false,
+            dropped_at: None,
             scheduler: Scheduler::default(),
             budget: Budget::new(now),
             limit: None,

@@ -27,6 +27,16 @@ pub(super) struct Arrivals {
     /// Packets that wait to be acknowledged, and when that is due.
     owed: Option<(u32, Instant)>,
     latest_at: Option<Instant>,
+    hold: Hold,
+}
+
+/// An acknowledgement of nothing but blocks can be put off once.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Hold {
+    #[default]
+    Allowed,
+    Until(Instant),
+    Never,
 }
 
 impl Arrivals {
@@ -59,12 +69,29 @@ impl Arrivals {
     }
 
     pub(super) fn ack_due(&self) -> Option<Instant> {
-        self.owed.map(|(_, due)| due)
+        self.owed.map(|(_, due)| if let Hold::Until(end) = self.hold { end.max(due) } else { due })
+    }
+
+    /// Puts off the acknowledgement that is owed, if that is allowed.
+    pub(super) fn hold(&mut self, until: Instant) {
+        if self.owed.is_some() && self.hold == Hold::Allowed {
+            self.hold = Hold::Until(until);
+        }
+    }
+
+    pub(super) fn is_held(&self) -> bool {
+        matches!(self.hold, Hold::Until(_))
+    }
+
+    /// The next acknowledgement is of more than blocks.
+    pub(super) fn never_hold(&mut self) {
+        self.hold = Hold::Never;
     }
 
     /// An acknowledgement, if one is owed, whether or not it is due.
     pub(super) fn take_ack(&mut self, now: Instant) -> Option<Ack> {
         self.owed.take()?;
+        self.hold = Hold::Allowed;
         let (since, end) = (self.told[0], self.end());
         self.told.rotate_left(1);
         self.told[REPEATS - 1] = end;

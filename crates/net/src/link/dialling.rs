@@ -1,6 +1,7 @@
 //! The caller's part of opening a link.
 
 use std::{
+    convert::Infallible,
     future::pending,
     net::SocketAddr,
     pin::pin,
@@ -10,7 +11,7 @@ use std::{
 
 use tokio::time::{sleep, timeout};
 
-use super::{HANDSHAKE_WAIT_MAX, calling::call, room_for_handshake};
+use super::{HANDSHAKE_WAIT_MAX, calling::call, room_for_handshake, trickle};
 use crate::{
     Address, Event,
     handshake::{self, Agreement, LastFlight},
@@ -48,7 +49,12 @@ pub(crate) async fn dial(host: Arc<Host>, swarm: usize, peer: [u8; 32], address:
         return host.reporter.report_to(swarm, Event::DialFailed { peer });
     };
     host.answered.send((swarm, peer)).ok();
-    if link.run(&host).await {
+    let watch = dial.leave_a_trickle(link.number, &path);
+    let was_mute = tokio::select! {
+        was_mute = link.run(&host) => was_mute,
+        never = watch => match never {},
+    };
+    if was_mute {
         dial.blame_udp(&path, Failure::Mute);
     }
 }
@@ -148,6 +154,16 @@ impl Dial<'_> {
             self.blame_udp(&remote, Failure::Unanswered);
         }
         Some((outcome.ok()?, remote))
+    }
+
+    /// The owner then dials again, and that dial goes by TCP.
+    async fn leave_a_trickle(&self, link: u64, remote: &Path) -> Infallible {
+        if let Some(at) = self.public(remote) {
+            trickle::found(self.host, link, self.id, at).await;
+            self.host.nat.on_udp_throttled(self.id);
+            self.host.pacer_of(link).remove(link);
+        }
+        pending().await
     }
 
     fn blame_udp(&self, remote: &Path, how: Failure) {

@@ -31,6 +31,8 @@ pub(crate) enum Failure {
     Unanswered,
     /// A link opened, and nothing that we sent on it was acknowledged.
     Mute,
+    /// A link was slow and lossy, and TCP lost nothing.
+    Throttled,
 }
 
 /// For each peer, our doubt and when it last grew.
@@ -48,7 +50,7 @@ impl Fallback {
             _ if is_busy => 1,
             // The path may have healed just as the first dial ended.
             Failure::Unanswered => DOUBT_MAX / 2,
-            Failure::Mute => DOUBT_MAX,
+            Failure::Mute | Failure::Throttled => DOUBT_MAX,
         };
         let (doubt, at) = self.0.get_or_insert_mut(peer, || (0, now));
         (*doubt, *at) = ((*doubt + weight).min(DOUBT_MAX), now);
@@ -82,6 +84,10 @@ impl Nat {
                 None => nat.on_tcp_failed(&peer),
             }
         });
+    }
+
+    pub(crate) fn on_udp_throttled(&self, peer: Key) {
+        lock(&self.fallback).add(peer, Failure::Throttled, false, Instant::now());
     }
 
     pub(crate) fn on_udp_worked(&self, peer: &Key) {

@@ -40,6 +40,11 @@ impl Pacer {
         self.ids.get(&id).copied()
     }
 
+    /// Whether the configured limit has turned packets away so lately.
+    pub(crate) fn has_dropped_within(&self, span: Duration, now: Instant) -> bool {
+        self.dropped_at.is_some_and(|at| now - at <= span)
+    }
+
     /// Reads one link's packets, which came together.
     pub(crate) fn receive<'a>(
         &mut self,
@@ -50,7 +55,11 @@ impl Pacer {
     ) {
         let Some(Link { channel, route, room, .. }) = self.links.get_mut(&link) else { return };
         let mut throttle = self.shared.throttle.lock().unwrap_or_else(PoisonError::into_inner);
-        let Some(lowest) = throttle.lowest_lane(now) else { return };
+        let lowest = throttle.lowest_lane(now);
+        if lowest != Some(Lane::Bulk) {
+            self.dropped_at = Some(now);
+        }
+        let Some(lowest) = lowest else { return };
         let (mut arrivals, before) = (Vec::new(), channel.traffic().received_bytes);
         let mut count = 0;
         let outcome = packets.into_iter().try_fold(false, |has_newest, packet| {

@@ -71,8 +71,10 @@ impl Pacer {
             bytes += self.send_chunk(link, lane, now, out);
         }
         // After the chunks, which may have carried what was due.
+        let repaid_at = self.budget.limit_overrun().map(|debt| now + debt);
         for link in due {
             self.change(link, |Link { channel, route, .. }| {
+                repaid_at.inspect(|&it| channel.hold_ack(it));
                 let batch = channel.write_due(now);
                 out.extend(batch.map(|batch| Outgoing { link, path: route.path(), batch }));
             });

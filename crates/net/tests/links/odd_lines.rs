@@ -32,10 +32,9 @@ async fn a_player_without_udp_links_over_a_round_trip_of_a_second_and_a_half() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the player stays on UDP")]
 async fn a_player_whose_udp_is_throttled_to_a_trickle_turns_to_tcp() {
     let router = Router::new(Duration::from_millis(20));
-    let mut internet = Internet::routed(router).expect("known issue: the player stays on UDP");
+    let Some(mut internet) = Internet::routed(router) else { return };
     let (mut origin, _power) = origin(&mut internet, 1, true).await;
     let (mut player, _player_power) = internet.start(3, Nat::None, member(3)).await;
     drop_incoming_udp(&internet, "limit rate over 20/second burst 50 packets");
@@ -56,10 +55,26 @@ async fn a_player_whose_udp_is_throttled_to_a_trickle_turns_to_tcp() {
             player.expect(Event::Closed { link }).await;
         }
     };
-    assert!(
-        timeout(PATIENCE * 3 / 4, turns_to_tcp).await.is_ok(),
-        "known issue: the player stays on UDP"
-    );
+    assert!(timeout(PATIENCE * 3 / 4, turns_to_tcp).await.is_ok(), "the player stays on UDP");
+}
+
+#[tokio::test]
+async fn a_player_whose_line_loses_tcp_too_stays_on_udp() {
+    let router = Router::new(Duration::from_millis(20));
+    let Some(mut internet) = Internet::routed(router) else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut player, _player_power) = internet.start(3, Nat::None, member(3)).await;
+    player.network.dial(origin.network.id(), at_origin());
+    let (link, theirs) = (player.linked().await, origin.linked().await);
+    let chain = "type filter hook input priority 0; numgen inc mod 7 == 0 drop;";
+    internet.at_edge(3, &format!("nft 'table ip line {{ chain in {{ {chain} }}; }}'"));
+    for _ in 0..100 {
+        origin.network.send(theirs, Lane::Bulk, pattern(4000));
+        sleep(Duration::from_millis(100)).await;
+        while let Some(event) = player.events.try_recv() {
+            assert_ne!(event, Event::Closed { link });
+        }
+    }
 }
 
 #[tokio::test]
@@ -82,11 +97,10 @@ async fn a_public_seeder_that_calls_the_origin_on_a_private_network_links_direct
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the limit is passed")]
 async fn acknowledgements_keep_to_the_least_upload_limit() {
     const LIMIT: u64 = 32_000;
     let router = Router::new(Duration::from_millis(20));
-    let mut internet = Internet::routed(router.clone()).expect("known issue: the limit is passed");
+    let Some(mut internet) = Internet::routed(router.clone()) else { return };
     let alone = |number| Config { relays: Vec::new(), ..member(number) };
     let ((mut player, _power), mut senders) =
         (internet.start(3, Nat::None, alone(3)).await, vec![]);
@@ -106,5 +120,5 @@ async fn acknowledgements_keep_to_the_least_upload_limit() {
     }
     let sent: usize = router.take_log().iter().filter(|it| it.from == 3).map(|it| it.len).sum();
     let share = (8 * sent) as f64 / start.elapsed().as_secs_f64() / LIMIT as f64;
-    assert!(share < 1.3, "known issue: the limit is passed {share:.1} times over");
+    assert!(share < 1.3, "the limit is passed {share:.1} times over");
 }
