@@ -38,7 +38,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | open |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
 | S2 | [A path around a cut, which honest peers could have found, was found late or never](a-path-was-found-late.md) | K14 | partly mended |
-| S2 | [A path through a player that has only a delta carries nothing](a-path-through-a-player-of-a-delta-carries-nothing.md) | new | open |
 | S2 | [A path whose address is only hearsay is not tried for ever](a-path-known-only-by-hearsay.md) | K14 | no fix is possible |
 | S2 | [A player that is cut off before its line has carried a proof lets that culprit in again](the-word-outruns-the-proofs.md) | K8, B36 | open |
 | S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | partly mended |
@@ -64,7 +63,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Some stress launches miss a deadline, for causes that have not been traced](some-late-launches-are-untraced.md) | B17, B93, B95, B100, B101 | open |
 | S2 | [The only bridge across a cut died before its link had opened](a-bridge-dies-before-its-link-opens.md) | new | partly mended |
 | S2 | [The room for handshakes makes expulsions late among slow players](room-for-handshakes-slows-a-slow-witness.md) | B92 | open |
-| S2 | [Throttled UDP keeps a player from TCP](throttled-udp-keeps-a-player-from-tcp.md) | new | open |
 | S2 | [When a crowd of attackers turns at once, evidence queues on slow lines](evidence-waits-on-slow-lines.md) | K15 | partly mended |
 | S2 | [When a region's servers fail, its players mob some of the others](a-regions-players-mob-the-surviving-seeders.md) | B20, B88 | partly mended |
 | S2 | [While control messages filled a line, no block left it](control-messages-stopped-every-block.md) | new | partly mended |
@@ -93,7 +91,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A wrong clock passes if it is left alone with an origin that was outvoted](a-wrong-clock-alone-with-a-doubted-origin.md) | B46 | open |
 | S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | B47 | open |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
-| S3 | [Acknowledgements pass a low upload limit](acknowledgements-pass-a-low-upload-limit.md) | new | open |
 | S3 | [After a hotfix, a pre-load with the default number is refused as older](a-hotfix-makes-a-pre-load-older.md) | B113 | open |
 | S3 | [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) | new | no fix is possible |
 | S3 | [An origin named four stranded peers to a newcomer, and left out the one that took calls](an-origin-named-only-the-newest-stranded.md) | new | partly mended |
@@ -380,6 +377,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A pak that outgrew the limit on a file left the game unplayable for good](a-pak-that-could-not-grow-was-never-put-back.md) | new | mended |
 | S2 | [A pak was rewritten under a game that had it open through another mount](update-missed-a-game-in-a-sandbox.md) | F17 | mended |
 | S2 | [A panic in any parser of the relay ended the process](a-parsers-panic-ended-the-process.md) | A7 | mended |
+| S2 | [A path through a player that has only a delta carries nothing](a-path-through-a-player-of-a-delta-carries-nothing.md) | new | mended |
 | S2 | [A paused player collected no proofs, and let culprits in again once their holders had gone](a-paused-player-collected-no-proofs.md) | new | mended |
 | S2 | [A paused update said `withdrawn`, and did not end](a-paused-update-outlived-a-withdrawal.md) | new | mended |
 | S2 | [A peer ignored the offer of a proof that it had asked for, and then let the culprit back in](an-offered-proof-was-ignored.md) | J10, K7 | mended |
@@ -520,6 +518,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Terminating a Node worker aborted the whole launcher](terminating-a-worker-aborts-the-node-launcher.md) | new | mended |
 | S2 | [The library said `DOWNLOADING` of a game that was being rewritten](the-library-says-downloading-while-it-rewrites.md) | new | mended |
 | S2 | [The pin remembered a release that was never installed](a-pin-kept-a-release-that-was-taken-back.md) | new | mended |
+| S2 | [Throttled UDP keeps a player from TCP](throttled-udp-keeps-a-player-from-tcp.md) | new | mended |
 | S2 | [Two copies of one game closed each other's links, and crawled](copies-of-a-game-closed-each-others-links.md) | new | mended |
 | S2 | [Two failed reads in a row spoiled a rewrite in place](a-passing-read-error-spoiled-a-rewrite.md) | new | mended |
 | S2 | [Two neighbours could keep a player from its last blocks for ever](colluders-hold-the-last-blocks.md) | L2 | mended |
@@ -626,6 +625,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A withdrawn release's download stayed for a month](a-withdrawn-download-stays.md) | new | mended |
 | S3 | [A wrong beta fails every server's health](a-wrong-beta-fails-every-servers-health.md) | new | mended |
 | S3 | [A wrong clock deleted a pre-load](a-wrong-clock-deletes-a-pre-load.md) | new | mended |
+| S3 | [Acknowledgements pass a low upload limit](acknowledgements-pass-a-low-upload-limit.md) | new | mended |
 | S3 | [After a save on a full disk, later rot needed `--repair`](a-save-on-a-full-disk-was-never-noted.md) | new | mended |
 | S3 | [After a withdrawal, thousands of seeders would keep an origin busy with their calls](seeders-keep-calling-after-a-withdrawal.md) | new | mended |
 | S3 | [An `--exclude` with a space is refused for a clean build](an-idle-exclude-with-a-space-is-refused.md) | new | mended |

@@ -81,6 +81,7 @@ impl Node {
             Message::SoloWait(ms) => self.upload.shares.set_solo_wait(link, ms),
             Message::Unsent(generation, blocks) => self.download.unsent(link, generation, blocks),
             Message::Warm(generations) => self.download.hinted(cx, link, generations),
+            Message::Wanted(generations) => self.carrier.pleaded(cx, link, generations),
             Message::Request(request) => self.upload.requested(cx, link, request),
             Message::Cancel => self.upload.cancelled(cx, link),
             Message::Shortfall { generation, blocks } => {

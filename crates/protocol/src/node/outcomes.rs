@@ -39,6 +39,7 @@ impl Node {
                 gate.imported(cx, generation, blocks, inventory)
             }
             Done::Mixed(order, mixed) => {
+                self.carrier.mixed(order.generation, order.weights.len(), inventory);
                 if let Some(generation) = self.upload.mixed(cx, order, mixed, serving, inventory) {
                     self.damage(generation);
                 }

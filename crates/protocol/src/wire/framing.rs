@@ -9,7 +9,7 @@ use patchswarm_trust::{
 use serde::Serialize;
 
 use super::Message;
-use crate::transfer::WARM_MAX;
+use crate::transfer::{WANTED_MAX, WARM_MAX};
 
 /// The most entries in any list. Longer lists are split, so that no frame holds up its lane.
 pub const LIST_MAX: usize = 128;
@@ -184,6 +184,7 @@ impl Message {
             Self::Review { .. } => self.encoded_len() <= HEADER_MAX,
             Self::Stamp(reply) => reply.path.steps.len() <= NONCE_STEPS_MAX,
             Self::Warm(generations) => generations.len() <= WARM_MAX,
+            Self::Wanted(generations) => generations.len() <= WANTED_MAX,
             Self::Have(ranks) => {
                 ranks.len() <= LIST_MAX
                     && ranks.iter().all(|&(_, rank)| usize::from(rank) <= GENERATION_BLOCKS)

@@ -176,6 +176,8 @@ pub enum Message {
     NotServed,
     /// To an origin, from another or from the publisher: the release is not withdrawn.
     Vouch,
+    /// The sender is starved of these generations. A lingering player may fetch them for it.
+    Wanted(Vec<u32>),
 }
 
 /// See [`Message::Failed`]. It has no text, so a player can put none before an operator.

@@ -62,6 +62,7 @@ fn whatever_is_repeated_costs_the_link_but_a_few_times_do_not() {
         Message::LackProofs(Vec::new()),
         Message::ExpectedWait(1),
         Message::Warm(vec![0]),
+        Message::Wanted(vec![0]),
         Message::Unsent(0, 1),
         Message::Cancel,
         Message::Ticket(rig.launch.ticket(HONEST)),

@@ -2,15 +2,18 @@
 
 use std::num::NonZero;
 
-use patchswarm_protocol::wire::Message;
-use patchswarm_protocol::{Event, Input, Selection, Verdict};
+use patchswarm_protocol::wire::{Hello, Message};
+use patchswarm_protocol::{Event, Input, Role, Selection, Verdict};
 
-use crate::rig::{Flaw, INTERVAL, ORIGIN, Rig};
+use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, Rig};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
 /// It has fetched generations 1 and 2, out of four.
 fn finished_player() -> Rig {
-    let mut rig = keyed_player(4);
+    finished(keyed_player(4))
+}
+
+fn finished(mut rig: Rig) -> Rig {
     rig.settings.selection =
         Some(Selection { payload: NonZero::<u8>::MIN, generations: [1, 2].into(), held_max: None });
     rig.restart();
@@ -103,4 +106,44 @@ fn a_freed_generation_is_not_offered_and_a_bad_block_of_it_still_fails() {
     rig.say(ATTACKER, Message::Block(block));
     rig.key_round(ORIGIN);
     assert_eq!(rig.mac_verdicts(Verdict::Fail), 1);
+}
+
+#[test]
+fn a_starved_player_names_what_it_lacks_to_those_that_fetch_a_payload() {
+    let mut rig = keyed_player(4);
+    rig.link(TAKER);
+    rig.connect(HONEST, false);
+    let hello = Hello { payload: 2, ..rig.hello(Some(rig.launch.ticket(HONEST)), false) };
+    rig.say(HONEST, Message::Hello(hello));
+    let named = |it: &Message| matches!(it, Message::Wanted(_)).then(|| it.clone());
+    rig.wait(INTERVAL * 5);
+    assert_eq!(rig.take(HONEST, named), []);
+    rig.wait(INTERVAL * 4);
+    assert_eq!(rig.take(HONEST, named).first(), Some(&Message::Wanted(vec![0, 1, 2, 3])));
+    assert_eq!(rig.take(TAKER, named), []);
+}
+
+#[test]
+fn a_lingering_player_fetches_what_is_named_only_while_its_blocks_are_taken() {
+    // Its memory has room for one generation.
+    let launch = Launch::of_generations(4);
+    let mut rig = finished(Rig::with_block_cost(&launch, Role::Player, 1 << 20));
+    rig.give(Input::SaveEnded { damaged: Vec::new() });
+    rig.link(TAKER);
+    let own_bytes = rig.node.progress().verified_bytes;
+    let serves = |rig: &mut Rig, generation| {
+        for _ in 0..3 {
+            rig.say(TAKER, Message::Wanted(vec![u32::MAX, 1, generation]));
+            rig.wait(INTERVAL / 2);
+            rig.upload_all(HONEST, Flaw::None);
+            rig.key_round(ORIGIN);
+        }
+        rig.download(TAKER, generation).unwrap().len() == 1
+    };
+    assert!(serves(&mut rig, 0));
+    assert!(!serves(&mut rig, 3));
+    (0..8).for_each(|_| _ = rig.download(TAKER, 0));
+    assert!(serves(&mut rig, 3));
+    assert_eq!(rig.download(TAKER, 1).unwrap().len(), 1);
+    assert_eq!(rig.node.progress().verified_bytes, own_bytes);
 }

@@ -152,8 +152,11 @@ impl Driver {
             }
             Event::Refused { error_ms } => Some(Report::Refused { error_ms }),
             Event::Doubted { error_ms } => Some(Report::Doubted { error_ms }),
-            Event::Whole { generation } if self.saving.patch().selected.is_some() => {
-                Some(Report::Decoded { generation })
+            Event::Whole { generation } => {
+                let selected = self.saving.patch().selected.as_ref();
+                selected
+                    .is_some_and(|it| it.has(generation))
+                    .then_some(Report::Decoded { generation })
             }
             Event::Corrected { by_ms } => Some(Report::Corrected { by_ms }),
             Event::Imported { .. } => {

@@ -66,6 +66,10 @@ impl Selected {
         self.generations.iter().map(|&generation| layout.file_len(generation) as u64).sum()
     }
 
+    pub(crate) fn has(&self, generation: u32) -> bool {
+        self.generations.binary_search(&generation).is_ok()
+    }
+
     pub(crate) fn selection(&self) -> Selection {
         let generations = self.generations.iter().copied().collect();
         Selection { payload: self.payload, generations, held_max: self.held_max }
