@@ -12,7 +12,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A first install with no pin takes any publisher](a-first-install-with-no-pin-takes-any-publisher.md) | B80 | partly mended |
 | S1 | [A lone origin with an old disk says yes to a withdrawn release](a-lone-origin-with-an-empty-disk-says-yes.md) | new | partly mended |
 | S1 | [A manifest passes for a channel whose name has no suffix](a-manifest-passes-for-a-channel-with-no-suffix.md) | B70 | partly mended |
-| S1 | [A retired key still speaks for its releases](a-retired-key-still-speaks-for-its-releases.md) | B82 | open |
+| S1 | [A retired key still speaks for its releases](a-retired-key-still-speaks-for-its-releases.md) | B82 | partly mended |
 | S1 | [A retired publisher's key still makes an origin](a-retired-publisher-key-still-makes-an-origin.md) | new | partly mended |
 | S1 | [A stale channel of format 1 undoes a rollback](a-format-1-channel-undoes-a-rollback.md) | new | open |
 | S1 | [A stale channel takes back a game that came by a manifest](a-stale-channel-takes-back-what-a-manifest-installed.md) | new | open |
@@ -22,14 +22,10 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [Any admission key lets an empty origin say yes](any-admission-key-lets-an-empty-origin-say-yes.md) | new | open |
 | S1 | [Renewing an old copy of a channel undoes a promotion](a-renewal-of-another-copy-undoes-a-promotion.md) | B75 | partly mended |
 | S1 | [The dashboard is fine while the origin is on the wrong port](the-dashboard-is-fine-while-the-origin-is-on-the-wrong-port.md) | new | partly mended |
-| S1 | [The first folder's key withdraws the good release](the-first-folders-key-withdraws-the-good-release.md) | new | open |
 | S1 | [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) | B76 | open |
-| S1 | [Unlock trusts an origin that awaits a vouch](unlock-trusts-an-origin-that-awaits-a-vouch.md) | new | open |
-| S1 | [Vouch misses the withdrawal in the site's copy](vouch-misses-the-withdrawal-in-the-sites-copy.md) | new | open |
-| S1 | [Withdraw succeeds while the uploaded channel says yes](withdraw-succeeds-while-the-uploaded-channel-says-yes.md) | new | open |
 | S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
 | S1 | [`promote` takes a release from a channel of the retired key](promote-takes-a-channel-of-the-retired-key.md) | new | partly mended |
-| S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | open |
+| S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | partly mended |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
 | S2 | [A dropped file that the game writes again is set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | open |
 | S2 | [A finished beta fills a restarted server's disk](a-finished-beta-fills-a-restarted-servers-disk.md) | new | open |
@@ -43,7 +39,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | partly mended |
 | S2 | [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) | new | partly mended |
 | S2 | [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) | new | no fix is possible |
-| S2 | [A release that retires the first origin cannot be installed](a-release-that-retires-an-origin-cannot-be-installed.md) | new | open |
 | S2 | [A rollback with no withdrawal misses those who pre-loaded](a-rollback-misses-those-who-pre-loaded.md) | new | open |
 | S2 | [A volume that is unmounted is taken for a wrong copy](a-volume-that-is-unmounted-is-taken-for-a-wrong-copy.md) | new | partly mended |
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | open |
@@ -53,7 +48,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | open |
 | S2 | [Channels that are begun anew end an origin's yes](channels-begun-anew-end-an-origins-yes.md) | new | open |
 | S2 | [Liars keep a slow go-between too busy to pass a proof on](liars-keep-a-go-between-from-passing-a-proof.md) | new | open |
-| S2 | [Moving a dead origin leaves the earlier releases behind](moving-a-dead-origin-leaves-the-earlier-releases-behind.md) | new | open |
 | S2 | [On a machine with no processor time to spare, a newcomer learns of old culprits late](newcomers-start-late-on-a-full-machine.md) | R1, R2, H5 | no fix is possible |
 | S2 | [On an open patch, proofs filled disks without limit](proofs-filled-disks-on-an-open-patch.md) | K19i | partly mended |
 | S2 | [On slow lines, or among colluders, a bad block can take too long to reach a holder](evidence-is-late-to-reach-a-holder.md) | K15, H3 | partly mended |
@@ -109,7 +103,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Parts changed the game before the disk was weighed](parts-change-the-game-before-the-disk-is-weighed.md) | new | partly mended |
 | S3 | [Rot is weighed only after the download](rot-is-weighed-only-after-the-download.md) | B114 | open |
 | S3 | [The C library clamps rates that the command refuses](the-library-clamps-rates-that-the-command-refuses.md) | new | open |
-| S3 | [The next release gives an added origin another key](the-next-release-gives-an-added-origin-another-key.md) | new | open |
 | S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | open |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
 | S3 | [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) | new | partly mended |
@@ -171,6 +164,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A release that came first and under `--also` too lost the withdrawal in its folder](a-release-listed-twice-lost-its-withdrawal.md) | new | mended |
 | S1 | [A release that was withdrawn between an update's download and its commit was installed](a-withdrawal-after-the-download-was-missed.md) | new | mended |
 | S1 | [A release that was withdrawn while its update was paused was installed](a-withdrawal-during-a-pause-was-missed.md) | new | mended |
+| S1 | [A removed mirror is asked without its token](a-removed-mirror-is-asked-without-its-token.md) | new | mended |
 | S1 | [A renewal lets a stale channel take a game back](a-stale-channel-rolls-back-after-a-renewal.md) | new | mended |
 | S1 | [A restart deleted what had been made of a later part](a-restart-deletes-a-later-parts-download.md) | new | mended |
 | S1 | [A restart deletes the live release](a-restart-deletes-the-live-release.md) | new | mended |
@@ -231,6 +225,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [After an upgrade, a list that mixed IPv4 and IPv6 origins was dropped or refused](an-upgrade-refused-a-mixed-list-of-origins.md) | new | mended |
 | S1 | [An add-on that brings the program along replaces a game of few files](an-add-on-with-the-program-replaces-a-small-game.md) | new | mended |
 | S1 | [An add-on that was made with a base deletes the game](an-add-on-with-a-base-deletes-the-game.md) | new | mended |
+| S1 | [An added origin's key comes back with the same build](a-leaked-added-origins-key-comes-back-with-the-same-build.md) | new | mended |
 | S1 | [An edit that came while a repair was setting the old bytes aside was lost](an-edit-during-a-copy-was-lost.md) | new | mended |
 | S1 | [An edit that kept the file's time was overwritten unasked](an-edit-that-kept-the-time-was-lost.md) | K3 | mended |
 | S1 | [An old pak that was copied back was called right](an-old-pak-that-is-copied-back-is-called-right.md) | B72 | mended |
@@ -287,6 +282,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [Settings that are a link in the build are not kept](a-kept-link-is-set-aside.md) | new | mended |
 | S1 | [Strangers' forged statements hid a withdrawal from players](strangers-hid-a-withdrawal.md) | new | mended |
 | S1 | [The dashboard is fine while the origin says no yes](the-dashboard-is-fine-while-the-origin-says-no-yes.md) | new | mended |
+| S1 | [The first folder's key withdraws the good release](the-first-folders-key-withdraws-the-good-release.md) | new | mended |
 | S1 | [The folder that `release` wrote goes on saying yes](the-folder-that-release-wrote-goes-on-saying-yes.md) | B62 | mended |
 | S1 | [The last look did not look beside a manifest that is a file](the-last-look-skipped-a-manifests-file.md) | new | mended |
 | S1 | [The printed uploads replace the live release's statement](the-printed-uploads-replace-the-live-releases-statement.md) | new | mended |
@@ -295,9 +291,13 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [Two `amend`s at once both succeeded, and one was lost](two-amendments-at-once-lost-one.md) | new | mended |
 | S1 | [Two damaged copies of a note turned into defaults](two-damaged-copies-of-a-note-became-defaults.md) | new | mended |
 | S1 | [Two overlapping `publish` or `release` commands overwrote each other's secret keys](overlapping-commands-overwrote-keys.md) | F11 | mended |
+| S1 | [Two promotions at once lose a noted copy](two-promotions-at-once-lose-a-noted-copy.md) | new | mended |
+| S1 | [Unlock trusts an origin that awaits a vouch](unlock-trusts-an-origin-that-awaits-a-vouch.md) | new | mended |
 | S1 | [Unlocking a copy silently unlocks the public folder](unlocking-a-copy-silently-unlocks-the-public-folder.md) | new | mended |
+| S1 | [Vouch misses the withdrawal in the site's copy](vouch-misses-the-withdrawal-in-the-sites-copy.md) | new | mended |
 | S1 | [With no record, a file that changed before it was dropped stays in the game](a-file-that-changed-before-it-was-dropped-stays.md) | new | mended |
 | S1 | [With the manifest as a URL, statements overwrote each other and were never read](statements-for-urls-shared-a-file.md) | new | mended |
+| S1 | [Withdraw succeeds while the uploaded channel says yes](withdraw-succeeds-while-the-uploaded-channel-says-yes.md) | new | mended |
 | S1 | [`--fetch-only` missed what a later part needed](fetch-only-misses-what-a-later-part-needs.md) | new | mended |
 | S1 | [`--follow` forgets what its state folder knows](follow-forgets-what-its-state-folder-knows.md) | new | mended |
 | S1 | [`--force` passes a mistake that was never shown](force-passes-a-mistake-that-was-never-shown.md) | new | mended |
@@ -329,6 +329,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`update` forgot a withdrawal that it had found beside the manifest](update-forgot-a-withdrawal-from-a-file.md) | new | mended |
 | S1 | [`update` lost a write that came between its check and its rename](update-lost-a-write-before-its-rename.md) | K4, W4 | mended |
 | S1 | [`verify` forgets a withdrawal that the install knows](verify-forgets-a-withdrawal-that-the-install-knows.md) | new | mended |
+| S1 | [`withdraw` misses copies that `promote` made](withdraw-misses-copies-that-promote-made.md) | new | mended |
 | S1 | [`withdraw` moved another release's withdrawal away](withdraw-moved-another-releases-withdrawal-away.md) | new | mended |
 | S1 | [`withdraw` skips a public folder that has no statement](withdraw-skips-an-earlier-formats-public-folder.md) | new | mended |
 | S1 | [`withdraw` succeeds though the web folder was not written](withdraw-succeeds-though-the-web-folder-was-not-written.md) | new | mended |
@@ -371,7 +372,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A mirror that was slow on each connection was never given a second](a-slow-mirror-kept-one-connection.md) | new | mended |
 | S2 | [A mistyped move that was corrected hid where the origin still was](a-corrected-typo-hid-where-an-origin-still-was.md) | new | mended |
 | S2 | [A mistyped origin address was signed, and then nothing could start](a-mistyped-address-was-signed.md) | O4 | mended |
+| S2 | [A move by channel skips served releases](a-move-by-channel-skips-served-releases.md) | new | mended |
 | S2 | [A neighbour that called itself a seeder aborted whoever dialled it](a-false-seeder-aborted-its-players.md) | T2 | mended |
+| S2 | [A new origin's key at a new address locks out the live release](a-new-origin-key-at-a-new-address-locks-out-the-live-release.md) | new | mended |
 | S2 | [A new token in the URL stranded a half updated game](a-new-token-strands-a-half-updated-game.md) | new | mended |
 | S2 | [A newcomer to an open patch got nothing from a seeder while no origin was in reach](a-newcomer-to-an-open-patch-needs-an-origin.md) | new | mended |
 | S2 | [A pak that outgrew the limit on a file left the game unplayable for good](a-pak-that-could-not-grow-was-never-put-back.md) | new | mended |
@@ -404,6 +407,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A public player's refusal kept a caller from a seeder's relay](a-players-refusal-outran-a-seeders-relay.md) | new | mended |
 | S2 | [A redirect lost the login for the proxy](a-redirect-lost-the-proxys-login.md) | new | mended |
 | S2 | [A relay noted every pair of clients that had exchanged a datagram](a-relay-noted-every-pair.md) | new | mended |
+| S2 | [A release that retires the first origin cannot be installed](a-release-that-retires-an-origin-cannot-be-installed.md) | new | mended |
 | S2 | [A release under `--also` ran on a closed port](also-went-deaf.md) | new | mended |
 | S2 | [A remembered withdrawal keeps the port](a-remembered-withdrawal-keeps-the-port.md) | new | mended |
 | S2 | [A repair took the game away and then had no room to copy a whole file](a-whole-copy-took-a-repairs-room.md) | new | mended |
@@ -446,6 +450,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [After a pause a rewrite in place began unchecked, and with its stage gone could never end](a-rewrite-began-on-what-was-seen-before-a-pause.md) | new | mended |
 | S2 | [After a run with read errors, a half updated game could not be finished while its URL was down](read-errors-left-a-mixed-game-without-its-manifest.md) | new | mended |
 | S2 | [After one stall, a busy origin never again made a tag page in time](origin-never-catches-up-with-tags.md) | L1 | mended |
+| S2 | [An added origin gets another key for each channel](an-added-origin-gets-another-key-for-each-channel.md) | new | mended |
 | S2 | [An added origin never starts after one failure](an-added-origin-never-starts-after-one-failure.md) | new | mended |
 | S2 | [An earlier statement that could not be read stopped `withdraw`](an-unreadable-statement-stopped-a-withdrawal.md) | new | mended |
 | S2 | [An empty file on a mirror stopped an update whose neighbour was behind a NAT](a-mirror-stopped-an-update-behind-a-nat.md) | new | mended |
@@ -474,6 +479,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Large clusters, or too few inodes, stopped a commit halfway](large-clusters-and-few-inodes-stopped-a-commit.md) | new | mended |
 | S2 | [Liars could push an isolated peer out of its place as soon as it had got one](a-guest-was-pushed-out-at-once.md) | new | mended |
 | S2 | [Links of dropped releases fill an origin for good](links-of-dropped-releases-fill-an-origin-for-good.md) | new | mended |
+| S2 | [Moving a dead origin leaves the earlier releases behind](moving-a-dead-origin-leaves-the-earlier-releases-behind.md) | new | mended |
 | S2 | [Neighbours that invented culprits could take a source past its stated memory](invented-names-filled-a-source.md) | new | mended |
 | S2 | [Neighbours that made a downlink seem full could sit on its requests for ever](false-full-downlink-stops-timeouts.md) | new | mended |
 | S2 | [Neighbours that passed for slow could have the only honest holder banned before each of its blocks](sitters-got-a-slow-holder-banned.md) | new | mended |
@@ -650,6 +656,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An update's last look is sent on top of `--up-mbit`](a-last-look-is-sent-on-top-of-the-limit.md) | new | mended |
 | S3 | [Another release reset the budget for uploads](another-release-resets-the-upload-budget.md) | new | mended |
 | S3 | [Asking for the key voided a moved game's ticket](asking-for-the-key-voids-a-moved-games-ticket.md) | new | mended |
+| S3 | [Commands with two copies of a key take no turns](commands-with-two-copies-of-a-key-take-no-turns.md) | new | mended |
 | S3 | [Counters fall while an update runs](counters-fall-while-an-update-runs.md) | new | mended |
 | S3 | [Errors still showed a password with a space, or with a mark that divides a URL](odd-passwords-were-still-printed.md) | new | mended |
 | S3 | [Finishing a mix set files aside without a word](finishing-a-mix-sets-files-aside-unreported.md) | new | mended |
@@ -709,6 +716,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The judge of histories took an `update` that had no peer for on line](the-judge-counted-an-update-without-a-peer.md) | new | mended |
 | S3 | [The lab blamed a player for rot that it had put into the finished output](the-lab-blamed-a-player-for-rot-after-its-save.md) | new | mended |
 | S3 | [The lab's commentary said that expulsions took minutes, when the checker said seconds](the-labs-commentary-ignored-suspensions.md) | R4 | mended |
+| S3 | [The next release gives an added origin another key](the-next-release-gives-an-added-origin-another-key.md) | new | mended |
 | S3 | [The programs aborted if the system refused them a thread](a-refused-thread-aborted.md) | new | mended |
 | S3 | [The removal of a mirror could not be run again while the origin was down](a-removal-could-not-be-run-again-with-the-origin-down.md) | new | mended |
 | S3 | [The repeats of unanswered dials passed `--up-mbit`](unanswered-dials-passed-the-limit.md) | new | mended |

@@ -1,6 +1,6 @@
 # A retired key still speaks for its releases
 
-Found as B82. Severity S1. Open.
+Found as B82. Severity S1. Partly mended.
 
 **Found by.** An independent review of the manual's caveats.
 
@@ -8,5 +8,13 @@ Found as B82. Severity S1. Open.
 
 **Cause.** A statement is checked against the manifest's own key, since a peer may have no channel.
 
-**Still open.** After a handover, only the old key can withdraw or amend its releases, and its thief deceives any install that has not seen the handover. The first needs statements that carry the handover, which have not been built; a release of the new key ends it. For the second no fix is possible: such an install is shown the very bytes that it would see if there had been no theft. Pinning the new key ends it.
-The expected failure is `the_new_key_can_withdraw_a_release_of_the_old`.
+**Fix.** A handover notes beside the new key where the old one lies. `withdraw`, `amend`, `unlock` and `vouch` then take the new key for the old one's releases, sign with the old, and say so. The secret is not copied, since it may sign other games.
+
+Statements that carry the handover were weighed, and not built. They need a new format, and a check of the product where only a patch's id is known. They would not end the thief's power either: no statement has a date that its signer cannot choose, and a peer that refused the old key's would forget the withdrawals from before the handover.
+
+**Test.** `the_new_key_finds_the_old_to_withdraw_its_release`.
+
+**Cost.** The old key must stay where it was.
+
+**Still open.** After a handover, only the old key can sign for its releases, so its thief can still withdraw or amend them. A release of the new key ends that. The thief also deceives any install that has not seen the handover. For that no fix is possible: such an install is shown the very bytes that it would see if there had been no theft. Pinning the new key ends it.
+The expected failure is `a_key_that_has_been_handed_over_moves_no_origin_of_its_release`.

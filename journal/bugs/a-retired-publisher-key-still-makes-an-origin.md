@@ -8,11 +8,11 @@ Found as new. Severity S1. Partly mended.
 
 **Cause.** `amend` derives such a key from the publisher's, and `--keys` carried it on for ever.
 
-**Fix.** The key's file names the key from which it was derived. `release` and `publish` carry that mark on, and refuse the key under another publisher. A file with no mark is recognised by the manifest beside it. `--new-origin-key` replaces the key, and `promote` then stops serving the releases that have the old one.
+**Fix.** The key's file names the key from which it was derived. `release` and `publish` carry that mark on, and refuse the key under another publisher. A file with no mark is recognised by the manifest to which the origin was added, in the folder of `--keys` or in any beside it. `--new-origin-key` replaces the key, and `promote` then stops serving the releases that have the old one.
 
-**Test.** `an_origins_key_that_the_old_key_can_work_out_goes_into_no_release_of_the_new`.
+**Test.** `an_origins_key_that_the_old_key_can_work_out_goes_into_no_release_of_the_new` and `a_derived_key_that_an_earlier_program_carried_on_is_refused_under_a_new_publisher`.
 
-**Cost.** That origin must be restarted with its new key. A key that an earlier version has already carried into a later release shows no trace of its source, so the changelog says to replace it.
+**Cost.** That origin must be restarted with its new key.
 
-**Still open.** Whoever has a retired publisher's key can work out the key of an origin that `amend` added under it, and `release` does not notice such a key if an earlier version of patchswarm has already carried it into a later release. Replace it with `--new-origin-key` when you change the publisher's key.
-The expected failure is `a_derived_key_that_an_earlier_program_carried_on_is_refused_under_a_new_publisher`.
+**Still open.** Whoever has a retired publisher's key can work out the key of an origin that `amend` added under it. `release` does not notice such a key if an earlier version of patchswarm carried it on, and the release to which it was added no longer lies beside `--keys`. The key is a hash over that release, and without it looks like any other, so no check is possible. Replace it with `--new-origin-key` when you change the publisher's key.
+The expected failure is `a_derived_key_is_refused_though_the_release_to_which_it_was_added_is_gone`.

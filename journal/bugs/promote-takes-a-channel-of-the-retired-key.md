@@ -8,11 +8,13 @@ Found as new. Severity S1. Partly mended.
 
 **Cause.** Any key of the lineage was accepted as the source channel's signer.
 
-**Fix.** `promote` refuses a source that one of the target's handovers ends, by the rule that players use. The exception is the handover itself, in which the old key's choice stays live. Nothing can tell a thief's channel from the studio's at that moment, so the manual says to name the manifest if the web folder is in doubt.
+**Fix.** `promote` refuses a source that one of the target's handovers ends, by the rule that players use.
 
-**Test.** `a_channel_of_the_retired_key_chooses_no_release_for_the_new_one`.
+In the handover itself, no signature tells a thief's channel from the studio's. So `promote` notes beside the key what it has signed into each file, and a handover takes only a channel that the latest note bears out. With no note, as after an earlier program, each release that the channel serves must lie in a folder beside the keys. The site's own folder does not count.
 
-**Cost.** None.
+**Test.** `a_channel_of_the_retired_key_chooses_no_release_for_the_new_one` and `a_handover_does_not_sign_the_release_that_a_thief_has_made_live`.
 
-**Still open.** When `promote` hands a channel over to a new publisher's key, and is given a channel as its source, it signs whichever release is live there, even one that a thief of the old key has put there. After a theft, give it your own release's manifest instead.
-The expected failure is `a_handover_does_not_sign_the_release_that_a_thief_has_made_live`.
+**Cost.** A handover on another machine than the last promotion's must be given the manifest.
+
+**Still open.** If a channel was last promoted by an earlier version of patchswarm, a handover does not notice that a thief of the old key has made another of the studio's own releases live. Nothing at the studio records which was live, so no check can. Give that handover the manifest.
+The expected failure is `a_handover_notices_a_thiefs_rollback_though_no_promotion_was_noted`.

@@ -1,6 +1,6 @@
 # The first folder's key withdraws the good release
 
-Found as new. Severity S1. Open.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent test of the publisher's commands.
 
@@ -8,8 +8,8 @@ Found as new. Severity S1. Open.
 
 **Cause.** `ensure_meant` goes by the folder of the key even after a step back.
 
-**Fix.** None has been tried. It could ask for `--release` then.
+**Fix.** Once a channel has stepped back, `withdraw CHANNEL` needs `--release`, wherever the key lies.
 
-**Test.** `the_first_folders_key_withdraws_nothing_after_a_rollback`, which is expected to fail.
+**Test.** `the_first_folders_key_withdraws_nothing_after_a_rollback`.
 
-**Still open.** After a rollback, `withdraw CHANNEL` withdraws the good release if the key lies in that release's folder. Name the bad one with `--release`.
+**Cost.** A studio that means to withdraw the release to which it has gone back must name it.

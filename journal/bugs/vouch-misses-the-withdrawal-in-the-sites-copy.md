@@ -1,6 +1,6 @@
 # Vouch misses the withdrawal in the site's copy
 
-Found as new. Severity S1. Open.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent test of the publisher's commands.
 
@@ -8,8 +8,8 @@ Found as new. Severity S1. Open.
 
 **Cause.** `vouch` does not read the folders in `copies.txt`.
 
-**Fix.** None has been tried. It could gather statements as `withdraw` does.
+**Fix.** `vouch` gathers statements with the code of `withdraw`, and takes its turn likewise. Whatever else reads a folder of keys now reads the copies that are noted there too: `promote`, `renew`, `release` and an origin that starts from that folder.
 
-**Test.** `vouch_finds_a_withdrawal_in_the_sites_copy`, which is expected to fail.
+**Test.** `vouch_and_promote_find_a_withdrawal_in_the_sites_copy`.
 
-**Still open.** `vouch` does not see a withdrawal that lies only in the copy that `promote --copy` made, so a new origin then says yes to that release.
+**Cost.** A noted copy whose statement cannot be read stops `vouch`, `promote`, `renew` and such an origin.

@@ -1,6 +1,6 @@
 # Withdraw succeeds while the uploaded channel says yes
 
-Found as new. Severity S1. Open.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent test of the publisher's commands.
 
@@ -8,8 +8,8 @@ Found as new. Severity S1. Open.
 
 **Cause.** `read_back` looks only at the root of a mirror.
 
-**Fix.** None has been tried. It could read `releases/ID/` there too.
+**Fix.** On each mirror, `withdraw` also reads `releases/ID/`, and the place that the given channel lists. A channel says yes by itself, so a manifest there counts as a yes unless the withdrawal lies beside it.
 
-**Test.** `withdraw_fails_while_the_uploaded_site_says_yes`, which is expected to fail.
+**Test.** `withdraw_fails_while_the_uploaded_site_says_yes`.
 
-**Still open.** Under `--web-confirms`, `withdraw` can exit with 0 while an uploaded copy of the channel still confirms the release. Upload the channel's folder again.
+**Cost.** A few more requests for each mirror, under `--web-confirms` alone.

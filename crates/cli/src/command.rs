@@ -11,9 +11,8 @@ use crate::channels::{PromoteArgs, RenewArgs};
 use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
 use crate::seeder_list::ListSeedersArgs;
-use crate::statements::{AmendArgs, UnlockArgs, WithdrawArgs};
+use crate::statements::{AmendArgs, UnlockArgs, VouchArgs, WithdrawArgs};
 use crate::update::{InstalledArgs, StatusArgs, UpdateArgs, VerifyArgs};
-use crate::vouch::VouchArgs;
 
 /// Delivers game updates, or any file or folder, through a swarm that checks every block and expels those who forge them.
 #[derive(Debug, Parser)]

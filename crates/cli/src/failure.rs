@@ -197,10 +197,46 @@ pub(crate) enum Failure {
     )]
     RetiredRenewer(PathBuf),
     #[error(
-        "`amend` made {0} from an earlier publisher's key, so whoever has that key has this one too; add \
-         --new-origin-key with that origin's number, and start it with the key that is then written"
+        "`amend` made the key of origin {0} from an earlier publisher's key, so whoever has that key has this \
+         one too; add --new-origin-key {0}, and start that origin with the key that is then written"
     )]
-    DerivedOriginKey(PathBuf),
+    DerivedOriginKey(usize),
+    #[error(
+        "{0} is not the key that the earlier manifest names, so it has been damaged or replaced; restore \
+         it from a backup or, to change a key, use --new-origin-key, or --publisher-key with a file elsewhere"
+    )]
+    KeyHasChanged(PathBuf),
+    #[error(
+        "every origin has the withdrawal, but the copy in {0} is out of reach, and may still confirm the \
+         release; mount it and run this again or, if that site is gone, delete its line in the release's copies.txt"
+    )]
+    CopyOutOfReach(PathBuf),
+    #[error(
+        "the live release of {channel} has an origin at {address} under another key, and a server has only \
+         one; give this release another port, or make it again with that --origin, which gives it the same key"
+    )]
+    AddressTaken { address: String, channel: String },
+    #[error(
+        "no origin can tell yet whether the release is withdrawn, so the key was told to nobody; run this \
+         again once one serves it and has no `no_yes` in its /health, for which a new origin needs `vouch`, \
+         or add --origins-down if nobody can have withdrawn the release"
+    )]
+    NoOriginCanTell,
+    #[error(
+        "{0} was not renewed, since no origin answers and nothing else shows that it is the latest copy; \
+         run this again, give the channel's URL with --live-at, or add --origins-down if you know that it is"
+    )]
+    MaybeOldCopy(PathBuf),
+    #[error(
+        "nothing beside these keys shows that you promoted what {0} lists, so a thief of the old key may \
+         have; give your own manifest of the release that is to be live, with --copy --earlier 0 after a theft"
+    )]
+    NotOurChoice(String),
+    #[error(
+        "the origin was not moved for {0}, which an earlier key has signed, so a rollback would not find \
+         it; run this again with that key, and with --release for each"
+    )]
+    MoveNeedsOldKey(String),
     #[error(
         "the live release is {0}, but this command may be meant for one that was live before, so nothing \
          was withdrawn; name the bad release with --release, or give its manifest"
@@ -283,6 +319,13 @@ impl Failure {
             Self::OldCopy(_) | Self::ClockBehind(_) | Self::DamagedObject(_) => Code::Conflict,
             Self::NoSuffix(_) | Self::SecretInPlace | Self::BaseInClear(_) => Code::Usage,
             Self::HandoverLost | Self::RetiredRenewer(_) | Self::DerivedOriginKey(_) => Code::Usage,
+            Self::KeyHasChanged(_) | Self::NotOurChoice(_) | Self::MoveNeedsOldKey(_) => {
+                Code::Credentials
+            }
+            Self::AddressTaken { .. } => Code::Conflict,
+            Self::CopyOutOfReach(_) | Self::NoOriginCanTell | Self::MaybeOldCopy(_) => {
+                Code::Network
+            }
             Self::WhichRelease(_) | Self::NoSuchRelease { .. } => Code::Usage,
             Self::RetiredSource(_) | Self::NoHandover(_) => Code::Credentials,
             Self::WebStillConfirms(..) | Self::KeyHeldBack(_) => Code::Network,

@@ -7,7 +7,7 @@ mod blocking;
 mod channels;
 mod command;
 mod deadline;
-mod derived_keys;
+mod earlier_keys;
 mod environment;
 mod failure;
 mod follow;
@@ -21,14 +21,15 @@ mod payloads;
 mod publish;
 mod records;
 mod release;
+mod retired_keys;
 mod screen;
 mod seeder_list;
 mod serve;
 mod site;
 mod statement_files;
 mod statements;
+mod studio;
 mod update;
-mod vouch;
 
 use std::process::ExitCode;
 
@@ -99,7 +100,7 @@ impl Cli {
         };
         let result = match self.command {
             Command::Publish(args) => publish::publish(&args),
-            Command::Vouch(args) => vouch::vouch(&args),
+            Command::Vouch(args) => statements::vouch(&args),
             Command::Withdraw(args) => statements::withdraw(&args),
             Command::Amend(args) => statements::amend(&args),
             Command::Origin(args) if args.source.store.is_some() => {

@@ -10,10 +10,10 @@ use indicatif::{HumanBytes, ProgressBar, ProgressFinish};
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
 use patchswarm_runtime::listing::{self, Contents};
 use patchswarm_trust::{
-    Deadline, Identity, Layout, Manifest, ManifestError, Origin, PatchKind, PeerId, Salt, Terms,
+    Deadline, Identity, Layout, Manifest, ManifestError, Origin, PatchKind, Salt, Terms,
 };
 
-use crate::derived_keys::carry_on;
+use crate::earlier_keys::{EarlierKeys, origin_name};
 use crate::failure::Failure;
 use crate::screen::{answer, bar_style};
 
@@ -112,35 +112,40 @@ impl LaunchArgs {
         self.keys.as_deref().or_else(|| self.publisher_key.as_deref()?.parent())
     }
 
-    /// Adds the file of each one's key to the `secrets`.
-    fn origins(
+    /// The publisher's key, the admission key and the origins. Adds the file of each key to the `secrets`.
+    fn settle_keys(
         &self,
-        publisher: PeerId,
         secrets: &mut Vec<(PathBuf, String)>,
-    ) -> Result<Vec<Origin>, Failure> {
-        if let Some(index) = self.new_origin_key.iter().find(|&&it| it >= self.origins.len()) {
-            return Err(Failure::NoSuchServer(format!("origin {index}")));
-        }
-        let earlier = self.keys.as_deref().and_then(manifest_in);
-        let count_before = earlier.as_ref().map_or(usize::MAX, |it| it.terms().origins.len());
-        let origin = |(index, address): (usize, &String)| {
-            let name = format!("origin-{index}.key");
-            // Only an origin that is new gets a new key. Another's may merely have been moved to its server.
-            let is_kept = |file: &PathBuf| {
-                !self.new_origin_key.contains(&index) && (index < count_before || file.exists())
-            };
-            let file = self.keys.as_ref().map(|it| it.join(&name)).filter(is_kept);
-            let key = file
-                .as_deref()
-                .map_or_else(|| Ok(Identity::generate(&mut rand::rng())), files::read_key)?;
-            let text = match &file {
-                Some(file) => carry_on((file, &key), earlier.as_ref(), publisher)?,
-                None => key.to_text(),
-            };
-            secrets.push((self.out.join(name), text));
-            Ok(Origin { key: key.id(), address: address.clone() })
+    ) -> Result<(Identity, Identity, Vec<Origin>), Failure> {
+        let earlier = self.keys.as_deref().map(EarlierKeys::in_folder);
+        let draw = || Identity::generate(&mut rand::rng());
+        let publisher = match (&self.publisher_key, &earlier) {
+            (Some(path), _) => EarlierKeys::named_publisher(path)?,
+            (None, Some(earlier)) => earlier.publisher()?,
+            (None, None) => draw(),
         };
-        self.origins.iter().enumerate().map(origin).collect()
+        // A studio that keeps its key with each release needs a new one there for the next.
+        if self.publisher_key.is_none()
+            || self.keys.iter().any(|it| it.join("publisher.key").exists())
+        {
+            secrets.push((self.out.join("publisher.key"), publisher.to_text()));
+        }
+        let admission = earlier.as_ref().map_or_else(|| Ok(draw()), EarlierKeys::admission)?;
+        secrets.push((self.out.join("admission.key"), admission.to_text()));
+        let kept = match &earlier {
+            Some(earlier) => earlier.origins(&self.origins, &self.new_origin_key, &publisher)?,
+            None => self.origins.iter().map(|it| (it, None)).collect(),
+        };
+        let mut origins = Vec::new();
+        for (address, kept) in kept {
+            let (key, text) = kept.unwrap_or_else(|| {
+                let key = draw();
+                (key.id(), key.to_text())
+            });
+            secrets.push((self.out.join(origin_name(origins.len())), text));
+            origins.push(Origin { key, address: address.clone() });
+        }
+        Ok((publisher, admission, origins))
     }
 
     pub(crate) fn block_len(&self) -> Option<usize> {
@@ -156,26 +161,8 @@ impl Launch {
         published: &[&Path],
     ) -> Result<Self, Failure> {
         let mut secrets = Vec::new();
-        let keys = args.keys.as_deref();
-        let mut secret = |name: &str, from: Option<&Path>| -> Result<Identity, Failure> {
-            let key = match from {
-                Some(earlier) => files::read_key(&earlier.join(name))?,
-                None => Identity::generate(&mut rand::rng()),
-            };
-            secrets.push((args.out.join(name), key.to_text()));
-            Ok(key)
-        };
-        let publisher = match &args.publisher_key {
-            Some(path) => files::read_key(path)?,
-            None => secret("publisher.key", keys)?,
-        };
-        let admission = secret("admission.key", keys)?.id();
-        // A studio that keeps its key with each release needs the new one there for the next.
-        if args.publisher_key.is_some() && keys.is_some_and(|it| it.join("publisher.key").exists())
-        {
-            secrets.push((args.out.join("publisher.key"), publisher.to_text()));
-        }
-        let origins = args.origins(publisher.id(), &mut secrets)?;
+        let (publisher, admission, origins) = args.settle_keys(&mut secrets)?;
+        let admission = admission.id();
         let LaunchArgs { open, key_interval, max_skew, deadline, .. } = *args;
         let mirrors = args.mirrors.clone();
         let terms = Terms {
@@ -251,14 +238,6 @@ pub(crate) fn ensure_absent(path: &Path) -> Result<(), Failure> {
         Some(_) => Err(Failure::WouldOverwrite(path.into())),
         None => Ok(()),
     }
-}
-
-/// That of the launch in this `--out` folder.
-fn manifest_in(out: &Path) -> Option<Manifest> {
-    let load = |path: PathBuf| {
-        patchswarm_runtime::load_manifest(&path, None).or_else(|_| files::read_manifest(&path)).ok()
-    };
-    ["public/release.manifest", "patch.manifest"].into_iter().find_map(|name| load(out.join(name)))
 }
 
 /// How many links that lead nowhere yet are followed. A loop of them must end.

@@ -2,10 +2,12 @@
 //!
 //! A place is named by the path beside which its statements lie: a manifest's, or that of a release's objects.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
 
-use patchswarm_runtime::files::{self, FileContext, Readers};
+use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
 use patchswarm_runtime::{
     Controls, Error, read_place, read_statements, servers_location, statement_location,
     withdrawal_location,
@@ -15,6 +17,35 @@ use patchswarm_update::Release;
 
 /// A file in a release's `--out`, with the way from there to each folder that `promote --copy` has made of it.
 pub(crate) const COPIES_NOTE: &str = "copies.txt";
+
+/// Time for two commands that wait in vain for an origin.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
+const TURN_LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// Waits for any other command that writes beside one of these `places`, since each builds on what the
+/// last one wrote. Without a lock it goes on: nothing may keep a patch from being withdrawn.
+pub(crate) fn take_turns(places: &[PathBuf]) -> Vec<Lock> {
+    // In one order, so that no two commands wait for each other.
+    let folders = places.iter().filter_map(|it| folder_of(it));
+    let began = Instant::now();
+    let take = |folder: PathBuf| loop {
+        match Lock::on_folder(&folder).ok()? {
+            None if began.elapsed() < TURN_WAIT_MAX => sleep(TURN_LOOK_EVERY),
+            lock => return lock,
+        }
+    };
+    BTreeSet::from_iter(folders).into_iter().filter_map(take).collect()
+}
+
+/// The same for one `place`, and for a command that holds the folder of this `channel` already.
+pub(crate) fn take_turn_beside(place: &Path, channel: &Path) -> Vec<Lock> {
+    let channel = channel.canonicalize().unwrap_or_else(|_| channel.into());
+    if folder_of(place) == folder_of(&channel) { Vec::new() } else { take_turns(&[place.into()]) }
+}
+
+fn folder_of(place: &Path) -> Option<PathBuf> {
+    place.with_file_name(".").canonicalize().ok()
+}
 
 /// Says that a new release is current: beside its manifest, and beside its objects for the mirrors.
 pub(crate) fn write_current(
@@ -85,21 +116,33 @@ fn is_confirmed_by_a_file(manifest: &Manifest) -> bool {
     manifest.index().is_some() && manifest.has_current_statement()
 }
 
-/// The other places that hold the statements of the release whose manifest is at `own`: in that one's
-/// folder, in the public folder beside each of these `keys`, and where `promote --copy` has put it, as
-/// it may have `on_the_site` of the channel that was given.
+/// The other places that hold a release's statements.
+#[derive(Default)]
+pub(crate) struct Copies {
+    pub(crate) places: Vec<PathBuf>,
+    /// Folders that are noted, but of whose whole site there is no sign, as on a share that is not mounted.
+    pub(crate) out_of_reach: Vec<PathBuf>,
+}
+
+/// Those of the release whose manifest is at `own`: in that one's folder, in the public folder beside each
+/// of these `keys`, and where `promote --copy` has put it, as it may have `on_the_site` of the channel
+/// that was given.
 pub(crate) fn copies(
     own: &Path,
     keys: &[PathBuf],
     on_the_site: Option<PathBuf>,
     release: &Manifest,
-) -> Result<Vec<PathBuf>, Error> {
+) -> Result<Copies, Error> {
     let real = own.canonicalize().ok();
     let mut folders =
         Vec::from_iter(real.iter().chain(&on_the_site).map(|it| it.with_file_name("")));
     folders.extend(keys.iter().map(|it| it.join("public")));
-    for public in folders.clone().iter().filter(|it| holds(&it.join(Release::MANIFEST), release)) {
-        folders.extend(noted_copies(&public.join(".."))?);
+    let mut out_of_reach = Vec::new();
+    let publics = folders.iter().filter(|it| holds(&it.join(Release::MANIFEST), release));
+    for out in BTreeSet::from_iter(publics.filter_map(|it| it.join("..").canonicalize().ok())) {
+        let noted = noted_copies(&out)?;
+        out_of_reach.extend(noted.iter().filter(|it| !it.with_file_name("").is_dir()).cloned());
+        folders.extend(noted);
     }
     let mut folders = Vec::from_iter(folders.into_iter().map(|it| it.canonicalize().unwrap_or(it)));
     folders.sort();
@@ -111,7 +154,8 @@ pub(crate) fn copies(
     };
     let own = statement_location(own).canonicalize().ok();
     let places = folders.iter().flat_map(|it| in_public(it, release));
-    Ok(places.filter(|it| Some(statement_location(it)) != own).filter(is_its).collect())
+    let places = places.filter(|it| Some(statement_location(it)) != own).filter(is_its).collect();
+    Ok(Copies { places, out_of_reach })
 }
 
 /// The folders in the [note](COPIES_NOTE) of this `--out`.
@@ -122,10 +166,15 @@ pub(crate) fn noted_copies(out: &Path) -> Result<Vec<PathBuf>, Error> {
 }
 
 /// The manifest under any statement that a command has left in this folder of keys, whether it was
-/// given the manifest's path or its URL.
+/// given the manifest's path or its URL, or in a copy that has been made from there.
 pub(crate) fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, Error> {
     let amend = |it: Manifest, place: &PathBuf| Ok(it.amended_by_any(&signed_at(place, &it)?));
-    places_in(keys, manifest).iter().try_fold(manifest.clone(), amend)
+    let own = keys.join("public").join(Release::MANIFEST);
+    let mut places = places_in(keys, manifest);
+    if holds(&own, manifest) {
+        places.extend(copies(&own, &[], None, manifest)?.places);
+    }
+    places.iter().try_fold(manifest.clone(), amend)
 }
 
 /// Those in a folder of keys that may be this patch's.
@@ -134,6 +183,21 @@ pub(crate) fn places_in(keys: &Path, manifest: &Manifest) -> Vec<PathBuf> {
     let names = [format!("{:.16}", manifest.id()).into(), "patch.manifest".into()];
     let places = names.into_iter().chain(release).map(|name| keys.join(name));
     places.filter(|it| !holds_another(it, manifest)).collect()
+}
+
+/// The release's own `--out`, if that is this folder of `keys`, or lies beside it.
+pub(crate) fn out_near(keys: &Path, release: &Manifest) -> Option<PathBuf> {
+    let is_its = |out: &PathBuf| {
+        has_keys(out) && holds(&out.join("public").join(Release::MANIFEST), release)
+    };
+    crate::studio::folders_around(keys).into_iter().find(is_its)
+}
+
+/// Whether this folder is an `--out`, and no copy of what is public.
+pub(crate) fn has_keys(out: &Path) -> bool {
+    ["publisher.key", "admission.key", "origin-0.key", "unlock.key"]
+        .iter()
+        .any(|it| out.join(it).exists())
 }
 
 fn holds(path: &Path, manifest: &Manifest) -> bool {

@@ -77,7 +77,9 @@ pub use code::Code;
 pub use controls::{Controls, on_stop_signal};
 pub use copying::copy_patch;
 pub use driver::backlog::Backlog;
-pub use driver::{ask_without_a_peer, exchange_statements, open_port, report_failure, vouch_for};
+pub use driver::{
+    ask_the_origins, ask_without_a_peer, exchange_statements, open_port, report_failure, vouch_for,
+};
 pub use error::Error;
 pub use host::Host;
 pub use location::{

@@ -136,7 +136,7 @@ impl Manifest {
         check_new(&terms)?;
         let values = generation_values(patch, &layout)?;
         let file_hash = Subtree::whole(layout.size()).value_of_generations(&values);
-        let body = new_body(&layout, file_hash, terms, publisher);
+        let body = new_body(&layout, file_hash, salt, terms, publisher);
         let message = match kind {
             PatchKind::File => body.message(salt, FILE, &[]),
             PatchKind::Folder(listing) => {
@@ -161,7 +161,7 @@ impl Manifest {
         check_new(&terms)?;
         let layout = Layout::of_objects(objects, block_len)?;
         let list = postcard::to_stdvec(objects).expect("plain data");
-        let body = new_body(&layout, Digest::of(&list), terms, publisher);
+        let body = new_body(&layout, Digest::of(&list), salt, terms, publisher);
         let message = body.message(salt, OBJECTS, &[&list, index].concat());
         Self::from_bytes(&[message.as_bytes(), &publisher.sign(&message).0].concat())
     }
@@ -173,7 +173,7 @@ impl Manifest {
 
     /// Reads and checks a manifest file.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, ManifestError> {
-        let Signed { body, is_of_first_release, kind, contents } = Signed::read(bytes)?;
+        let Signed { body, is_of_first_release, kind, contents, .. } = Signed::read(bytes)?;
         let (head, tail) = bytes.split_at(contents.end + size_of::<crate::Signature>());
         let id = PatchId(Derive::PatchId.hash(&[&bytes[..contents.end]]));
         let (entries, objects, index) = match (kind, &bytes[contents.clone()]) {
@@ -332,8 +332,15 @@ fn check_new(terms: &Terms) -> Result<(), TermsError> {
     terms.check_mirrors()
 }
 
-fn new_body(layout: &Layout, file_hash: Digest, terms: Terms, publisher: &Identity) -> Body {
-    let spare = |index| amending::spare_key(publisher, terms.admission, file_hash, index).id();
+fn new_body(
+    layout: &Layout,
+    file_hash: Digest,
+    salt: Salt,
+    terms: Terms,
+    publisher: &Identity,
+) -> Body {
+    let spare =
+        |index| amending::spare_key(publisher, terms.admission, file_hash, index, salt).id();
     let spare_origins = (terms.origins.len() as u8..ORIGINS_MAX as u8).map(spare).collect();
     let (publisher, size, block_len) = (publisher.id(), layout.size(), layout.block_len());
     Body { version: VERSION, publisher, size, block_len, file_hash, terms, spare_origins }

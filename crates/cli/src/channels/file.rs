@@ -16,8 +16,8 @@ const TURN_WAIT_MAX: Duration = Duration::from_secs(120);
 const TURN_LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// Fails if the origins of its `live` release know that this file is an old copy, or that the release is
-/// withdrawn. To sign it afresh would undo what the publisher has done since.
-pub(super) fn ensure_latest(own: &LoadedChannel, live: &Manifest) -> Result<(), Failure> {
+/// withdrawn. To sign it afresh would undo what the publisher has done since. Says whether any has answered.
+pub(super) fn ensure_latest(own: &LoadedChannel, live: &Manifest) -> Result<bool, Failure> {
     let ensure = |known: &Manifest| {
         if known.channel().is_some_and(|it| it.follows(&own.channel) && !own.channel.follows(it)) {
             Err(Failure::OldCopy(own.location.clone()))
@@ -29,11 +29,7 @@ pub(super) fn ensure_latest(own: &LoadedChannel, live: &Manifest) -> Result<(), 
     };
     ensure(live)?;
     let exchange = exchange_statements(live, &live.terms().origins)?;
-    // A channel is renewed before its origins start, and must not expire because they are down.
-    if exchange.answered.is_empty() {
-        print("unchecked  no origin answers, so nothing shows whether this file is the latest");
-    }
-    ensure(&exchange.manifest)
+    ensure(&exchange.manifest).map(|()| !exchange.answered.is_empty())
 }
 
 /// Waits for any other command that writes a channel there, since each builds on what the last wrote.

@@ -8,8 +8,12 @@ use patchswarm_runtime::{Controls, Error, file_name_of, load_channel};
 use patchswarm_trust::{Channel, Identity, Lineage, PeerId};
 
 use super::file::folder_of;
+use super::record::Record;
 use crate::failure::Failure;
+use crate::retired_keys;
 use crate::screen::print;
+use crate::site::channels_in;
+use crate::statement_files::take_turn_beside;
 
 #[derive(Debug, Args)]
 pub(super) struct KeyArgs {
@@ -90,6 +94,19 @@ impl KeyArgs {
         })
     }
 
+    pub(super) fn record_of(&self, channel: &Path) -> Record {
+        let keys = self.previous_key.iter().chain([&self.publisher_key]);
+        Record::of(channel, &Vec::from_iter(keys.map(PathBuf::as_path)))
+    }
+
+    /// Notes beside the publisher's key that this `channel` has been written at `path`.
+    pub(super) fn note(&self, path: &Path, channel: &Channel) {
+        Record::note(path, channel, &self.publisher_key);
+        if let Some(previous) = &self.previous_key {
+            retired_keys::note(previous, (channel.publisher(), &self.publisher_key));
+        }
+    }
+
     fn other_lineage(&self, product: &str) -> Result<Option<Lineage>, Failure> {
         let Some(path) = &self.handovers_from else { return Ok(None) };
         let other = load_channel(path, None, &Controls::default())?.channel;
@@ -136,24 +153,34 @@ impl KeyArgs {
 
 impl Keys {
     /// Fails if a retired key has chosen the release, by the `source` channel. It may only while it hands
-    /// over: by its own signature, or by leaving the release of the `old` channel as it is.
+    /// over: by its own signature, or by leaving the release of the `old` channel as it is. Even then a
+    /// thief may have used it, so the studio's `record` must bear the channel out.
     pub(super) fn ensure_may_choose(
         &self,
         source: &Channel,
         old: Option<&Channel>,
+        record: impl FnOnce() -> Record,
     ) -> Result<(), Failure> {
         let is_handing_over = self.handing_over == Some(source.publisher())
             || old.is_some_and(|old| {
                 (old.grant(), old.lineage()) == (source.grant(), source.lineage())
             });
-        match is_retired(source, &self.lineage) && !is_handing_over {
-            true => Err(Failure::RetiredSource(source.grant().name.clone())),
-            false => Ok(()),
+        let name = source.grant().name.clone();
+        match is_retired(source, &self.lineage) {
+            true if !is_handing_over => Err(Failure::RetiredSource(name)),
+            true if !record().is_the_studios(source) => Err(Failure::NotOurChoice(name)),
+            _ => Ok(()),
         }
     }
 
-    pub(super) fn write_secret(&self) -> Result<(), Error> {
+    /// The first promotion on another site than this `channel`'s may have made one meanwhile.
+    pub(super) fn write_secret(&mut self, channel: &Path) -> Result<(), Error> {
         let Some((path, key)) = &self.unwritten else { return Ok(()) };
+        let _turn = take_turn_beside(path, channel);
+        if path.exists() {
+            self.renewer = files::read_key(path)?.id();
+            return Ok(());
+        }
         files::write_new(path, key.to_text().as_bytes(), Readers::OwnerOnly)?;
         print(format_args!("secret     {}", path.display()));
         Ok(())
@@ -184,12 +211,9 @@ fn is_retired(channel: &Channel, by: &Lineage) -> bool {
     by.handovers(product).any(|it| it.ends(product, channel.lineage()))
 }
 
-/// They only add to what is known, so those that cannot be read are left out.
 fn neighbours(channel: &Path, product: &str) -> Result<Vec<Channel>, Failure> {
-    let paths = folder_of(channel)?.read_dir().into_iter().flatten().flatten().map(|it| it.path());
-    let is_another =
-        |name: String| name.ends_with(Channel::SUFFIX) && name != file_name_of(channel);
-    let files = paths.filter(|it| is_another(file_name_of(it)) && it.is_file());
-    let loaded = files.filter_map(|it| load_channel(&it, None, &Controls::default()).ok());
-    Ok(loaded.map(|it| it.channel).filter(|it| it.grant().product == product).collect())
+    let all = channels_in(&folder_of(channel)?).map(|it| it.channel);
+    Ok(all
+        .filter(|it| it.grant().product == product && it.grant().name != file_name_of(channel))
+        .collect())
 }

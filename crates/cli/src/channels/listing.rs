@@ -7,6 +7,8 @@ use patchswarm_runtime::{Controls, Error, LoadedChannel};
 use patchswarm_trust::{Listed, Manifest, Object, PatchId};
 use patchswarm_update::Release;
 
+use crate::screen::print;
+use crate::site::channels_in;
 use crate::statement_files::amended_in;
 
 /// How many releases stay listed whose manifests cannot be read.
@@ -56,7 +58,9 @@ impl Past {
         is_beside: &dyn Fn(&Object) -> bool,
     ) -> Vec<Listed> {
         let standing = self.0.iter().filter(|it| it.listed.is_served && !it.is_withdrawn);
-        let fits = |it: &&Entry| it.release.as_ref().is_none_or(|it| !replaces_a_key(live, it));
+        let fits = |it: &&Entry| {
+            it.release.as_ref().is_none_or(|it| !has_other_origins(live.manifest(), it.manifest()))
+        };
         let served = Vec::from_iter(standing.filter(fits).take(served_max));
         let users = Vec::from_iter(served.iter().flat_map(|it| &it.release));
         let mut kept = self.bases(live, &users, is_beside);
@@ -100,6 +104,34 @@ impl Past {
         }
     }
 
+    /// Says what is left to do if the `live` release has replaced or retired an origin.
+    pub(super) fn print_what_new_keys_need(&self, live: &Manifest, channel: &Path) {
+        let served = self.0.iter().filter(|it| it.listed.is_served);
+        let read = served.filter_map(|it| Some((it.release.as_ref()?.manifest(), it.is_withdrawn)));
+        let dropped = Vec::from_iter(read.filter(|(it, _)| has_other_origins(live, it)));
+        for (earlier, _) in dropped.iter().filter(|(_, is_withdrawn)| !is_withdrawn) {
+            if earlier.terms().origins.iter().any(|it| live.origin_index(&it.key).is_none()) {
+                print(format_args!(
+                    "to withdraw {:.16} if the origin's key that is no longer used has leaked",
+                    earlier.id()
+                ));
+            }
+        }
+        let others = channels_in(&channel.with_file_name(""));
+        for other in others.filter(|it| !dropped.is_empty() && it.channel.live().patch != live.id())
+        {
+            if other
+                .load(other.channel.live(), &Controls::default())
+                .is_ok_and(|it| has_other_origins(live, &it))
+            {
+                let name = &other.channel.grant().name;
+                print(format_args!(
+                    "to promote it on {name} too, since no server can serve both sets of origins"
+                ));
+            }
+        }
+    }
+
     /// The manifest of this one, if it is here and could be read.
     pub(super) fn manifest(&self, patch: PatchId) -> Option<&Manifest> {
         self.0.iter().find(|it| it.listed.patch == patch)?.release.as_ref().map(Release::manifest)
@@ -129,13 +161,10 @@ impl Past {
     }
 }
 
-/// Whether the `live` release has the other keys of the `earlier` one, but a new key for one of its
-/// origins. No server can serve both, so the earlier would keep it out.
-fn replaces_a_key(live: &Release, earlier: &Release) -> bool {
-    let [ours, theirs] = [live, earlier].map(|it| it.manifest().published_origins());
-    live.manifest().terms().admission == earlier.manifest().terms().admission
-        && ours
-            .iter()
-            .zip(theirs)
-            .any(|(ours, theirs)| ours.address == theirs.address && ours.key != theirs.key)
+/// Whether the `live` release has the admission key of the `earlier` one, but another key at some place in
+/// its list of origins. No server can serve both, so the earlier would keep it out.
+fn has_other_origins(live: &Manifest, earlier: &Manifest) -> bool {
+    let mut pairs = live.published_origins().iter().zip(earlier.published_origins());
+    live.terms().admission == earlier.terms().admission
+        && pairs.any(|(ours, theirs)| ours.key != theirs.key)
 }

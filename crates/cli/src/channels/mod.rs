@@ -4,6 +4,7 @@ mod file;
 mod keys;
 mod listing;
 mod promote;
+mod record;
 mod renew;
 
 pub(crate) use promote::{PromoteArgs, promote};

@@ -70,14 +70,24 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
     let promotion = args.read(&publisher)?;
     let (manifest, index) = (promotion.release.manifest(), promotion.release.index());
     let old = promotion.old.as_ref().map(|it| &it.channel);
-    let keys = args.keys.settle((&args.channel, old), &index.product, &publisher)?;
+    let mut keys = args.keys.settle((&args.channel, old), &index.product, &publisher)?;
     if !keys.lineage.has(manifest.publisher()) || !keys.lineage.has(manifest.signer()) {
         return Err(Failure::NotThePublisher(args.keys.publisher_key.clone()));
     }
-    if let Some(source) = manifest.channel() {
-        keys.ensure_may_choose(source, old)?;
-        if let Some(own) = promotion.old.as_ref().filter(|it| it.channel == *source) {
-            ensure_latest(own, manifest)?;
+    if let Some(Via { channel: source, location, .. }) = manifest.via() {
+        let file = if old.is_some_and(|it| it.grant() == source.grant()) {
+            &args.channel
+        } else {
+            location
+        };
+        keys.ensure_may_choose(source, old, || args.keys.record_of(file))?;
+        if let Some(own) = promotion.old.as_ref().filter(|it| it.channel == *source)
+            && !ensure_latest(own, manifest)?
+        {
+            if args.keys.record_of(file).has_a_later_than(source) {
+                return Err(Failure::OldCopy(file.clone()));
+            }
+            print("unchecked  no origin answers, so nothing shows whether this file is the latest");
         }
     }
     // Whatever would keep the channel from being signed must show before the release is published.
@@ -96,11 +106,13 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
     for place in [promotion.source(), &place].into_iter().filter(|it| !is_url(it)) {
         args.ensure_stands(&manifest.amended_by_any(&signed_at(place, manifest)?))?;
     }
+    keys.write_secret(&args.channel)?;
     let channel = promotion.sign(releases, &keys, &publisher)?;
-    keys.write_secret()?;
     write(&args.channel, &channel)?;
+    args.keys.note(&args.channel, &channel);
     promotion.print(&channel, &place);
     pasts[0].warn_of_moved_origins(&promotion.at(&place));
+    pasts[0].print_what_new_keys_need(manifest, &args.channel);
     keys.print_what_is_left(old, &channel);
     Ok(())
 }
@@ -142,10 +154,15 @@ impl PromoteArgs {
         }
     }
 
-    /// What `withdraw` wrote may lie only beside the key, or only in this site's copy.
+    /// What `withdraw` wrote may lie only beside the key, or only in one site's copy.
     fn ensure_stands(&self, manifest: &Manifest) -> Result<(), Error> {
         let in_the_copy = signed_at(&site::copy_of(manifest, &self.channel), manifest)?;
-        ensure_stands(&amended_in(&self.key_folder(), manifest)?.amended_by_any(&in_the_copy))
+        let known = amended_in(&self.key_folder(), manifest)?.amended_by_any(&in_the_copy);
+        let real = self.manifest.canonicalize().ok().filter(|_| manifest.via().is_none());
+        match real.as_ref().and_then(|it| it.ancestors().nth(2)) {
+            Some(out) => ensure_stands(&amended_in(out, &known)?),
+            None => ensure_stands(&known),
+        }
     }
 
     fn key_folder(&self) -> PathBuf {
@@ -163,9 +180,12 @@ impl Promotion<'_> {
     fn list(&self) -> Result<(Vec<Listed>, Vec<Past>), Failure> {
         let (args, manifest) = (self.args, self.release.manifest());
         let place = match &args.url {
-            _ if args.copy => {
-                self.way_to(&site::copy(&args.manifest, &self.release, &args.channel)?)?
-            }
+            _ if args.copy => self.way_to(&site::copy(
+                &args.manifest,
+                &self.release,
+                &args.channel,
+                &args.key_folder(),
+            )?)?,
             Some(url) => url.clone(),
             None => self.way_to(self.source())?,
         };

@@ -6,10 +6,12 @@ use clap::Args;
 use patchswarm_runtime::{
     Controls, Error, LoadedChannel, files, load_channel, load_manifest, unix_ms,
 };
-use patchswarm_trust::{Manifest, Via};
+use patchswarm_trust::{Channel, Manifest, Via, WebUrl};
 
 use super::file::{ensure_latest, take_turn, write};
+use super::record::Record;
 use crate::failure::Failure;
+use crate::screen::print;
 use crate::statement_files::amended_in;
 
 /// By so much the clocks of the machines that promote and renew may differ.
@@ -25,6 +27,11 @@ pub(crate) struct RenewArgs {
     /// The channel's URL, or the live release's manifest, if that cannot be read where the file says
     #[arg(long, value_name = "URL")]
     live_at: Option<PathBuf>,
+    // Gains a renewal while nothing answers. Off because the upload of an old copy undoes a promotion. Turn it
+    // on for a file that is known to be the latest. See journal/bugs/a-renewal-of-another-copy-undoes-a-promotion.md.
+    /// Renew though nothing shows that this file is the channel's latest copy
+    #[arg(long)]
+    origins_down: bool,
 }
 
 pub(crate) fn renew(args: &RenewArgs) -> Result<(), Failure> {
@@ -36,7 +43,13 @@ pub(crate) fn renew(args: &RenewArgs) -> Result<(), Failure> {
         channel.map_err(|reason| Failure::Channel { path: args.key.clone(), reason })
     };
     renewed(0)?;
-    ensure_latest(&old, &amended_in(&args.key.with_file_name(""), &args.live(&old)?)?)?;
+    let live = amended_in(&args.key.with_file_name(""), &args.live(&old)?)?;
+    if !ensure_latest(&old, &live)? {
+        print("unchecked  no origin answers");
+        if !args.is_shown_to_be_the_latest(&old.channel, &live)? && !args.origins_down {
+            return Err(Failure::MaybeOldCopy(args.channel.clone()));
+        }
+    }
     let signed_ms = old.channel.expires_ms().saturating_sub(old.channel.grant().valid_ms);
     if signed_ms.saturating_sub(unix_ms()) > CLOCK_SLACK_MS {
         return Err(Failure::ClockBehind(args.channel.clone()));
@@ -45,6 +58,22 @@ pub(crate) fn renew(args: &RenewArgs) -> Result<(), Failure> {
 }
 
 impl RenewArgs {
+    /// A channel is renewed before its origins start, and must not expire because they are down. So this
+    /// goes by what `promote` has noted, and by the copies on the web. Fails if one of them is later.
+    fn is_shown_to_be_the_latest(&self, own: &Channel, live: &Manifest) -> Result<bool, Failure> {
+        let mirrors = live.terms().mirrors.iter().filter_map(|it| WebUrl::parse(it).ok());
+        let places = mirrors.map(|it| PathBuf::from(it.beside(&own.grant().name).to_string()));
+        let load =
+            |it: PathBuf| load_channel(&it, Some(own.publisher()), &Controls::default()).ok();
+        let copies = places.chain(self.live_at.clone()).filter_map(load).map(|it| it.channel);
+        let copies = Vec::from_iter(copies.filter(|it| it.is_same_as(own)));
+        let record = Record::of(&self.channel, &[&self.key]);
+        match record.has_a_later_than(own) || copies.iter().any(|it| !own.follows(it)) {
+            true => Err(Failure::OldCopy(self.channel.clone())),
+            false => Ok(record.is_the_latest(own) || !copies.is_empty()),
+        }
+    }
+
     /// A renewal vouches for the live release, so one that cannot be read gets none.
     fn live(&self, old: &LoadedChannel) -> Result<Manifest, Failure> {
         let Some(place) = &self.live_at else {

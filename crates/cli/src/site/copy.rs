@@ -13,19 +13,31 @@ use super::folders::{let_all_read, path_from};
 use super::objects::has;
 use crate::failure::Failure;
 use crate::release::bases;
-use crate::statement_files::{COPIES_NOTE, ensure_stands, signed_at, write_statements};
+use crate::statement_files::{
+    COPIES_NOTE, ensure_stands, has_keys, out_near, signed_at, take_turn_beside, write_statements,
+};
 
 /// The folder beside a channel that has one for each release's manifest.
 const RELEASES: &str = "releases";
 
 /// The path that this manifest has, or would have, in the folder of `channel`.
 pub(crate) fn copy_of(manifest: &Manifest, channel: &Path) -> PathBuf {
-    channel.with_file_name(RELEASES).join(format!("{:.16}", manifest.id())).join(Release::MANIFEST)
+    channel.with_file_name(PathBuf::from_iter(place_of(manifest).split('/')))
+}
+
+/// The way there from the channel's folder, as the channel lists it.
+pub(crate) fn place_of(manifest: &Manifest) -> String {
+    format!("{RELEASES}/{:.16}/{}", manifest.id(), Release::MANIFEST)
 }
 
 /// Copies the release whose manifest was `given` into the folder of `channel`, and returns the path of the
-/// manifest there. Nothing is written before all that it names.
-pub(crate) fn copy(given: &Path, release: &Release, channel: &Path) -> Result<PathBuf, Failure> {
+/// manifest there. Nothing is written before all that it names. `keys` is the folder of the publisher's key.
+pub(crate) fn copy(
+    given: &Path,
+    release: &Release,
+    channel: &Path,
+    keys: &Path,
+) -> Result<PathBuf, Failure> {
     let manifest = release.manifest();
     let from = manifest.via().map_or(given, |via| &via.manifest_at[0]);
     if is_url(from) {
@@ -46,7 +58,11 @@ pub(crate) fn copy(given: &Path, release: &Release, channel: &Path) -> Result<Pa
     let objects = manifest.objects().map(|it| patch.join(it.path()));
     let written = Vec::from_iter(objects.chain([patch.clone(), folder.into()]));
     let_all_read(&channel.with_file_name(""), &written);
-    match note_copy(from, folder) {
+    let real = from.canonicalize().to("read", from)?;
+    let out = real.ancestors().nth(2).filter(|it| has_keys(it)).map(PathBuf::from);
+    // It may come from another site.
+    let out = out.or_else(|| out_near(keys, manifest));
+    match out.map_or(Ok(()), |out| note_copy(&out, folder, channel)) {
         // An archive of releases may be read-only for good.
         Err(Error::File { reason, .. })
             if matches!(reason.kind(), PermissionDenied | ReadOnlyFilesystem) =>
@@ -55,6 +71,7 @@ pub(crate) fn copy(given: &Path, release: &Release, channel: &Path) -> Result<Pa
         }
         noted => noted?,
     }
+    let _turn = take_turn_beside(&to, channel);
     copy_statements(from, &to, manifest)?;
     files::write_durably(&to, &manifest.to_bytes(), Readers::Everyone)?;
     Ok(to)
@@ -107,20 +124,14 @@ fn cut_to_length(manifest: &Manifest, objects: &Path) -> Result<(), Error> {
     Ok(())
 }
 
-/// If the manifest at `from` lies in a release's `--out`, notes there that this `folder` has a copy.
-fn note_copy(from: &Path, folder: &Path) -> Result<(), Error> {
-    let from = from.canonicalize().to("read", from)?;
-    let has_keys = |out: &&Path| {
-        ["publisher.key", "admission.key", "origin-0.key", "unlock.key"]
-            .iter()
-            .any(|it| out.join(it).exists())
-    };
-    let Some(out) = from.ancestors().nth(2).filter(has_keys) else { return Ok(()) };
+/// Notes in a release's `out` that this `folder`, beside that `channel`, has a copy.
+fn note_copy(out: &Path, folder: &Path, channel: &Path) -> Result<(), Error> {
     let way = match path_from(out, folder)? {
         Some(way) => way,
         None => std::path::absolute(folder).to("find", folder)?.display().to_string(),
     };
     let path = out.join(COPIES_NOTE);
+    let _turn = take_turn_beside(&path, channel);
     let note = files::text(
         &files::if_present(std::fs::read(&path)).to("read", &path)?.unwrap_or_default(),
     );

@@ -1,9 +1,17 @@
-//! A site's folders: who may read them, and the ways between them.
+//! A site's folders: their channels, who may read them, and the ways between them.
 
 use std::path::{Component, Path, PathBuf};
 
-use patchswarm_runtime::Error;
 use patchswarm_runtime::files::{self, FileContext};
+use patchswarm_runtime::{Controls, Error, LoadedChannel, file_name_of, load_channel};
+use patchswarm_trust::Channel;
+
+/// They only add to what is known, so those that cannot be read are left out.
+pub(crate) fn channels_in(site: &Path) -> impl Iterator<Item = LoadedChannel> + use<> {
+    let paths = site.join(".").read_dir().into_iter().flatten().flatten().map(|it| it.path());
+    let files = paths.filter(|it| file_name_of(it).ends_with(Channel::SUFFIX) && it.is_file());
+    files.filter_map(|it| load_channel(&it, None, &Controls::default()).ok())
+}
 
 /// Makes a folder and any missing parents, so that everyone may read those.
 pub(crate) fn create(folder: &Path) -> Result<(), Error> {

@@ -6,6 +6,6 @@ mod copy;
 mod folders;
 mod objects;
 
-pub(crate) use copy::{copy, copy_of};
-pub(crate) use folders::{create, path_from};
+pub(crate) use copy::{copy, copy_of, place_of};
+pub(crate) use folders::{channels_in, create, path_from};
 pub(crate) use objects::{check_objects, has};

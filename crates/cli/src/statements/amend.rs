@@ -1,20 +1,23 @@
 //! `patchswarm amend`.
 
+use std::collections::BTreeSet;
+
 use clap::Args;
 use patchswarm_runtime::files::{self, Readers};
-use patchswarm_runtime::{Error, Exchange, without_password};
-use patchswarm_trust::{Change, Manifest, StatementError};
+use patchswarm_runtime::{Controls, Error, Exchange, without_password};
+use patchswarm_trust::{Change, Manifest, Origin, StatementError};
 
 use super::add_missing;
 use super::announce::announce;
 use super::asking::Answers;
-use super::choice::others;
+use super::choice::{label, others};
 use super::earlier::Earlier;
 use super::subject::{Purpose, StatementArgs, Subject, next_serial};
 use crate::args::parse_origin;
 use crate::failure::Failure;
 use crate::payloads::{listed_mirror_urls, mirror_urls};
 use crate::screen::print;
+use crate::site;
 
 #[derive(Clone, Debug, Args)]
 pub(crate) struct AmendArgs {
@@ -46,29 +49,55 @@ pub(crate) struct AmendArgs {
 
 pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
     let mut left_behind = Vec::new();
-    args.common.act(Purpose::Amend, |subject| {
+    let mut outcome = amend_one(args, args.purpose(), &mut left_behind);
+    let mut of_another_key = Vec::new();
+    // Each is written even if nobody can be told, as when the origin that is moved has died.
+    for (release, args) in left_behind {
+        match amend_one(&args, Purpose::Move, &mut Vec::new()) {
+            Err(Failure::Runtime(Error::Withdrawn(_))) => {}
+            Err(Failure::NotThePublisher(_)) => of_another_key.push(release),
+            next => outcome = outcome.and(next),
+        }
+    }
+    outcome?;
+    match of_another_key.is_empty() {
+        true => Ok(()),
+        false => Err(Failure::MoveNeedsOldKey(of_another_key.join(", "))),
+    }
+}
+
+/// The name of each release that is still to be amended, and how.
+type LeftBehind = Vec<(String, AmendArgs)>;
+
+fn amend_one(
+    args: &AmendArgs,
+    purpose: Purpose,
+    left_behind: &mut LeftBehind,
+) -> Result<(), Failure> {
+    args.common.act(purpose, |subject| {
         let answers = Answers::gather(subject)?;
         let old = &answers.exchange.manifest;
         let Some(deadline) = args.deadline else {
-            left_behind = args.for_earlier_releases(&subject.manifest);
-            return change_servers(args, subject, &answers);
+            return change_servers(args, subject, &answers, left_behind);
         };
         let new = subject.sign(old, Change::notice(next_serial(old), &deadline.0))?;
         announce(subject, (old, &new), subject.peers(&old.terms().origins)).map(drop)
-    })?;
-    left_behind.iter().try_for_each(|args| match amend(args) {
-        Err(Failure::Runtime(Error::Withdrawn(_))) => Ok(()),
-        outcome => outcome,
     })
 }
 
 /// A statement replaces whole lists, so it must build on the latest, wherever that was made.
-fn change_servers(args: &AmendArgs, subject: &Subject, answers: &Answers) -> Result<(), Failure> {
+fn change_servers(
+    args: &AmendArgs,
+    subject: &Subject,
+    answers: &Answers,
+    left_behind: &mut LeftBehind,
+) -> Result<(), Failure> {
     let Answers { exchange: before, asked, unmoved } = answers;
     let old = &before.manifest;
     let mut earlier = Earlier::read(&subject.key_file, old);
     let new = subject.sign(old, args.change(before, &earlier)?)?;
     new.check_family().map_err(StatementError::from)?;
+    ensure_free(subject, &new.terms().origins[old.terms().origins.len()..])?;
     // One receipt confirms an amendment, so any one origin may be alone in holding the latest.
     if !args.origins_down {
         answers.ensure_from_all(Failure::NotAsked)?;
@@ -99,6 +128,8 @@ fn change_servers(args: &AmendArgs, subject: &Subject, answers: &Answers) -> Res
             .clone()
     });
     let peers = subject.peers(&running.collect::<Vec<_>>());
+    *left_behind =
+        args.for_earlier_releases(&subject.manifest.amended_by_any(before.manifest.statements()));
     let replaced = announce(subject, (&before.manifest, &new), peers)?.replaced;
     match replaced.is_some_and(|it| it.outranks(before.manifest.statement())) {
         true => Err(Failure::ReplacedAnother),
@@ -106,24 +137,66 @@ fn change_servers(args: &AmendArgs, subject: &Subject, answers: &Answers) -> Res
     }
 }
 
+/// Fails if another channel beside this release's has an origin where one is to be `added`. Each release
+/// has its own keys for those, and the server there could run with only one of the two.
+fn ensure_free(subject: &Subject, added: &[Origin]) -> Result<(), Failure> {
+    if added.is_empty() {
+        return Ok(());
+    }
+    let places = subject.copies()?.places;
+    let copies = places.iter().filter(|it| it.ends_with(site::place_of(&subject.manifest)));
+    let given = subject.manifest.via().and_then(|it| it.location.parent());
+    let sites = BTreeSet::from_iter(copies.filter_map(|it| it.ancestors().nth(3)).chain(given));
+    for other in sites.into_iter().flat_map(site::channels_in) {
+        let Ok(live) = other.load(other.channel.live(), &Controls::default()) else { continue };
+        let clashes =
+            |it: &&Origin| added.iter().any(|new| new.address == it.address && new.key != it.key);
+        if let Some(taken) =
+            live.terms().origins.iter().find(clashes).filter(|_| live.withdrawal().is_none())
+        {
+            let (address, channel) = (taken.address.clone(), other.channel.grant().name.clone());
+            return Err(Failure::AddressTaken { address, channel });
+        }
+    }
+    Ok(())
+}
+
 impl AmendArgs {
+    fn purpose(&self) -> Purpose<'static> {
+        match self.common.release.is_none() && !self.move_origin.is_empty() {
+            true => Purpose::Move,
+            false => Purpose::Amend,
+        }
+    }
+
     /// An origin moves with all that it serves, and a rollback must find it. So these are the same moves
-    /// for each other release that the channel of the `live` one serves, and that its key has signed.
-    fn for_earlier_releases(&self, live: &Manifest) -> Vec<Self> {
-        let is_for_all = self.common.release.is_none() && !self.move_origin.is_empty();
+    /// for each other release that the channel of the `live` one serves.
+    fn for_earlier_releases(&self, live: &Manifest) -> LeftBehind {
+        let is_for_all = self.purpose() == Purpose::Move;
         let Some(channel) = live.channel().filter(|_| is_for_all) else { return Vec::new() };
-        let key = |it: &Manifest, index: usize| it.terms().origins.get(index).map(|it| it.key);
         let args = |earlier: Manifest| {
             let mut args = self.clone();
             (args.add_origin, args.add_mirror, args.remove_mirror) = Default::default();
             args.common.release = Some(earlier.id().to_string());
-            args.move_origin.retain(|(index, _)| key(&earlier, *index) == key(live, *index));
-            args
+            let there = |(index, address): &(usize, String)| {
+                let key = live.terms().origins.get(*index)?.key;
+                Some((earlier.origin_index(&key)?.into(), address.clone()))
+            };
+            args.move_origin = self.move_origin.iter().filter_map(there).collect();
+            (label(&earlier), args)
         };
-        let served = others(live)
-            .flatten()
-            .filter(|it| channel.serves(it.id()) && it.publisher() == live.publisher());
-        served.map(args).filter(|it| !it.move_origin.is_empty()).collect()
+        let served =
+            channel.grant().releases[1..].iter().zip(others(live)).filter(|it| it.0.is_served);
+        let read = served.filter_map(|(listed, manifest)| {
+            if manifest.is_none() {
+                tracing::warn!(
+                    "the earlier release {:.16} cannot be read, and keeps the old address",
+                    listed.patch
+                );
+            }
+            manifest
+        });
+        read.map(args).filter(|(_, it)| !it.move_origin.is_empty()).collect()
     }
 
     /// A peer still holds `earlier` if it has missed the last amendment, which may have been this one.
@@ -137,7 +210,7 @@ impl AmendArgs {
         let mut mirrors = old.terms().mirrors.clone();
         for url in &listed_mirror_urls(old, &self.remove_mirror) {
             let was_listed = old.published_mirrors().contains(url)
-                || noted.mirrors().any(|it| it == without_password(url))
+                || noted.mirrors().any(|it| without_password(it) == without_password(url))
                 || earlier.is_some_and(|it| matches!(&it.change, Change::Servers { mirrors, .. } if mirrors.contains(url)));
             if !was_listed && !old.terms().mirrors.contains(url) {
                 // With no peer to show the earlier list, nothing says that the last run was not this one.

@@ -80,7 +80,11 @@ fn write_everywhere(subject: &Subject, manifest: &Manifest) -> Result<(), Error>
     };
     write(&subject.own_place())?;
     // Looked for only now, so that a `promote --copy` beside us has either noted its copy, or sees ours.
-    subject.copies()?.iter().try_for_each(write)?;
+    let copies = subject.copies()?;
+    copies.places.iter().try_for_each(write)?;
+    for folder in &copies.out_of_reach {
+        print(format_args!("not found  {}, where `promote --copy` once put it", folder.display()));
+    }
     outcome
 }
 
@@ -93,7 +97,7 @@ pub(super) fn urls(subject: &Subject, old: &Manifest, new: &Manifest) -> Vec<Str
         add_missing(&mut urls, mirrors);
     }
     for removed in Earlier::read(&subject.key_file, new).mirrors() {
-        if urls.iter().all(|it| without_password(it) != removed) {
+        if urls.iter().all(|it| it != removed && without_password(it) != removed) {
             urls.push(removed.into());
         }
     }
@@ -132,16 +136,25 @@ fn print_uploads(subject: &Subject, path: &Path, urls: &[String], latest: &Manif
     copies.into_iter().for_each(|place| upload(path, place));
 }
 
-/// What a player would make of what lies beside each of these URLs. One that is dead takes seconds, so
-/// all are asked at once.
+/// What a player would make of what lies beside each of these URLs.
 pub(super) fn read_all(urls: &[String], manifest: &Manifest) -> Vec<Meaning> {
+    ask_all(urls, &|url| {
+        Some(read_place(url.as_ref(), manifest, &Controls::default()).ok()?.meaning)
+    })
+}
+
+/// A URL that is dead takes seconds, so all are asked at once.
+pub(super) fn ask_all(
+    urls: &[String],
+    ask: &(dyn Fn(&str) -> Option<Meaning> + Sync),
+) -> Vec<Meaning> {
     std::thread::scope(|scope| {
-        let threads = Vec::from_iter(urls.iter().map(|url| {
-            let read = move || read_place(url.as_ref(), manifest, &Controls::default()).ok();
-            std::thread::Builder::new().spawn_scoped(scope, read).ok()
-        }));
-        let readings = threads.into_iter().map(|it| it?.join().ok()?);
-        readings.map(|it| it.map_or(Meaning::Silence, |it| it.meaning)).collect()
+        let threads = Vec::from_iter(
+            urls.iter()
+                .map(|url| std::thread::Builder::new().spawn_scoped(scope, move || ask(url)).ok()),
+        );
+        let answers = threads.into_iter().map(|it| it?.join().ok()?);
+        answers.map(|it| it.unwrap_or(Meaning::Silence)).collect()
     })
 }
 

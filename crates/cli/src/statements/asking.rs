@@ -1,12 +1,19 @@
 //! Asking the origins what they hold, before a statement that builds on it.
 
-use patchswarm_runtime::Exchange;
-use patchswarm_trust::Origin;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use patchswarm_runtime::{Exchange, ask_the_origins};
+use patchswarm_trust::{Manifest, Origin};
 
 use super::earlier::Earlier;
 use super::subject::Subject;
 use crate::failure::Failure;
 use crate::statement_files::ensure_stands;
+
+/// An origin that has just started takes about 9 s to catch up, if a mirror is down.
+const CATCH_UP_MAX: Duration = Duration::from_secs(12);
+const ASK_EVERY: Duration = Duration::from_millis(500);
 
 pub(super) struct Answers {
     /// Its manifest is not withdrawn.
@@ -32,6 +39,25 @@ impl Answers {
             if manifest.terms().origins.iter().all(is_done) {
                 return Ok(Self { exchange, asked, unmoved });
             }
+        }
+    }
+
+    /// Fails unless an origin says yes, as it would to a player. One on a new disk answers too, but knows
+    /// nothing. One yes is enough, since a withdrawal succeeds only once every origin has it.
+    pub(super) fn ensure_one_can_tell(&self) -> Result<(), Failure> {
+        // Without its channel, on which it need not be live.
+        let known = &self.exchange.manifest;
+        let bare = Manifest::from_bytes(&known.to_bytes()).expect("it has been read before");
+        let (manifest, began) = (bare.amended_by_any(known.statements()), Instant::now());
+        loop {
+            let (heard, is_confirmed) = ask_the_origins(&manifest)?;
+            ensure_stands(&heard)?;
+            if is_confirmed {
+                return Ok(());
+            } else if began.elapsed() > CATCH_UP_MAX {
+                return Err(Failure::NoOriginCanTell);
+            }
+            sleep(ASK_EVERY);
         }
     }
 

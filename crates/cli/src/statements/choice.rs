@@ -31,19 +31,17 @@ pub(super) fn named(given: Manifest, name: &str) -> Result<Manifest, Failure> {
 }
 
 /// Fails if the same command line could once have meant another release than the channel's `live` one:
-/// a promotion may have come between. The key's folder tells, if that is a release's `--out`.
-/// Otherwise the key must have signed no other release that has been live.
+/// a promotion may have come between. After a step back it always could. Otherwise the key's folder
+/// tells, if that is a release's `--out`, or the key must have signed no other release that has been live.
 pub(super) fn ensure_meant(live: &Manifest, keys: &Path) -> Result<(), Failure> {
     let Some(channel) = live.channel() else { return Ok(()) };
     let own = keys.join("public").join(Release::MANIFEST);
-    let is_meant = match own.symlink_metadata() {
+    let is_singled_out = || match own.symlink_metadata() {
         Ok(_) => files::read_manifest(&own).is_ok_and(|it| it.id() == live.id()),
-        Err(_) => {
-            Release::maybe_sealed(live.clone(), None)?.index().number
-                >= channel.grant().highest_number
-                && others(live).all(|it| it.is_some_and(|it| it.publisher() != live.publisher()))
-        }
+        Err(_) => others(live).all(|it| it.is_some_and(|it| it.publisher() != live.publisher())),
     };
+    let number = Release::maybe_sealed(live.clone(), None)?.index().number;
+    let is_meant = number >= channel.grant().highest_number && is_singled_out();
     is_meant.then_some(()).ok_or_else(|| Failure::WhichRelease(label(live)))
 }
 

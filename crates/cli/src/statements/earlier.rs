@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, Readers};
-use patchswarm_runtime::{Exchange, exchange_statements, without_password};
+use patchswarm_runtime::{Exchange, exchange_statements};
 use patchswarm_trust::{Manifest, Origin};
 
 use crate::failure::Failure;
@@ -39,7 +39,7 @@ impl Earlier {
         for (terms, found) in [(old.terms(), unmoved), (new.terms(), &[])] {
             let origins =
                 terms.origins.iter().chain(found).map(|it| format!("{} {}", it.key, it.address));
-            let mirrors = terms.mirrors.iter().map(|it| format!("mirror {}", without_password(it)));
+            let mirrors = terms.mirrors.iter().map(|it| format!("mirror {it}"));
             for line in origins.chain(mirrors) {
                 self.lines.retain(|it| *it != line);
                 self.lines.push(line);
@@ -51,7 +51,7 @@ impl Earlier {
         }
     }
 
-    /// Without their passwords.
+    /// With any passwords, since they are to be asked. Earlier programs noted `***` in their place.
     pub(crate) fn mirrors(&self) -> impl Iterator<Item = &str> {
         self.lines.iter().filter_map(|line| line.strip_prefix("mirror "))
     }

@@ -1,4 +1,4 @@
-//! `withdraw`, `amend` and `unlock`: the publisher's word during a launch.
+//! `withdraw`, `amend`, `unlock` and `vouch`: the publisher's word during a launch.
 
 mod amend;
 mod announce;
@@ -7,10 +7,12 @@ mod choice;
 mod earlier;
 mod subject;
 mod unlock;
+mod vouch;
 mod withdraw;
 
 pub(crate) use amend::{AmendArgs, amend};
 pub(crate) use unlock::{UnlockArgs, unlock};
+pub(crate) use vouch::{VouchArgs, vouch};
 pub(crate) use withdraw::{WithdrawArgs, withdraw};
 
 /// So that running a command again adds nothing twice.

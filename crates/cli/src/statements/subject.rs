@@ -1,26 +1,22 @@
 //! The patch that a statement is about, with its key and all that this machine knows of it.
 
 use std::path::{Path, PathBuf};
-use std::thread::sleep;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::SystemTime;
 
 use clap::Args;
 use patchswarm_protocol::wire::Contact;
-use patchswarm_runtime::files::{self, Lock};
+use patchswarm_runtime::files;
 use patchswarm_runtime::{
     Code, Error, is_url, load_manifest, load_manifest_as_published, without_password,
 };
-use patchswarm_trust::{Change, ChannelError, Identity, Manifest, Origin, Statement};
+use patchswarm_trust::{Change, ChannelError, Identity, Manifest, Origin, PeerId, Statement};
 
 use super::choice;
 use crate::args::parse_contact;
 use crate::failure::Failure;
+use crate::retired_keys;
 use crate::screen::print;
-use crate::statement_files::{copies, places_in, signed_at};
-
-/// Time for two commands that wait in vain for an origin.
-const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
-const TURN_LOOK_EVERY: Duration = Duration::from_millis(20);
+use crate::statement_files::{Copies, copies, places_in, signed_at, take_turns};
 
 #[derive(Clone, Debug, Args)]
 pub(super) struct StatementArgs {
@@ -41,6 +37,9 @@ pub(super) struct StatementArgs {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Purpose<'a> {
     Amend,
+    /// An amendment that moves origins for all the releases of a channel, whichever is live.
+    Move,
+    Vouch,
     /// With the file of the key, beside which the release's public folder may lie.
     Unlock(&'a Path),
     Withdraw,
@@ -58,6 +57,11 @@ pub(super) struct Subject {
 }
 
 impl StatementArgs {
+    pub(super) fn new(manifest: &Path, publisher_key: &Path) -> Self {
+        let (manifest, publisher_key) = (manifest.into(), publisher_key.into());
+        Self { manifest, publisher_key, release: None, contacts: Vec::new() }
+    }
+
     /// Settles once which patch is meant, waits for its turn, and does the `work`.
     pub(super) fn act(
         &self,
@@ -66,7 +70,9 @@ impl StatementArgs {
     ) -> Result<(), Failure> {
         crate::log::install_for_warnings();
         let mut subject = self.choose(purpose)?;
-        let _turn = take_turn(&self.publisher_key);
+        let mut places = subject.copies().unwrap_or_default().places;
+        places.extend([subject.own_place(), subject.key_file.clone()]);
+        let _turns = take_turns(&places);
         let outcome = subject.read_statements(purpose).and_then(|()| work(&subject));
         let passing = [Code::System, Code::Conflict, Code::Network, Code::NoSpace];
         outcome.map_err(|failure| {
@@ -74,6 +80,7 @@ impl StatementArgs {
                 return failure;
             }
             let command = match purpose {
+                Purpose::Move | Purpose::Vouch => return failure,
                 Purpose::Amend => "amend",
                 Purpose::Unlock(_) => "unlock",
                 Purpose::Withdraw => "withdraw",
@@ -82,23 +89,36 @@ impl StatementArgs {
         })
     }
 
+    /// The key of this `signer`, and its file: the `given` key, or one that has handed over to it.
+    fn key_of(&self, signer: PeerId, given: Identity) -> Result<(Identity, PathBuf), Failure> {
+        match signer == given.id() {
+            true => Ok((given, self.publisher_key.clone())),
+            false => retired_keys::find(signer, (given.id(), &self.publisher_key))
+                .ok_or_else(|| Failure::NotThePublisher(self.publisher_key.clone())),
+        }
+    }
+
     fn choose(&self, purpose: Purpose) -> Result<Subject, Failure> {
-        let (publisher, key_file) =
-            (files::read_key(&self.publisher_key)?, self.publisher_key.clone());
-        let given = match load_manifest_as_published(&self.manifest, publisher.id()) {
-            Err(Error::WrongPublisher { .. }) => return Err(Failure::NotThePublisher(key_file)),
+        let key = files::read_key(&self.publisher_key)?;
+        let given = match load_manifest_as_published(&self.manifest, key.id()) {
+            Err(Error::WrongPublisher { signer, .. }) => load_manifest_as_published(
+                &self.manifest,
+                self.key_of(signer, key.clone())?.0.id(),
+            )?,
             loaded => loaded?,
         };
-        let mut key_folders = vec![key_file.with_file_name("")];
+        let mut key_folders = vec![self.publisher_key.with_file_name("")];
         let manifest = match &self.release {
             Some(name) => choice::named(given, name)?,
             None => given,
         };
-        if manifest.publisher() != publisher.id() {
-            return Err(Failure::NotThePublisher(key_file));
-        }
+        let (publisher, key_file) = self.key_of(manifest.publisher(), key)?;
+        let is_retired = key_file != self.publisher_key;
         match purpose {
-            Purpose::Withdraw if self.release.is_none() => {
+            Purpose::Withdraw if self.release.is_none() && manifest.via().is_some() => {
+                if is_retired {
+                    return Err(Failure::WhichRelease(choice::label(&manifest)));
+                }
                 choice::ensure_meant(&manifest, &key_folders[0])?;
             }
             Purpose::Unlock(key) => key_folders.push(key.with_file_name("")),
@@ -108,6 +128,10 @@ impl StatementArgs {
         if manifest.index().is_some() {
             print(format_args!("release    {}", without_password(&location.to_string_lossy())));
             print(format_args!("version    {}", choice::label(&manifest)));
+        }
+        if is_retired {
+            print(format_args!("signed by  {}, which has been handed over", key_file.display()));
+            key_folders.push(key_file.with_file_name(""));
         }
         let contacts = self.contacts.clone();
         Ok(Subject { manifest, location, publisher, key_file, key_folders, contacts })
@@ -123,7 +147,8 @@ impl Subject {
         };
         let mut found = read(&|| self.beside_the_manifest())?;
         // A withdrawal meets that failure again, once it has written what it can.
-        let mut places = self.copies().or_else(|it| is_withdrawing.then(Vec::new).ok_or(it))?;
+        let mut places =
+            self.copies().or_else(|it| is_withdrawing.then(Copies::default).ok_or(it))?.places;
         places.extend(self.key_folders.iter().flat_map(|it| places_in(it, &self.manifest)));
         for place in &places {
             found.extend(read(&|| signed_at(place, &self.manifest))?);
@@ -158,7 +183,7 @@ impl Subject {
     }
 
     /// Where it is written too.
-    pub(super) fn copies(&self) -> Result<Vec<PathBuf>, Error> {
+    pub(super) fn copies(&self) -> Result<Copies, Error> {
         let channel = self.manifest.via().map(|it| &it.location).filter(|it| !is_url(it));
         let on_the_site = channel.map(|it| crate::site::copy_of(&self.manifest, it));
         copies(&self.own_place(), &self.key_folders, on_the_site, &self.manifest)
@@ -197,19 +222,6 @@ fn read_at_any_cost(
         };
         print(format_args!("{label} {}", path.display()));
         return Ok(Vec::new());
-    }
-}
-
-/// Waits for any other command that uses this key's folder, since each builds on what the last
-/// one wrote. Without the lock it goes on: nothing may keep a patch from being withdrawn.
-fn take_turn(key: &Path) -> Option<Lock> {
-    let key = std::path::absolute(key).ok()?;
-    let began = Instant::now();
-    loop {
-        match Lock::on_folder(key.parent()?).ok()? {
-            None if began.elapsed() < TURN_WAIT_MAX => sleep(TURN_LOOK_EVERY),
-            lock => return lock,
-        }
     }
 }
 

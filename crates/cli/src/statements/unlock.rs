@@ -36,6 +36,7 @@ pub(crate) fn unlock(args: &UnlockArgs) -> Result<(), Failure> {
         let answers = Answers::gather(subject)?;
         if !args.origins_down {
             answers.ensure_from_all(Failure::KeyHeldBack)?;
+            answers.ensure_one_can_tell()?;
         }
         let old = &answers.exchange.manifest;
         let mut new = old.clone();

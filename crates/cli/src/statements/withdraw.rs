@@ -4,10 +4,13 @@ use std::path::Path;
 
 use clap::Args;
 use patchswarm_protocol::statements::Meaning;
-use patchswarm_runtime::{statement_location, without_password};
-use patchswarm_trust::{Change, Manifest};
+use patchswarm_runtime::{
+    Controls, load_manifest_as_published, read_place, statement_location, without_password,
+};
+use patchswarm_trust::{Change, Manifest, WebUrl};
 
-use super::announce::{announce, read_all, urls};
+use super::add_missing;
+use super::announce::{announce, ask_all, read_all, urls};
 use super::asking::other_version;
 use super::subject::{Purpose, StatementArgs, Subject};
 use crate::failure::Failure;
@@ -41,6 +44,10 @@ pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
             Err(mismatch.unwrap_or_else(|| Failure::NotAllTold(silent.join(", "), file)))
         } else if !unaware.is_empty() {
             Err(Failure::WebStillConfirms(unaware.join(", "), file))
+        } else if let Some(folder) = subject.copies()?.out_of_reach.pop()
+            && manifest.terms().web_confirms
+        {
+            Err(Failure::CopyOutOfReach(folder))
         } else {
             Ok(())
         }
@@ -53,9 +60,12 @@ fn read_back(subject: &Subject, withdrawn: &Manifest) -> Vec<String> {
     if !withdrawn.terms().web_confirms {
         return Vec::new();
     }
-    let mut unaware = Vec::new();
+    let (mut unaware, mirrors) = (Vec::new(), &withdrawn.terms().mirrors);
     let urls = urls(subject, &subject.manifest, withdrawn);
-    for (url, meaning) in urls.iter().zip(read_all(&urls, withdrawn)) {
+    let mut copies = site_copies(&urls, &subject.manifest);
+    copies.retain(|it| !urls.contains(it));
+    let meanings = [read_all(&urls, withdrawn), ask_all(&copies, &|url| read_copy(url, withdrawn))];
+    for (url, meaning) in urls.iter().chain(&copies).zip(meanings.concat()) {
         let shown = statement_location(without_password(url).as_ref()).display().to_string();
         match meaning {
             Meaning::Yes | Meaning::OldYes => {
@@ -64,12 +74,46 @@ fn read_back(subject: &Subject, withdrawn: &Manifest) -> Vec<String> {
             }
             Meaning::Silence | Meaning::Refused => {
                 print(format_args!("still yes  {shown}, for all we know: it cannot be read"));
-                let is_listed =
-                    withdrawn.terms().mirrors.contains(url) || subject.location == Path::new(url);
+                let is_listed = mirrors.contains(url)
+                    || site_copies(mirrors, &subject.manifest).contains(url)
+                    || subject.location == Path::new(url);
                 unaware.extend(is_listed.then_some(shown));
             }
             _ => {}
         }
     }
     unaware
+}
+
+/// Where the release's manifest is if these URLs lie in an upload of a channel's folder.
+fn site_copies(urls: &[String], release: &Manifest) -> Vec<String> {
+    let listed = release.channel().into_iter().flat_map(|it| &it.grant().releases);
+    let listed = listed.filter(|it| it.patch == release.id() && WebUrl::parse(&it.place).is_err());
+    let places =
+        Vec::from_iter(listed.map(|it| it.place.clone()).chain([crate::site::place_of(release)]));
+    let mut copies = Vec::new();
+    for url in urls.iter().filter_map(|it| WebUrl::parse(it).ok()) {
+        add_missing(
+            &mut copies,
+            &Vec::from_iter(places.iter().map(|it| url.beside(it).to_string())),
+        );
+    }
+    copies
+}
+
+/// A channel says yes by itself, so a manifest that one may name must have the withdrawal beside it.
+fn read_copy(url: &str, withdrawn: &Manifest) -> Option<Meaning> {
+    let reading = read_place(url.as_ref(), withdrawn, &Controls::default()).ok()?;
+    let is_there = || {
+        load_manifest_as_published(url.as_ref(), withdrawn.publisher())
+            .is_ok_and(|it| it.id() == withdrawn.id())
+    };
+    let is_aware =
+        reading.statements.iter().any(|it| matches!(it.change, Change::Withdrawal { .. }));
+    Some(match reading.meaning {
+        _ if is_aware => Meaning::Nothing,
+        Meaning::Yes | Meaning::OldYes | Meaning::Silence => reading.meaning,
+        _ if is_there() => Meaning::Yes,
+        _ => Meaning::Nothing,
+    })
 }

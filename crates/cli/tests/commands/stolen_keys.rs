@@ -2,7 +2,7 @@
 
 use crate::channels::{add_release, origin, pin};
 use crate::harness::Process;
-use crate::promotions::{LIVE, follower, promotion, releases};
+use crate::promotions::{follower, promotion, releases};
 
 #[test]
 #[should_panic(expected = "known issue: a first install with no pin")]
@@ -40,14 +40,16 @@ fn an_origins_key_that_has_been_replaced_confirms_no_earlier_release() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: only the old key")]
-fn the_new_key_can_withdraw_a_release_of_the_old() {
+#[should_panic(expected = "known issue: the old key still speaks")]
+fn a_key_that_has_been_handed_over_moves_no_origin_of_its_release() {
     let launch = releases(1);
+    launch.copy("r1", "thief");
     launch.succeed("identity --state new");
     let new_key = "--publisher-key new/identity.key";
     launch.succeed(&promotion(1).replace("--publisher-key", &format!("{new_key} --previous-key")));
     let _origin = follower(&launch, 1);
+    let line = "amend thief/public/release.manifest --publisher-key thief/publisher.key";
     let (code, _) =
-        Process::spawn(launch.command(&format!("withdraw {LIVE} {new_key} --release v1"))).end();
-    assert_eq!(code, Some(0), "known issue: only the old key speaks for its releases");
+        Process::spawn(launch.command(&format!("{line} --move-origin 0=localhost:1"))).end();
+    assert_ne!(code, Some(0), "known issue: the old key still speaks for its releases");
 }

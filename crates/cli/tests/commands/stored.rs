@@ -200,7 +200,7 @@ fn a_channel_goes_on_to_a_stored_hotfix_and_its_install_refuses_an_older_one() {
 }
 
 fn go_on_to_the_hotfix(launch: Launch) {
-    let renew = "renew live.channel --key r1/renewal.key";
+    let renew = "renew live.channel --key r1/renewal.key --origins-down";
     let update = || launch.start("update live.channel --install following");
     let latest = launch.read("live.channel");
     launch.copy("older-channel", "live.channel");

@@ -39,7 +39,7 @@ fn studio() -> Launch {
 
 fn renew(launch: &Launch, channel: &str) {
     let folder = if channel == LIVE { "r1" } else { "new-key" };
-    launch.succeed(&format!("renew {channel} --key studio/{folder}/renewal.key"));
+    launch.succeed(&format!("renew {channel} --key studio/{folder}/renewal.key --origins-down"));
 }
 
 fn pin(launch: &Launch) -> String {

@@ -1,16 +1,17 @@
-//! The studio's commands, killed or failed at each rename and each sync, and then run again.
+//! The studio's commands, killed or failed at each write, rename and sync and then run again, or run at once.
 
 use std::fs;
 
 use patchswarm_runtime::files::read_key;
 use patchswarm_runtime::load_manifest;
-use patchswarm_trust::{Manifest, UnlockKey};
+use patchswarm_trust::{Manifest, Statement, UnlockKey};
 
 use crate::channels::{add_release, origin};
 use crate::following::id;
-use crate::harness::Launch;
-use crate::promotions::{LIVE, RENEW, channel, promotion, releases};
+use crate::harness::{Launch, Process};
+use crate::promotions::{LIVE, RENEW, channel, copy_of, promotion, releases};
 use crate::update_faults::{can_run, under};
+use crate::uploads::site;
 
 /// All that the commands change.
 const FOLDERS: [&str; 4] = ["www", "r1", "r2", "new"];
@@ -31,9 +32,8 @@ fn sweep(launch: &Launch, line: &str, is_done: impl Fn() -> bool) {
         return;
     }
     let _origin = origin(launch, "before/r2/public", "--also before/r1/public --state state");
-    for (calls, fault) in
-        ["/^rename", "fsync"].into_iter().flat_map(|it| [(it, "error=EIO"), (it, "signal=KILL")])
-    {
+    let faults = [("/^rename", "error=EIO"), ("fsync", "error=EIO"), ("write", "error=ENOSPC")];
+    for (calls, fault) in faults.into_iter().flat_map(|it| [it, (it.0, "signal=KILL")]) {
         for nth in 1.. {
             for folder in FOLDERS {
                 fs::remove_dir_all(launch.path(folder)).unwrap();
@@ -105,4 +105,80 @@ fn an_amendment() {
     let launch = studio(&[1, 2]);
     let line = format!("amend {LIVE} --publisher-key r2/publisher.key --deadline 9h");
     sweep(&launch, &line, || everywhere(&launch, |it| it.terms().deadline.is_some()));
+}
+
+#[test]
+fn a_move_of_an_origin_for_two_releases() {
+    let launch = studio(&[1, 2]);
+    let address = format!("127.0.0.1:{}", launch.port);
+    let line = format!("amend {LIVE} --publisher-key r2/publisher.key --move-origin 0={address}");
+    let is_moved = |number| {
+        let manifest = load_manifest(&launch.path(&copy_of(&launch, number)), None).unwrap();
+        manifest.terms().origins[0].address == address
+    };
+    assert!(!is_moved(1));
+    sweep(&launch, &line, || is_moved(1) && is_moved(2));
+}
+
+/// The releases' folders have the same publisher's key, and each command is given another's.
+#[test]
+fn statements_that_are_made_at_once_all_hold() {
+    let launch = studio(&[1, 2]);
+    launch.copy("r1/publisher.key", "new/publisher.key");
+    let _origin = origin(&launch, "before/r2/public", "--also before/r1/public --state state");
+    let lines = [
+        format!("unlock {LIVE} --key r2/unlock.key --publisher-key r1/publisher.key"),
+        format!("amend {LIVE} --publisher-key new/publisher.key --add-mirror {}/a/", site(&launch)),
+        format!("amend {LIVE} --publisher-key r2/publisher.key --add-mirror {}/b/", site(&launch)),
+        promotion(2).replace("live", "beta"),
+        RENEW.into(),
+    ];
+    lines.map(|it| with_slow_renames(&launch, &it)).iter_mut().for_each(Process::expect_success);
+    let live = load_manifest(&launch.path(LIVE), None).unwrap();
+    assert!(live.notice::<UnlockKey>().is_some() && live.terms().mirrors.len() == 2);
+}
+
+#[test]
+fn a_withdrawal_and_a_rollback_hold_whatever_runs_beside_them() {
+    let launch = studio(&[1, 2]);
+    let _origin = origin(&launch, "before/r2/public", "--also before/r1/public --state state");
+    let bad = format!("{LIVE} --release v2 --publisher-key");
+    let lines = [
+        format!("withdraw {bad} r2/publisher.key"),
+        promotion(1),
+        format!("amend {bad} r1/publisher.key --deadline 9h"),
+        promotion(2).replace("live", "beta"),
+        RENEW.into(),
+    ];
+    let ends = lines.map(|it| with_slow_renames(&launch, &it)).map(|mut it| it.end());
+    for (at, (code, said)) in ends.iter().enumerate() {
+        assert!(*code == Some(0) || (at >= 2 && *code == Some(11)), "{at}: {said}");
+    }
+    assert_eq!(channel(&launch, LIVE).live().patch.to_string(), id(&launch, 1));
+    for place in [&copy_of(&launch, 2), "r2/public/release.manifest"] {
+        assert!(Statement::begins_as_withdrawal(&launch.read(&format!("{place}.statement"))));
+    }
+}
+
+#[test]
+fn first_promotions_to_two_sites_at_once_note_both_and_share_a_renewal_key() {
+    let launch = releases(1);
+    let promote = |site| with_slow_renames(&launch, &promotion(1).replace("www", site));
+    ["eu", "us"].map(promote).iter_mut().for_each(Process::expect_success);
+    let renewer = read_key(&launch.path("r1/renewal.key")).unwrap().id();
+    for site in ["eu", "us"] {
+        assert!(
+            String::from_utf8_lossy(&launch.read("r1/copies.txt")).contains(&format!("/{site}/"))
+        );
+        assert_eq!(channel(&launch, &format!("{site}/live.channel")).grant().renewer, renewer);
+    }
+}
+
+/// So that commands which did not take turns would overlap between reading a file and replacing it.
+fn with_slow_renames(launch: &Launch, line: &str) -> Process {
+    let strace = "strace -o /dev/null -e trace=/^rename -e inject=/^rename:delay_enter=300000";
+    match can_run("strace true") {
+        true => under(&Vec::from_iter(strace.split(' ')), &launch.command(line)),
+        false => Process::spawn(launch.command(line)),
+    }
 }

@@ -7,7 +7,7 @@ use patchswarm_trust::{Channel, ChannelGrant};
 use crate::channels::update;
 use crate::following;
 use crate::harness::{Launch, Process};
-use crate::promotions::{LIVE, RENEW, channel, follower, promotion, releases};
+use crate::promotions::{LIVE, RENEW, channel, promotion, releases};
 
 const NEW_KEY: &str = "--publisher-key new/identity.key";
 
@@ -38,46 +38,22 @@ fn an_existing_channel_with_no_suffix_cannot_be_swapped_for_an_old_manifest() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: with no origin, an old copy is renewed")]
-fn an_old_copy_of_a_channel_is_not_renewed_while_the_origins_are_down() {
-    let launch = releases(2);
+#[should_panic(expected = "known issue: with nobody to ask, an old copy is renewed")]
+fn a_channel_that_another_machine_has_promoted_since_is_not_renewed_while_nothing_answers() {
+    let (launch, other) = (releases(2), Launch::new(1, ""));
     launch.succeed(&promotion(1));
-    launch.copy("www", "job");
-    launch.succeed(&promotion(2));
-    let is_renewed = succeeds(&launch, &RENEW.replace("www", "job"));
-    assert!(!is_renewed, "known issue: with no origin, an old copy is renewed");
+    for folder in ["r1", "r2", "www"] {
+        launch.copy(folder, other.path(folder).to_str().unwrap());
+    }
+    other.succeed(&promotion(2));
+    assert!(!succeeds(&launch, RENEW), "known issue: with nobody to ask, an old copy is renewed");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a handover signs whatever is live")]
-fn a_handover_does_not_sign_the_release_that_a_thief_has_made_live() {
-    let launch = releases(2);
-    launch.succeed(&promotion(1));
-    // The thief has the old key, and can write to the web folder.
-    launch.succeed(&promotion(2));
-    let thiefs = channel(&launch, LIVE).live().patch;
-    launch.succeed("identity --state new");
-    let line = format!("promote {LIVE} --channel {LIVE} {NEW_KEY} --previous-key r1/publisher.key");
-    let is_signed = succeeds(&launch, &line) && channel(&launch, LIVE).live().patch == thiefs;
-    assert!(!is_signed, "known issue: a handover signs whatever is live");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a derived key with no mark outlives its source")]
-fn a_derived_key_that_an_earlier_program_carried_on_is_refused_under_a_new_publisher() {
-    let launch = releases(2);
-    launch.succeed(&promotion(1));
-    launch.succeed("identity --state new");
-    let _origin = follower(&launch, 1);
-    launch.succeed(&format!(
-        "amend {LIVE} --publisher-key r1/publisher.key --add-origin localhost:1"
-    ));
-    let key = |out: &str| read_key(&launch.path(&format!("{out}/origin-1.key"))).unwrap();
-    let release = format!("release v2 --origin localhost:{} localhost:1", launch.port);
-    launch.succeed(&format!("{release} --keys r1 --out r3"));
-    // An earlier program wrote no mark.
-    launch.write("r3/origin-1.key", key("r3").to_text());
-    let is_carried_on = succeeds(&launch, &format!("{release} --keys r3 --out r4 {NEW_KEY}"))
-        && key("r4").id() == key("r1").id();
-    assert!(!is_carried_on, "known issue: a derived key with no mark outlives its source");
+#[should_panic(expected = "known issue: a derived key with no trace outlives its source")]
+fn a_derived_key_is_refused_though_the_release_to_which_it_was_added_is_gone() {
+    let (launch, next) = crate::release_keys::with_an_unmarked_derived_key();
+    std::fs::remove_dir_all(launch.path("r1")).unwrap();
+    let is_carried_on = succeeds(&launch, &format!("{next} {NEW_KEY}"));
+    assert!(!is_carried_on, "known issue: a derived key with no trace outlives its source");
 }

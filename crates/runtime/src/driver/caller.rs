@@ -32,6 +32,19 @@ pub fn vouch_for(manifest: &Manifest, publisher: &Identity) -> Result<Exchange, 
     exchange(base_config(manifest, publisher.to_bytes()), &manifest.terms().origins, machine)
 }
 
+/// Asks the origins as a player would, once. Returns the manifest under all that they hold, and whether
+/// one has said yes. Blocks likewise.
+pub fn ask_the_origins(manifest: &Manifest) -> Result<(Manifest, bool), Error> {
+    let machine = |now| {
+        let mut machine = Statements::asker(manifest.clone(), Vec::new(), &[], rand::random(), now);
+        machine.take(now, Input::Statements(Heard::Question(Act::Keep)));
+        machine
+    };
+    let called = (base_config(manifest, rand::random()), &manifest.terms().origins[..]);
+    let (heard, last) = call(called, machine, (&Controls::default(), &drop, &|| false))?;
+    Ok((heard, matches!(last, Some(Order::Cleared(it)) if it.is_confirmed())))
+}
+
 fn exchange(
     mut config: Config,
     peers: &[Origin],

@@ -47,7 +47,7 @@ use crate::statements::{Asker, Lookups};
 use crate::workers::{Workers, joined};
 use crate::{Controls, Ending, Error, Options, Report, Status, Totals};
 use budget::Budget;
-pub use caller::{ask_without_a_peer, exchange_statements, vouch_for};
+pub use caller::{ask_the_origins, ask_without_a_peer, exchange_statements, vouch_for};
 pub use farewell::report_failure;
 use keeper::Keeper;
 use leaving::Leaving;

@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::path::Path;
 use std::sync::Arc;
 
+use super::body::{Salt, Signed};
 use super::{Amendment, Manifest};
 use crate::domain::Derive;
 use crate::{
@@ -170,8 +171,11 @@ impl Manifest {
 
     /// The secret key of the spare origin with this index, which only the publisher can work out.
     pub fn spare_origin(&self, publisher: &Identity, index: u8) -> Option<Identity> {
-        let key = spare_key(publisher, self.terms().admission, self.file_hash(), index);
-        (self.origin_key(index) == Ok(key.id())).then_some(key)
+        // Earlier programs left the salt out.
+        let salts = [Signed::read(&self.0.head).ok()?.salt, Salt::default()];
+        let key =
+            |salt| spare_key(publisher, self.terms().admission, self.file_hash(), index, salt);
+        salts.into_iter().map(key).find(|it| self.origin_key(index) == Ok(it.id()))
     }
 
     /// Those that the manifest lists, and then the spare ones.
@@ -181,14 +185,16 @@ impl Manifest {
     }
 }
 
-/// Each launch has its own admission key or file, and so its own spare origins.
+/// Each launch has its own salt, so a key that has leaked is no spare origin of the same build released again.
 pub(super) fn spare_key(
     publisher: &Identity,
     admission: PeerId,
     file: Digest,
     index: u8,
+    salt: Salt,
 ) -> Identity {
-    let fields = [&publisher.to_bytes()[..], &admission.0, &file.0, &[index]];
+    let salt = if salt == Salt::default() { &[][..] } else { &salt };
+    let fields = [&publisher.to_bytes()[..], &admission.0, &file.0, &[index], salt];
     Identity::from_bytes(&Derive::SpareOrigin.hash(&fields))
 }
 

@@ -64,6 +64,7 @@ pub(super) struct Signed {
     pub(super) body: Body,
     pub(super) is_of_first_release: bool,
     pub(super) kind: u8,
+    pub(super) salt: Salt,
     /// Where the listing or the index lies in the file. The signature follows it.
     pub(super) contents: Range<usize>,
 }
@@ -116,7 +117,7 @@ impl Signed {
         let head = &file[..file.len().min(MANIFEST_LABEL.len() + BODY_LEN_MAX)];
         let (body, unread) = take::<B>(&head[MANIFEST_LABEL.len()..])?;
         let mut body: Body = body.into();
-        let ((_, additions, kind), unread) = match body.version {
+        let ((salt, additions, kind), unread) = match body.version {
             VERSION => take::<(Salt, Additions, u8)>(unread)?,
             kind => ((Salt::default(), Additions::new(), kind), unread),
         };
@@ -140,7 +141,7 @@ impl Signed {
         if !(FILE..=OBJECTS).contains(&kind) {
             return Err(ManifestError::Newer);
         }
-        Ok(Self { body, is_of_first_release: false, kind, contents: end - len..end })
+        Ok(Self { body, is_of_first_release: false, kind, salt, contents: end - len..end })
     }
 }
 

@@ -1,0 +1,175 @@
+//! What `withdraw`, `vouch`, `unlock` and `amend` make sure of before they succeed.
+
+use std::fs;
+
+use patchswarm_runtime::load_manifest;
+
+use crate::channels::{add_release, assert_gives};
+use crate::following;
+use crate::harness::{Launch, Process, free_port};
+use crate::promotions::{LIVE, copy_of, promotion, releases};
+use crate::uploads::site;
+use crate::vouching::{imaged, on_machine};
+use crate::web::{reply, scripted};
+
+#[test]
+fn the_first_folders_key_withdraws_nothing_after_a_rollback() {
+    let launch = releases(2);
+    [1, 2, 1].into_iter().for_each(|number| drop(launch.succeed(&promotion(number))));
+    launch.fail(&format!("withdraw {LIVE} --publisher-key r1/publisher.key"), 2, "--release");
+    assert!(load_manifest(&launch.path(LIVE), None).unwrap().withdrawal().is_none());
+}
+
+#[test]
+fn vouch_and_promote_find_a_withdrawal_in_the_sites_copy() {
+    let launch = imaged("");
+    launch.copy("pub2/publisher.key", "vault.key");
+    let release = "pub2/public/release.manifest --publisher-key vault.key";
+    launch.succeed(&format!("promote {release} --copy --channel {LIVE}"));
+    let first = on_machine(&launch, "first", 0, launch.port);
+    launch.succeed(&format!("withdraw {LIVE} --publisher-key vault.key --reason crashes"));
+    drop(first);
+    let mut second = on_machine(&launch, "second", 0, launch.port);
+    launch.fail(&format!("vouch {release}"), 11, "crashes");
+    second.expect("withdrawn");
+    launch.fail(&format!("promote {release} --copy --channel other/live.channel"), 11, "crashes");
+}
+
+#[test]
+fn unlock_waits_for_an_origin_that_can_tell() {
+    let launch = imaged("--sealed");
+    let release = "pub2/public/release.manifest --publisher-key pub2/publisher.key";
+    let (unlock, file) = (
+        format!("unlock {release} --key pub2/unlock.key"),
+        "pub2/public/release.manifest.statement",
+    );
+    let (_origin, before) = (on_machine(&launch, "new", 0, launch.port), launch.read(file));
+    launch.fail(&unlock, 7, "`vouch`");
+    assert_eq!(launch.read(file), before);
+    launch.succeed(&format!("vouch {release}"));
+    launch.succeed(&unlock);
+}
+
+#[test]
+fn withdraw_fails_while_the_uploaded_site_says_yes() {
+    let launch = Launch::new(1000, "");
+    add_release(&launch, 1, &format!("--open --web-confirms --mirror {}/cdn/", site(&launch)));
+    launch.succeed(&promotion(1));
+    launch.copy("www", "cdn");
+    let _origin = crate::channels::origin(&launch, "r1/public", "");
+    let statement = copy_of(&launch, 1).replace("www", "cdn") + ".statement";
+    let line = |given: &str| format!("withdraw {given} --publisher-key r1/publisher.key");
+    launch.fail(&line("r1/public/release.manifest"), 7, &statement);
+    // The channel says yes by itself.
+    fs::remove_file(launch.path(&statement)).unwrap();
+    launch.fail(&line(LIVE), 7, &statement);
+    launch.copy("www", "cdn");
+    launch.succeed(&line(LIVE));
+}
+
+#[test]
+fn a_removed_mirror_is_read_back_with_its_token() {
+    let launch = Launch::new(1000, "");
+    add_release(&launch, 1, "--open --web-confirms");
+    let current = launch.read("r1/public/objects.statement");
+    let mirror = scripted(move |path, caller| match path.split_once('?') {
+        Some(("/objects.statement", query)) if query.contains("token=abc") => {
+            reply(caller, 200, &current)
+        }
+        _ => reply(caller, 404, b""),
+    });
+    let _origin = crate::channels::origin(&launch, "r1/public", "");
+    let release = "r1/public/release.manifest --publisher-key r1/publisher.key";
+    for change in ["add", "remove", "remove"] {
+        launch.succeed(&format!("amend {release} --{change}-mirror {mirror}/?token=abc"));
+    }
+    launch.fail(&format!("withdraw {release}"), 7, "/objects.statement?token=***");
+}
+
+#[test]
+fn a_dead_origin_is_moved_for_the_earlier_releases_too() {
+    let launch = releases(2);
+    (1..=2).for_each(|number| drop(launch.succeed(&promotion(number))));
+    let line = format!("amend {LIVE} --publisher-key r1/publisher.key --move-origin 0=localhost:1");
+    let (code, said) = Process::spawn(launch.command(&format!("{line} --origins-down"))).end();
+    for number in 1..=2 {
+        let manifest = load_manifest(&launch.path(&copy_of(&launch, number)), None).unwrap();
+        assert_eq!(manifest.terms().origins[0].address, "localhost:1");
+    }
+    assert!(code == Some(7) && !said.contains("in its place"), "{said}");
+}
+
+#[test]
+fn a_release_that_retires_the_first_origin_is_served_by_the_second() {
+    let (launch, gone) = (Launch::new(300_000, ""), free_port());
+    let stays = format!("localhost:{}", launch.port);
+    for (number, options) in
+        [(1, format!("localhost:{gone} {stays}")), (2, format!("{stays} --keys r1"))]
+    {
+        crate::release_guards::build(&launch, &format!("v{number}"), &["game", "a.pak"]);
+        launch.succeed(&format!("release v{number} --out r{number} --open --origin {options}"));
+    }
+    launch.succeed(&promotion(1));
+    launch.succeed(&promotion(1).replace("live", "beta"));
+    launch.copy("r1/origin-1.key", "r1/origin-0.key");
+    let mut origin = following::origin(&launch, LIVE, "");
+    following::expect(&mut origin, "started", &launch, 1);
+    let said = launch.succeed(&promotion(2));
+    assert!(
+        said.contains("to promote it on beta.channel") && said.contains("to withdraw"),
+        "{said}"
+    );
+    following::expect(&mut origin, "started", &launch, 2);
+    assert_gives(&launch, LIVE, "v2");
+}
+
+#[test]
+fn withdraw_reaches_a_copy_that_came_from_another_site_and_fails_while_it_is_out_of_reach() {
+    let launch = Launch::new(1000, "");
+    add_release(&launch, 1, "--open --web-confirms");
+    launch.succeed(&promotion(1).replace("www", "staging"));
+    launch.succeed(&promotion(1).replace("r1/public/release.manifest", "staging/live.channel"));
+    let _origin = crate::channels::origin(&launch, "r1/public", "");
+    let line = "withdraw r1/public/release.manifest --publisher-key r1/publisher.key";
+    fs::rename(launch.path("www"), launch.path("away")).unwrap();
+    launch.fail(line, 7, "out of reach");
+    fs::rename(launch.path("away"), launch.path("www")).unwrap();
+    // A site may drop a release.
+    fs::remove_dir_all(
+        launch.path(&copy_of(&launch, 1).replace("www", "staging")).parent().unwrap(),
+    )
+    .unwrap();
+    launch.succeed(line);
+    assert!(load_manifest(&launch.path(LIVE), None).unwrap().withdrawal().is_some());
+}
+
+#[test]
+fn an_address_is_not_added_under_a_second_key_on_another_channel() {
+    let launch = releases(2);
+    launch.succeed(&promotion(1));
+    launch.succeed(&promotion(2).replace("live", "next"));
+    let _origin = crate::channels::origin(&launch, "r1/public", "--also r2/public");
+    let line = |given: &str, keys: &str| {
+        format!("amend {given} --publisher-key {keys}/publisher.key --add-origin localhost:1")
+    };
+    launch.succeed(&line(LIVE, "r1"));
+    for given in ["www/next.channel", "r2/public/release.manifest"] {
+        launch.fail(&line(given, "r2"), 5, "under another key");
+    }
+    assert!(!launch.has("r2/origin-1.key"));
+}
+
+#[test]
+fn an_origin_is_moved_for_the_release_to_which_it_was_added() {
+    let (launch, port) = (releases(1), free_port());
+    launch.succeed(&promotion(1));
+    let mut first = crate::promotions::follower(&launch, 1);
+    let amend = format!("amend {LIVE} --publisher-key r1/publisher.key");
+    launch.succeed(&format!("{amend} --add-origin localhost:{port}"));
+    add_release(&launch, 2, &format!("--open --keys r1 --origin localhost:{port}"));
+    launch.succeed(&promotion(2));
+    following::expect(&mut first, "started", &launch, 2);
+    launch.succeed(&format!("{amend} --move-origin 1=localhost:1 --origins-down"));
+    let earlier = load_manifest(&launch.path(&copy_of(&launch, 1)), None).unwrap();
+    assert_eq!(earlier.terms().origins[1].address, "localhost:1");
+}
