@@ -1,6 +1,6 @@
 # A day-one patch resets the settings that its sealed release keeps
 
-Found as new. Severity S1. Open.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent test of the latest fixes.
 
@@ -8,4 +8,9 @@ Found as new. Severity S1. Open.
 
 **Cause.** `release` takes such a build for a hotfix of the base, which [inherits nothing from a sealed release](a-sealed-releases-keep-stops-a-hotfix.md).
 
-**Still open.** An open release that is made on the old base before an unlock may lose the sealed release's `--keep` marks, so that players' settings are set aside. Give it those patterns yourself. The expected failure is `a_day_one_patch_keeps_what_its_sealed_release_keeps`.
+**Fix.** A hotfix and a day-one patch can be the same command on the same files, so `release` no longer guesses which it is. It borrows a later release's mark wherever the file has never changed, since that harms no player of either.
+Where the file has changed, it refuses until the studio gives `--keep` or `--force`. Whether the later release is sealed makes no difference.
+
+**Test.** `a_day_one_patch_keeps_what_its_sealed_release_keeps`.
+
+**Cost.** That refusal, once. While a mark is borrowed, `update` does not repair that file. The index has a new addition.

@@ -12,4 +12,4 @@ Found as new. Severity S1. Mended.
 
 **Test.** `a_hotfix_has_its_bases_marks_and_parts_whatever_a_beta_has_changed`. `a_release_on_an_old_base_has_the_parts_for_files_that_came_since` guards what worked before.
 
-**Cost.** A hotfix also keeps a file that only the beta has marked.
+**Cost.** A hotfix also keeps a file that only the beta has marked, [until that file changes](a-betas-mark-holds-a-hotfix-back.md).

@@ -8,7 +8,7 @@ Found as new. Severity S1. Mended.
 
 **Cause.** A step back was judged as a step forward, although an old release cannot know of later files.
 
-**Fix.** The same key may go back to an earlier release of the game, or to a fix that follows an old build from which the game has grown.
+**Fix.** The same key may go back to an earlier release of the game, or to a fix that [descends from one](a-fix-of-the-old-game-is-refused.md).
 
 **Test.** `a_large_update_is_rolled_back_to_the_release_before_it_or_to_a_fix_of_that`.
 

@@ -8,8 +8,8 @@ Found as new. Severity S1. Mended.
 
 **Cause.** Exclusions were inherited from any later release in `--keys`.
 
-**Fix.** An open release on another base does not inherit them from a sealed one. A hotfix ships such a file and names it in a warning. A build with paths that the sealed release added is refused.
+**Fix.** [No earlier `--exclude` is applied unasked](a-one-off-exclude-is-inherited-for-ever.md). A first fix shipped the file with a warning, and so would have shipped a day-one patch's symbols too.
 
-**Test.** `a_sealed_releases_exclude_spares_a_hotfix_and_guards_its_own_successor`.
+**Test.** `a_sealed_releases_exclude_spares_a_hotfix_and_guards_its_own_successor`. The script that showed the bug stops at the refusal. A copy of it follows the refusal's advice, if that names the folder, and judges the same.
 
-**Cost.** If the sealed release added no path, its open successor on the old base counts as a hotfix, and gets only the warning.
+**Cost.** Such a hotfix needs `--exclude ''` and `--force`.

@@ -8,8 +8,8 @@ Found as new. Severity S1. Mended.
 
 **Cause.** Inherited patterns applied to files that the base shipped unmarked.
 
-**Fix.** An inherited pattern marks only files that the base lacks. Marks pass on by path, but not from a sealed release to an open hotfix beside it.
+**Fix.** An inherited pattern marks only files that the base lacks. If the later release has marked the mended file itself, [the studio is asked](a-day-one-patch-resets-kept-settings.md).
 
 **Test.** `a_later_releases_keep_marks_no_file_of_a_hotfixs_base`.
 
-**Cost.** A file that an open later release has itself marked stays marked, since players may have that release.
+**Cost.** None besides that page's.

@@ -8,8 +8,8 @@ Found as new. Severity S1. Mended.
 
 **Cause.** A release's old build counted as a forerunner of the installed game if most of its paths were there. Libraries and licences made up that count.
 
-**Fix.** The installed build must also have the path of one of that build's programs, if it has any program, and the paths of most of its data by size.
+**Fix.** An old build counts only if [the installed release descends from it too](an-editor-with-a-base-deletes-the-game.md).
 
 **Test.** `a_base_that_shares_only_libraries_and_a_licence_makes_nothing_the_games_kin`.
 
-**Cost.** A step back over a large update that also renamed the program or most of the data needs `--replace`, unless a channel vouches for the earlier release.
+**Cost.** None besides that page's.

@@ -1,6 +1,6 @@
 # An editor's release that has a base deletes the game
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent test of the latest fixes.
 
@@ -8,8 +8,9 @@ Found as new. Severity S1. Partly mended.
 
 **Cause.** An old build counted as [the game's forerunner](an-add-on-with-a-base-deletes-the-game.md) if the game had most of its paths, by count.
 
-**Fix.** The game must also have the paths of most of its bytes.
+**Fix.** An install no longer guesses at forerunners. `release` signs the builds from which a release descends, and two releases with one in common are [of one game](../../docs/protocol/files.md#whether-a-release-is-the-same-game).
+Any other must pass the comparison that `release` makes. A build that was forced, or that drops the earlier one's program, begins a line of its own. A first fix weighed the old build's bytes, and missed a tool that is mostly the engine.
 
-**Test.** `an_editor_that_shares_a_small_program_with_the_game_needs_replace`. What is left was only reasoned, and has no test.
+**Test.** `an_editor_that_shares_a_small_program_with_the_game_needs_replace`, `a_tool_that_is_mostly_the_games_engine_needs_replace` and `a_game_that_was_released_on_its_editors_keys_is_not_replaced_by_the_editor`.
 
-**Still open.** If one key signs a game and a tool with no `--product`, and most of the tool's files and bytes are at paths that the game has too, an update of the game's folder with the tool's release deletes the game. Give each a `--product`.
+**Cost.** The index has a new addition, of at most 4 KiB, which earlier programs cannot read. An install has one more note. Between releases that `release` never compared, a step back over a large update needs a channel or `--replace`.

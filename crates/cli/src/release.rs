@@ -41,7 +41,7 @@ pub(crate) struct ReleaseArgs {
     /// Must rise from one release to the next [default: the time, in milliseconds]
     #[arg(long, value_name = "N")]
     number: Option<u64>,
-    /// Leave out the paths that match, such as '*.pdb'; may be repeated [default: as in the last release]
+    /// Leave out the paths that match, such as '*.pdb'; may be repeated
     #[arg(long, value_name = "GLOB")]
     exclude: Vec<String>,
     /// Let players run the files that match, whatever their mode here; may be repeated [default: as in the last release]

@@ -35,6 +35,11 @@ pub enum Mistake {
     #[error("the last release kept files that --keep now leaves out, so players' own would be reset: {}", .0.join(", "))]
     NoLongerKept(Vec<String>),
     #[error(
+        "a release on another branch, such as a beta or a sealed one, keeps files that have changed on this \
+         one: {}; give all the patterns of --keep to leave players' own alone, or --force to replace them", some(.0)
+    )]
+    KeptOnAnotherBranch(Vec<String>),
+    #[error(
         "only files can be kept, so players' own would be reset at these links; put a copy in the place of \
          each: {}", some(.0)
     )]
@@ -43,6 +48,11 @@ pub enum Mistake {
     NoLongerRuns(Vec<String>),
     #[error("the last release's --exclude left out files that every player would now get: {}", some(.0))]
     NoLongerExcluded(Vec<String>),
+    #[error(
+        "an earlier release's --exclude would leave these out too: {}; give its patterns again, which are in \
+         its excluded.txt, or give --exclude '' and --force if players are to get them", some(.0)
+    )]
+    ExcludedBefore(Vec<String>),
     #[error("{option} {pattern} matches no file; a pattern with a / starts inside the build")]
     NoMatch { option: &'static str, pattern: String },
     #[error(

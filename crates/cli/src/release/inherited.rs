@@ -29,16 +29,14 @@ pub(super) fn add_to(
     let of_objects = recipe.base.iter().flat_map(|it| &it.folders);
     let around = base.iter().chain(of_objects).flat_map(|it| it.ancestors().take(3));
     let outs = Vec::from_iter(args.earlier_out().into_iter().chain(around));
-    let (mut patterns, mut ahead, mut unknown) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut patterns, mut unknown) = (Vec::new(), Vec::new());
     for release in recipe.followed().filter(|it| it.index().wishes.excludes) {
         match exclusions_of(release, &outs)? {
-            Some(found) if recipe.is_ahead(release) => ahead.extend(found),
             Some(found) => patterns.extend(found),
             None => unknown.push(Mistake::ExclusionsUnknown(release.index().version.clone())),
         }
     }
     recipe.excluded_before = patterns;
-    recipe.excluded_ahead = ahead;
     if recipe.exclude.is_empty() {
         recipe.mistakes.extend(unknown);
     }

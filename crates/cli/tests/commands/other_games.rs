@@ -139,18 +139,62 @@ fn an_editor_that_shares_a_small_program_with_the_game_needs_replace() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the fix is refused")]
 fn a_channel_goes_on_to_a_fix_of_the_old_game_after_a_large_update_that_renamed_its_pak() {
-    let launch = Launch::new(1_000, "");
     let maps = ["a.pak", "b.pak", "c.pak", "d.pak", "e.pak", "f.pak"].into_iter().zip(10..);
-    let grown = Vec::from_iter([("sky.exe", 1), ("main-2.pak", 2)].into_iter().chain(maps));
-    publish(&launch, 1, &[("sky.exe", 1), ("main-1.pak", 2)], "");
-    publish(&launch, 2, &grown, "--keys r1 --force");
-    publish(&launch, 3, &[("sky.exe", 3), ("main-1.pak", 2)], "--keys r1 --from v1");
-    promote(&launch, 2, "");
-    assert_gives(&launch, LIVE, "v2");
+    // The second is a remake, which needs the `--force`.
+    for main in [[("sky.exe", 1), ("main-2.pak", 2)], [("remake.exe", 4), ("all.pak", 5)]] {
+        let launch = Launch::new(1_000, "");
+        let grown = Vec::from_iter(main.into_iter().chain(maps.clone()));
+        publish(&launch, 1, &[("sky.exe", 1), ("main-1.pak", 2)], "");
+        publish(&launch, 2, &grown, "--keys r1 --force");
+        publish(&launch, 3, &[("sky.exe", 3), ("main-1.pak", 2)], "--keys r1 --from v1");
+        promote(&launch, 2, "");
+        assert_gives(&launch, LIVE, "v2");
+        promote(&launch, 3, "");
+        assert_gives(&launch, LIVE, "v3");
+    }
+}
+
+#[test]
+fn a_tool_that_is_mostly_the_games_engine_needs_replace() {
+    let shared = [("eula.txt", 1), ("engine.dll", 2), ("crash_handler.exe", 3)];
+    let game = [("sky.exe", 5), ("a.pak", 6), ("b.pak", 7), ("c.pak", 8), ("d.pak", 9)];
+    let tool = |byte| [&shared[..], &[("editor.exe", byte)]].concat();
+    let launch = Launch::new(1_000, "");
+    let ours = publish(&launch, 1, &[&shared[..], &game].concat(), "");
+    launch.write("copied.key", launch.read("r1/publisher.key"));
+    publish(&launch, 2, &tool(10), "--publisher-key copied.key");
+    let theirs = publish(&launch, 3, &tool(11), "--publisher-key copied.key --keys r2 --from v2");
+    launch.start(&format!("update {ours} --install game")).expect_success();
+    launch.start(&format!("update {theirs} --install game")).expect_failure(3, "--replace");
+    assert_holds(&launch, "game", "v1");
+}
+
+#[test]
+fn a_tool_that_was_forced_onto_the_games_keys_is_not_replaced_by_the_game() {
+    let launch = Launch::new(1_000, "");
+    publish(&launch, 1, &[("sky.exe", 1), ("a.pak", 2)], "");
+    let tool = publish(&launch, 2, &[("editor.exe", 3), ("icons.pak", 4)], "--keys r1 --force");
+    publish(&launch, 3, &[("sky.exe", 5), ("a.pak", 2)], "--keys r1");
+    launch.start(&format!("update {tool} --install game")).expect_success();
     promote(&launch, 3, "");
-    assert_eq!(update(&launch, LIVE, "").end().0, Some(0), "known issue: the fix is refused");
+    update(&launch, LIVE, "").expect_failure(3, "--replace");
+}
+
+#[test]
+fn a_player_leaves_a_large_beta_for_a_live_game_that_has_moved_on() {
+    let launch = Launch::new(1_000, "");
+    let maps = ["a.pak", "b.pak", "c.pak", "d.pak"].into_iter().zip(10..);
+    let first = [("sky.exe", 1), ("main.pak", 2)];
+    publish(&launch, 1, &first, "");
+    let beta = publish(&launch, 2, &Vec::from_iter(maps.chain(first)), "--keys r1");
+    publish(&launch, 3, &[("sky.exe", 3), ("core.pak", 2)], "--keys r1");
+    let live = publish(&launch, 4, &[("sky.exe", 4), ("core.pak", 5)], "--keys r3");
+    launch.start(&format!("update {beta} --install game")).expect_success();
+    launch.write("game/.patchswarm/ancestry", "rot");
+    launch.start(&format!("update {beta} --install game")).expect_success();
+    launch.start(&format!("update {live} --install game")).expect_success();
+    assert_holds(&launch, "game", "v4");
 }
 
 #[test]
@@ -163,4 +207,18 @@ fn a_part_that_was_fetched_of_a_beta_does_not_keep_the_live_game_out() {
     launch.start(&format!("update {beta} --install game --fetch-only --parts de")).expect_success();
     let (code, _) = launch.start(&format!("update {live} --install game")).end();
     assert_ne!(code, Some(2), "known issue: the beta's part is asked of the live game");
+}
+
+#[test]
+fn a_game_that_was_released_on_its_editors_keys_is_not_replaced_by_the_editor() {
+    let shared = [("eula.txt", 1), ("engine.dll", 2), ("crash_handler.exe", 3)];
+    let game = [("sky.exe", 5), ("a.pak", 6), ("b.pak", 7)];
+    let tool = |byte| [&shared[..], &[("editor.exe", byte)]].concat();
+    let launch = Launch::new(1_000, "");
+    publish(&launch, 1, &tool(10), "");
+    let ours = publish(&launch, 2, &[shared, game].concat(), "--keys r1");
+    let theirs = publish(&launch, 3, &tool(11), "--keys r1 --from v1");
+    launch.start(&format!("update {ours} --install game")).expect_success();
+    launch.start(&format!("update {theirs} --install game")).expect_failure(3, "--replace");
+    assert_holds(&launch, "game", "v2");
 }

@@ -35,7 +35,8 @@ fn every_kind_of_pattern_is_inherited_and_covers_new_files() {
     let launch = released(&["a.pdb"], "--keep *.ini --executable game* --exclude *.pdb");
     build(&launch, "v2", &["input.ini", "b.pdb", "game-editor"]);
     for (out, last) in [("r2", "--keys r1"), ("r3", "--base r2/public")] {
-        release(&launch, "v2", &format!("--out {out} {last}"));
+        refused(&launch, &format!("v2 {last}"), "leave these out too: a.pdb, b.pdb");
+        release(&launch, "v2", &format!("--out {out} {last} --force"));
         let index = index_in(&launch, out);
         assert_eq!(kept(&launch, out), ["input.ini", "video.ini"]);
         let editor = &index.build.find("game-editor").unwrap().kind;
@@ -149,8 +150,12 @@ fn a_later_releases_keep_marks_no_file_of_a_hotfixs_base() {
     fs::remove_file(launch.path("v2/servers.ini")).unwrap();
     release(&launch, "v2", "--out without --base r1 --keys r1 --sealed --keep *.ini");
     release(&launch, "v2", "--out beta --base r1 --keys r1 --keep *.ini");
-    for later in ["with", "without", "beta"] {
-        release(&launch, "v1", &format!("--out {later}1 --base r1 --keys {later}"));
+    build(&launch, "v1", &["servers.ini"]);
+    for (later, force) in [("with", "--force"), ("without", ""), ("beta", "")] {
+        if !force.is_empty() {
+            refused(&launch, &format!("v1 --base r1 --keys {later}"), "this one: servers.ini");
+        }
+        release(&launch, "v1", &format!("--out {later}1 --base r1 --keys {later} {force}"));
         release(&launch, "v1", &format!("--out {later}2 --keys {later}1"));
         for hotfix in 1..=2 {
             assert_eq!(kept(&launch, &format!("{later}{hotfix}")), ["video.ini"]);
@@ -164,10 +169,12 @@ fn a_sealed_releases_exclude_spares_a_hotfix_and_guards_its_own_successor() {
     build(&launch, "v2", &["tools/cook", "twist.pak"]);
     release(&launch, "v2", "--out r2 --base r1 --keys r1 --sealed --exclude tools");
     build(&launch, "v1", &["data/tools/axe.pak"]);
-    let said = warnings(&launch, "v1 --out r3 --base r1 --keys r2 --origin localhost:1");
+    refused(&launch, "v1 --base r1 --keys r2", "leave these out too: data/tools");
+    release(&launch, "v1", "--out r3 --base r1 --keys r2 --exclude= --force");
     assert!(paths(&index_in(&launch, "r3").build).contains(&"data/tools/axe.pak"));
-    assert!(said.contains("players get data/tools/axe.pak"), "{said}");
-    refused(&launch, "v2 --base r1 --keys r2", "would now get: tools/cook");
+    refused(&launch, "v2 --base r1 --keys r2", "leave these out too: tools");
+    fs::remove_file(launch.path("v2/twist.pak")).unwrap();
+    refused(&launch, "v2 --base r1 --keys r2", "leave these out too: tools");
 }
 
 #[test]
@@ -212,12 +219,68 @@ fn a_folder_that_a_pattern_nearly_matches_is_forced_once() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the mark is lost")]
 fn a_day_one_patch_keeps_what_its_sealed_release_keeps() {
     let launch = released(&[], "");
     build(&launch, "v2", &["game"]);
     release(&launch, "v2", "--sealed --base r1 --keys r1 --keep video.ini --out r2");
     build(&launch, "v2", &["game"]);
     release(&launch, "v2", "--base r1 --keys r2 --out r3");
-    assert!(index_in(&launch, "r3").kept.contains("video.ini"), "known issue: the mark is lost");
+    release(&launch, "v2", "--base r3 --keys r3 --out r4");
+    assert_eq!([kept(&launch, "r3"), kept(&launch, "r4")], [["video.ini"]; 2]);
+    refused(&launch, "v2 --base r1 --keys r2 --keep=", "would be reset: video.ini");
+}
+
+#[test]
+fn a_betas_mark_never_holds_back_a_later_fix_on_the_live_branch() {
+    let launch = released(&["servers.ini"], "--keep video.ini");
+    release(&launch, "v2", "--out beta --base r1 --keys r1 --keep *.ini");
+    build(&launch, "v1", &["game", "video.ini", "shop.ini"]);
+    release(&launch, "v1", "--out r2 --base r1 --keys beta");
+    build(&launch, "v1", &["news.ini"]);
+    release(&launch, "v1", "--out r3 --base r2 --keys r2");
+    assert_eq!(kept(&launch, "r3").len(), 4, "a player who leaves the beta loses nothing");
+
+    build(&launch, "v1", &["news.ini", "servers.ini", "shop.ini", "video.ini"]);
+    refused(&launch, "v1 --base r3 --keys r3", "this one: news.ini, servers.ini, shop.ini;");
+    release(&launch, "v1", "--out fixed --base r3 --keys r3 --force");
+    assert_eq!(kept(&launch, "fixed"), ["video.ini"]);
+    release(&launch, "v1", "--out meant --base r3 --keys r3 --keep *.ini");
+    build(&launch, "v1", &["servers.ini"]);
+    for (last, count) in [("fixed", 1), ("meant", 4)] {
+        release(&launch, "v1", &format!("--out {last}2 --base {last} --keys {last}"));
+        assert_eq!(kept(&launch, &format!("{last}2")).len(), count, "the studio is asked once");
+    }
+}
+
+#[test]
+fn a_betas_mark_does_not_hold_the_bases_fix_back_from_players_who_skipped_the_base() {
+    let launch = released(&["servers.ini"], "");
+    build(&launch, "v2", &["servers.ini"]);
+    release(&launch, "v2", "--out r2 --keys r1");
+    release(&launch, "v2", "--out beta --base r2 --keys r2 --keep servers.ini");
+    refused(&launch, "v2 --base r2 --keys beta", "this one: servers.ini");
+}
+
+#[test]
+fn what_one_release_left_out_is_not_left_out_of_later_ones_unasked() {
+    let launch = released(&["winter/map.pak"], "--exclude winter");
+    fs::remove_dir_all(launch.path("v2/winter")).unwrap();
+    release(&launch, "v2", "--out r2 --keys r1 --from v1");
+    assert!(!format!("{:?}", index_in(&launch, "r2")).contains("winter"));
+    refused(&launch, "v1 --keys r2", "leave these out too: winter");
+    release(&launch, "v1", "--out not-yet --keys r2 --exclude winter");
+    release(&launch, "v1", "--out r3 --keys r2 --exclude= --force");
+    release(&launch, "v1", "--out r4 --keys r3");
+    assert!(paths(&index_in(&launch, "r4").build).contains(&"winter/map.pak"));
+}
+
+#[test]
+fn a_day_one_patch_does_not_give_everybody_the_sealed_releases_new_part() {
+    let launch = released(&["en.pak"], "--part en=en.pak");
+    build(&launch, "v2", &["pl.pak"]);
+    let parts = "--part en=en.pak --part pl=pl.pak";
+    release(&launch, "v2", &format!("--out r2 --base r1 --keys r1 --sealed {parts}"));
+    refused(&launch, "v2 --base r1 --keys r2", "had the part pl");
+    release(&launch, "v2", &format!("--out r3 --base r1 --keys r2 {parts}"));
+    release(&launch, "v1", "--out hotfix --base r1 --keys r2");
 }

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 
-use patchswarm_trust::Layout;
+use patchswarm_trust::{ENTRIES_MAX, Layout};
 use serde::{Deserialize, Serialize};
 
 use super::limits::{PATTERNS_MAX, at_most};
 use super::segment::{MADE_MAX, READS_MAX};
-use super::{Build, Chunk, Cuts, Entry, FormatError, Kind, Piece, SegmentKey, ensure};
+use super::{Ancestry, Build, Chunk, Cuts, Entry, FormatError, Kind, Piece, SegmentKey, ensure};
 
 /// The most older builds in one release.
 pub const DELTAS_MAX: usize = 16;
@@ -22,12 +22,16 @@ pub struct Index {
     pub version: String,
     /// Rises from one release to the next.
     pub number: u64,
+    /// Tells an install whether this is the same game.
+    pub ancestry: Ancestry,
     /// What an install must hold.
     pub build: Build,
     /// The chunks of its files, and of the old builds'.
     pub cuts: Cuts,
     /// The files that are written only if they are absent, since the game changes them.
     pub kept: BTreeSet<String>,
+    /// What it has of `--keep` only from a release on another branch.
+    pub borrowed: Borrowed,
     /// What the next release inherits besides the parts.
     pub wishes: Wishes,
     /// The names of the build's parts, such as languages, in the order in which they are installed.
@@ -59,6 +63,18 @@ pub struct Wishes {
     pub executable: Vec<String>,
     /// Whether it had any of `--exclude`. Those stay with the studio.
     pub excludes: bool,
+}
+
+/// Marks that a release has for the sake of players who come from a beta, say. The studio has not asked for them
+/// on this branch, so they must never hold a change back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Borrowed {
+    /// Patterns of `--keep`.
+    #[serde(deserialize_with = "at_most::<PATTERNS_MAX, _, _>")]
+    pub patterns: Vec<String>,
+    /// Some of [`Index::kept`].
+    #[serde(deserialize_with = "at_most::<ENTRIES_MAX, _, _>")]
+    pub paths: Vec<String>,
 }
 
 /// What makes the chunks of a later build that `from` lacks.
@@ -104,6 +120,8 @@ impl Index {
             build,
             cuts,
             kept,
+            ancestry: Ancestry::default(),
+            borrowed: Borrowed::default(),
             wishes: Wishes::default(),
             parts,
             part_patterns,

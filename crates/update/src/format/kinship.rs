@@ -1,7 +1,7 @@
 //! Tells the next release of a game from an empty build, an add-on or another game.
 //!
-//! It goes by the files alone, since a studio need not name its product or keep its keys. So it
-//! catches mistakes, and no attack: that is the pin's job.
+//! It goes by the files alone, so it catches mistakes, and no attack: that is the pin's job. `release` signs the
+//! outcome as an [ancestry](super::Ancestry), and an install compares files only where that does not tell.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::AddAssign;
@@ -140,10 +140,10 @@ impl Index {
             && (is_half(kept.bytes, all.bytes) || kept.files > all.files / 2 || is_renamed)
     }
 
-    /// Whether this release follows an old build of its own, from which the `installed` one has grown too.
-    pub(crate) fn follows_a_forerunner_of(&self, installed: &Build) -> bool {
-        let mut old = self.direct_deltas().map(|it| &it.from);
-        old.any(|it| it.has_grown_into(installed) && self.follows(files(it)))
+    /// Whether nothing is left of that build's largest program, as when a game is released on its editor's keys.
+    pub(crate) fn drops_the_program_of(&self, old: &Build) -> bool {
+        let program = files(old).filter(|it| is_program(it)).max_by_key(|it| it.size());
+        !self.lost(program.as_slice()).is_empty()
     }
 
     /// Whether one of its old builds has all of these files, but for those that the game changes.
@@ -173,20 +173,6 @@ impl Index {
     /// Then most of its bytes come from an older build, whatever the files are called.
     fn has_a_small_delta(&self) -> bool {
         self.direct_deltas().any(|delta| delta.size() < self.payloads[0].size() / 2)
-    }
-}
-
-impl Build {
-    /// Whether that build has most of this one's paths, by count and by size, with those of a program and of most of its data.
-    /// Libraries and licences alone say nothing, since add-ons and other games have them too.
-    pub(crate) fn has_grown_into(&self, later: &Self) -> bool {
-        let kept = Vec::from_iter(files(self).filter(|it| later.has_leaf(&it.path)));
-        let data = Vec::from_iter(files(self).filter(|it| !is_code(it)));
-        let kept_data = Vec::from_iter(kept.iter().copied().filter(|it| !is_code(it)));
-        2 * kept.len() > files(self).count()
-            && size(&kept) > self.size() / 2
-            && (kept.iter().copied().any(may_be_run) || !files(later).any(is_program))
-            && (data.is_empty() || size(&kept_data) > size(&data) / 2)
     }
 }
 

@@ -4,6 +4,7 @@
 //! *chunks* by its content. A *payload* makes the chunks that some older build lacks; the whole build is
 //! the payload for an empty one. A payload is a list of *segments*, each of which can be decoded alone.
 
+mod ancestry;
 mod build;
 mod chunks;
 mod cipher;
@@ -16,12 +17,13 @@ mod parts;
 mod route;
 pub mod segment;
 
+pub use ancestry::Ancestry;
 pub use build::{Build, Entry, Kind, Piece};
 pub(crate) use build::{OWN_FOLDER, is_listable, link_objection};
 pub use chunks::{Chunk, Cuts};
 pub(crate) use chunks::{Cutter, with_starts};
 pub use cipher::SegmentKey;
-pub use index::{DELTAS_MAX, Index, Payload, Segment, Wishes};
+pub use index::{Borrowed, DELTAS_MAX, Index, Payload, Segment, Wishes};
 pub(crate) use limits::PATTERNS_MAX;
 pub(crate) use outline::{Holding, Need, Outline, Preload, Prints, Sealed};
 pub(crate) use packed::{DROPPED_MAX, UNPACKED_MAX};

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::limits::{PATTERNS_MAX, at_most};
 use super::segment::MADE_MAX;
 use super::{
-    Build, Chunk, Cuts, DELTAS_MAX, Entry, FormatError, Index, Payload, Segment, SegmentKey,
-    Wishes, ensure,
+    Ancestry, Borrowed, Build, Chunk, Cuts, DELTAS_MAX, Entry, FormatError, Index, Payload,
+    Segment, SegmentKey, Wishes, ensure,
 };
 
 /// The most lists of dropped files: one for each release, weekly for twenty years.
@@ -29,10 +29,13 @@ pub(crate) const UNPACKED_MAX: usize = 64 << 20;
 /// average none has this many.
 const MAKERS_MAX: usize = 4;
 
-/// The tags of the additions: the encrypted segments' keys by their offsets, [`PartPatterns`] and [`Wishes`].
+/// The tags of the additions: the encrypted segments' keys by their offsets, [`PartPatterns`], [`Wishes`],
+/// [`Ancestry`] and [`Borrowed`].
 const KEYS: u32 = 1;
 const PATTERNS: u32 = 2;
 const WISHES: u32 = 3;
+const ANCESTRY: u32 = 4;
+const BORROWED: u32 = 5;
 
 const NEWER: &str = "its index is for a newer patchswarm";
 
@@ -109,7 +112,7 @@ struct PackedHistory<'a> {
     additions: Additions<'a>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct PartPatterns(
     #[serde(deserialize_with = "at_most::<PATTERNS_MAX, _, _>")] Vec<(String, String)>,
 );
@@ -199,16 +202,14 @@ impl Index {
     fn additions(&self) -> Vec<(u32, Vec<u8>)> {
         let segments = self.payloads.iter().flat_map(|it| &it.segments);
         let keys = BTreeMap::from_iter(segments.filter_map(|it| Some((it.offset, it.key?))));
-        let patterns = PartPatterns(self.part_patterns.clone());
-        let keys = (!keys.is_empty()).then(|| (KEYS, postcard::to_stdvec(&keys)));
-        let patterns = (!patterns.0.is_empty()).then(|| (PATTERNS, postcard::to_stdvec(&patterns)));
-        let wishes =
-            (self.wishes != Wishes::default()).then(|| (WISHES, postcard::to_stdvec(&self.wishes)));
-        [keys, patterns, wishes]
-            .into_iter()
-            .flatten()
-            .map(|(tag, it)| (tag, it.expect("plain data")))
-            .collect()
+        let all = [
+            addition(KEYS, &keys, keys.is_empty()),
+            addition(PATTERNS, &self.part_patterns, self.part_patterns.is_empty()),
+            addition(WISHES, &self.wishes, self.wishes == Wishes::default()),
+            addition(ANCESTRY, &self.ancestry, self.ancestry == Ancestry::default()),
+            addition(BORROWED, &self.borrowed, self.borrowed == Borrowed::default()),
+        ];
+        all.into_iter().flatten().collect()
     }
 
     fn of_format_1(packed: Packed<FirstSegment, u64>) -> Result<Self, FormatError> {
@@ -237,6 +238,8 @@ impl Index {
                 KEYS => keys = decode(bytes)?,
                 PATTERNS => PartPatterns(index.part_patterns) = decode(bytes)?,
                 WISHES => index.wishes = decode(bytes)?,
+                ANCESTRY => index.ancestry = decode(bytes)?,
+                BORROWED => index.borrowed = decode(bytes)?,
                 _ => return Err(FormatError::Malformed(NEWER)),
             }
         }
@@ -271,6 +274,10 @@ impl Index {
         (index.replaced, index.dropped) = history.into_builds()?.into_iter().partition(stays);
         Ok(index)
     }
+}
+
+fn addition(tag: u32, value: &impl Serialize, is_empty: bool) -> Option<(u32, Vec<u8>)> {
+    (!is_empty).then(|| (tag, postcard::to_stdvec(value).expect("it is plain data")))
 }
 
 pub(super) fn decompress(bytes: &[u8], len_max: usize) -> Result<Vec<u8>, FormatError> {

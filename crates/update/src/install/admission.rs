@@ -10,10 +10,8 @@ use super::choice::Choice;
 use super::order::{Facts, StepBack};
 use super::state::Version;
 use super::survey::Survey;
-use super::times::seen_by_the_game;
 use super::{Job, Wishes};
 use crate::Error;
-use crate::format::Build;
 
 impl Job<'_> {
     /// Refuses the release, or else keeps the pin, the channel and the choice of parts.
@@ -32,6 +30,7 @@ impl Job<'_> {
                 self.turn_back()?;
             }
             self.check_order(wishes)?;
+            self.note_ancestry()?;
         }
         Seen::note_beside(self.disk, self.release.manifest().channel(), &self.record.state)?;
         self.keep_pin(wishes.is_pinned)?;
@@ -56,52 +55,6 @@ impl Job<'_> {
             }
             None => self.check_kin(&self.record.state.builds(), wishes),
         }
-    }
-
-    /// Refuses a release that would take away most of the files of these builds that are here. A part that the
-    /// player drops does not count, and a sealed release is judged once it is open.
-    pub(super) fn check_kin(&self, builds: &[&Build], wishes: &Wishes) -> Result<(), Error> {
-        let (index, manifest) = (self.release.whole(), self.release.manifest());
-        let installed = self.record.state.version();
-        let is_a_strangers =
-            index.product.is_empty() && installed.is_some_and(|it| !manifest.is_from(it.publisher));
-        let is_judged = !wishes.replace && !self.release.is_sealed();
-        let mut is_refused = false;
-        for build in builds.iter().filter(|it| is_judged && it.size() > 0) {
-            // Games on one engine have the same file names.
-            let is_alien = is_a_strangers && !index.knows_data_of(build);
-            // Asked first of the whole build, which needs no look at the disk.
-            if !is_alien && index.follows(build.entries().iter().map(|entry| &**entry))
-                || installed.is_some_and(|it| self.is_a_way_back(it, build))
-            {
-                return Ok(());
-            }
-            let mut here = Vec::new();
-            for entry in build.entries().iter().filter(|entry| entry.size() > 0) {
-                here.extend(seen_by_the_game(self.disk, &entry.path)?.map(|_| &**entry));
-            }
-            is_refused |= is_alien && !here.is_empty() || !index.follows(here);
-        }
-        let (install, offered) = (self.disk.root().into(), index.version.clone());
-        match index.build.size() {
-            _ if !is_refused => Ok(()),
-            0 => Err(Error::EmptyRelease { install, offered }),
-            _ => Err(Error::OtherGame { install, offered }),
-        }
-    }
-
-    /// Whether this is an earlier release of the installed game, or a fix of one. Neither can know of the
-    /// files that were added since.
-    fn is_a_way_back(&self, installed: &Version, build: &Build) -> bool {
-        let (index, manifest) = (self.release.whole(), self.release.manifest());
-        let mut listed = manifest.channel().into_iter().flat_map(|it| &it.grant().releases);
-        let is_vouched_for = listed.any(|it| it.patch == installed.release)
-            || manifest.channel().is_some() && !index.product.is_empty();
-        let is_earlier = index.number < installed.number
-            && (is_vouched_for || index.build.has_grown_into(build));
-        manifest.is_from(installed.publisher)
-            && index.build.size() > 0
-            && (is_earlier || index.follows_a_forerunner_of(build))
     }
 
     fn check_order(&self, wishes: &Wishes) -> Result<(), Error> {

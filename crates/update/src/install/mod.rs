@@ -60,6 +60,7 @@ mod reserved;
 mod respelling;
 mod rewrite;
 mod room;
+mod same_game;
 mod schedule;
 mod search;
 mod short_disk;

@@ -3,7 +3,7 @@
 use super::Recipe;
 use super::listing::Unhashed;
 use super::tree::Tree;
-use crate::format::{Build, Entry, Index, Kind, Prints};
+use crate::format::{Ancestry, Build, Entry, Index, Kind, Prints};
 use crate::{Error, Mistake, Release};
 
 /// Unchanged files that are this many times smaller than the lost ones, such as a licence, do not show
@@ -31,15 +31,10 @@ impl Recipe {
         self.followed().filter(|it| self.may_show(it)).map(Release::index)
     }
 
-    /// Whether that release is still sealed, while this one is open and has another base.
-    pub fn is_ahead(&self, release: &Release) -> bool {
-        self.seal.is_none() && !self.may_show(release) && self.predecessors().next().is_some()
-    }
-
-    /// The forerunners that players may come from: all but a sealed one beside which `new` is a hotfix.
+    /// The forerunners whose parts `new` must respect: all but a sealed one beside which it is a hotfix.
     pub(super) fn in_play(&self, new: &Build) -> impl Iterator<Item = &Index> {
-        let is_apart = |it: &Release| self.is_ahead(it) && self.is_beside(it.index(), new);
-        self.followed().filter(move |it| !is_apart(it)).map(Release::index)
+        let is_apart = |it: &Release| !self.may_show(it) && self.is_beside(it.index(), new);
+        self.followed().filter(move |it| self.seal.is_some() || !is_apart(it)).map(Release::index)
     }
 
     /// Whether an earlier release has weighed the loss of this path already.
@@ -107,6 +102,25 @@ impl Recipe {
             .into_iter()
             .filter_map(|(earlier, build)| loss(self, index, earlier, build))
             .collect()
+    }
+
+    /// The release goes on from each earlier build that it is a next version of. The index has no history yet.
+    pub(super) fn ancestry(&self, index: &Index, old: &[Tree]) -> Ancestry {
+        let releases = self.predecessors();
+        let releases =
+            releases.map(|it| (&it.build, it.descent(), self.is_beside(it, &index.build)));
+        let builds = old.iter().map(Tree::released).map(|it| (it, Ancestry::of(it), false));
+        let mut ancestry = Ancestry::default();
+        for (build, descent, is_beside) in releases.chain(builds) {
+            if loss(self, index, String::new(), build).is_none()
+                && !index.drops_the_program_of(build)
+            {
+                ancestry.go_on_from(&descent);
+            } else if !is_beside {
+                ancestry.replace(&descent);
+            }
+        }
+        ancestry
     }
 
     /// The predecessors whose loss of files has been weighed, the newest first. Only theirs are listed as dropped.

@@ -6,6 +6,7 @@ mod forerunners;
 mod history;
 mod listing;
 mod maker;
+mod marks;
 mod matcher;
 mod packer;
 mod parts;
@@ -53,11 +54,9 @@ pub struct Recipe {
     pub earlier: Option<Release>,
     /// Patterns for the paths that are no part of the game, as in `.gitignore`.
     pub exclude: Vec<String>,
-    /// The [exclusions](Self::exclusions) of the releases that this one follows, which hold if it has none. No
-    /// index has them, since they name what players are not to learn of.
+    /// The [exclusions](Self::exclusions) of the releases that this one follows, by which a forgotten one shows.
+    /// No index has them, since they name what players are not to learn of.
     pub excluded_before: Vec<String>,
-    /// Those of a release that [is ahead](Self::is_ahead), which are not inherited.
-    pub excluded_ahead: Vec<String>,
     /// Patterns for the files that may be run, whatever their mode on this disk. With none, they are inherited.
     pub executable: Vec<String>,
     /// The same for [`Index::kept`].
@@ -110,7 +109,6 @@ impl Recipe {
             scratch: None,
             earlier: None,
             exclude: Vec::new(),
-            excluded_ahead: Vec::new(),
             excluded_before: Vec::new(),
             executable: Vec::new(),
             keep: Vec::new(),
@@ -158,6 +156,7 @@ impl Recipe {
         let mut mistakes =
             [self.mistakes.clone(), self.plain_mistakes(&new, &old), self.slips(&new, &old)?]
                 .concat();
+        mistakes.extend(self.left_out_unasked(&new));
 
         let total = old.iter().chain([&new]).map(Unhashed::size).sum();
         let progress = Progress::new("hashing the builds".into(), total, watcher);
@@ -171,8 +170,9 @@ impl Recipe {
         let progress = Progress::new("searching for secret keys".into(), new.build.size(), watcher);
         let reasons = new.keys_inside(&progress)?.into_iter().chain(parts.overlap(&new.build));
         refuse(&self.build, reasons.collect())?;
-        let index = self.index_of(&new, &in_force, parts);
-        mistakes.extend(self.lapses(&in_force, &index)?);
+        let mut index = self.index_of(&new, &in_force, parts);
+        mistakes.extend(self.mark(&mut index, &old)?);
+        mistakes.extend(self.lapses(&index)?);
         mistakes.extend(self.mistakes_in_parts(&index));
         mistakes.extend(old.iter().filter_map(|it| self.played(it, &new.build, &old)));
         mistakes.extend(old.iter().filter_map(|it| self.shows_a_sealed_build(it, &new.build)));
@@ -195,6 +195,7 @@ impl Recipe {
 
         mistakes.extend(self.unrelated(&index, &maker.old));
         self.refuse_unless_forced(mistakes)?;
+        index.ancestry = self.ancestry(&index, &maker.old);
         self.add_history(&mut index, &maker.old)?;
         let layout =
             Layout::of_objects(&objects, block_len).map_err(|it| Error::Manifest(it.into()))?;
@@ -204,13 +205,12 @@ impl Recipe {
         Release::maybe_sealed(manifest, self.seal)
     }
 
-    /// It has no payloads and no history yet.
+    /// It has no kept files, no payloads and no history yet.
     fn index_of(&self, new: &Tree, in_force: &InForce, parts: &Partition) -> Index {
         Index {
             product: self.product.clone(),
             version: self.version.clone(),
             number: self.number,
-            kept: self.kept(in_force, &new.build),
             wishes: in_force.signed.clone(),
             parts: parts.names.clone(),
             part_patterns: parts.patterns.clone(),

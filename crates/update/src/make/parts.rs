@@ -47,8 +47,7 @@ impl Recipe {
         let empty = empty.map(|(_, name)| Mistake::EmptyPart(name.clone()));
         let mut had =
             BTreeSet::from_iter(self.forerunners().take(1).flat_map(|it| it.parts.clone()));
-        if let (Some(later), Some(base)) = (self.predecessors().nth(1), self.predecessors().next())
-        {
+        if let [base, later] = Vec::from_iter(self.in_play(&index.build))[..] {
             let added = &later.parts_in(&index.build) - &later.parts_in(&base.build);
             had.extend(later.names_of(&added));
         }

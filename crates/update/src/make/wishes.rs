@@ -1,7 +1,8 @@
 //! The patterns of `--keep`, `--executable` and `--exclude`: which hold for a release, and how they go wrong.
 //!
-//! A kind that is not typed is inherited, so that a script which forgets it resets no settings and ships no
-//! symbols. A kind that is typed must still cover what the earlier patterns did.
+//! A kind that is not typed is inherited, so that a script which forgets it resets no settings. But `--exclude`
+//! may have been meant for one release, so it leaves nothing out unless it is typed: the studio is asked. A kind
+//! that is typed must still cover what the earlier patterns did.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -10,12 +11,11 @@ use patchswarm_trust::folded;
 use super::Recipe;
 use super::listing::Unhashed;
 use super::patterns::{NearMiss, Patterns};
-use crate::format::{Build, Entry, Index, Kind, PATTERNS_MAX, Wishes};
+use crate::format::{Entry, Index, Kind, OWN_FOLDER, PATTERNS_MAX, Wishes};
 use crate::{Error, Mistake};
 
 /// The patterns that hold for one release.
 pub(super) struct InForce {
-    keep: Patterns,
     pub(super) executable: Patterns,
     pub(super) exclude: Patterns,
     /// Without those of a release that is still sealed, since they may name its files.
@@ -40,91 +40,43 @@ impl Recipe {
     }
 
     pub(super) fn in_force(&self) -> Result<InForce, Error> {
-        let all = |typed, of: OfWishes| {
-            Patterns::new(&typed_or(typed, self.forerunners().flat_map(|it| of(&it.wishes))))
-        };
-        let signed = |typed, of: OfWishes| {
-            let patterns = typed_or(typed, self.predecessors().flat_map(|it| of(&it.wishes)));
-            let Some(pattern) = patterns.get(PATTERNS_MAX).cloned() else { return Ok(patterns) };
-            let reason = format!("a release has at most {PATTERNS_MAX} patterns for each option");
-            Err(Error::Pattern { pattern, reason })
-        };
+        let parent = self.predecessors().take(1).flat_map(|it| KEEP(&it.wishes));
+        let shown = self.predecessors().flat_map(|it| EXECUTABLE(&it.wishes));
+        let all = self.forerunners().flat_map(|it| EXECUTABLE(&it.wishes));
         let exclude = self.exclusions()?;
         Ok(InForce {
             signed: Wishes {
-                keep: signed(&self.keep, KEEP)?,
-                executable: signed(&self.executable, EXECUTABLE)?,
+                keep: to_sign(typed_or(&self.keep, parent))?,
+                executable: to_sign(typed_or(&self.executable, shown))?,
                 excludes: !exclude.is_empty(),
             },
-            keep: all(&self.keep, KEEP)?,
-            executable: all(&self.executable, EXECUTABLE)?,
+            executable: Patterns::new(&typed_or(&self.executable, all))?,
             exclude: Patterns::new(&exclude)?,
         })
     }
 
-    /// See [`Index::kept`].
-    pub(super) fn kept(&self, in_force: &InForce, new: &Build) -> BTreeSet<String> {
-        let files = self.to_keep(in_force, new).filter(|it| matches!(it.kind, Kind::File { .. }));
-        files.map(|it| it.path.clone()).collect()
+    pub(super) fn left_out_unasked(&self, new: &Unhashed) -> Option<Mistake> {
+        let paths = new.left_out.iter().filter(|it| self.exclude.is_empty() && *it != OWN_FOLDER);
+        Mistake::about(Vec::from_iter(BTreeSet::from_iter(paths.cloned())), Mistake::ExcludedBefore)
     }
 
-    fn to_keep<'a>(&self, in_force: &InForce, new: &'a Build) -> impl Iterator<Item = &'a Entry> {
-        let was_kept = self.was_kept(new);
-        let base = self.forerunners().next().filter(|_| self.keep.is_empty());
-        new.leaves().filter(move |it| {
-            // An inherited pattern is for new files. On one of the base's it would hold a fix back.
-            let was = base.and_then(|base| base.build.find(&it.path));
-            let is_settled = was.is_some_and(|it| matches!(it.kind, Kind::File { .. }));
-            !is_settled && in_force.keep.cover(&it.path)
-                || self.keep.is_empty() && was_kept(&it.path)
-        })
-    }
-
-    /// By path, since a mark outlasts a new spelling, and not every release has signed its patterns.
-    fn was_kept(&self, new: &Build) -> impl Fn(&str) -> bool {
-        let marked = self.in_play(new).flat_map(|it| &it.kept);
-        let marked: HashSet<_> = marked.map(|path| folded(path)).collect();
-        move |path| !marked.is_empty() && marked.contains(&folded(path))
-    }
-
-    /// What earlier releases kept, let run or left out, and this one would not.
-    pub(super) fn lapses(&self, in_force: &InForce, index: &Index) -> Result<Vec<Mistake>, Error> {
-        let before = |of: OfWishes| {
-            Patterns::new(&typed_or(&[], self.forerunners().flat_map(|it| of(&it.wishes))))
-        };
-        let (was_kept, kept, ran) =
-            (self.was_kept(&index.build), before(KEEP)?, before(EXECUTABLE)?);
+    /// What earlier releases let run or left out, and this one would not.
+    pub(super) fn lapses(&self, index: &Index) -> Result<Vec<Mistake>, Error> {
+        let ran = self.forerunners().flat_map(|it| EXECUTABLE(&it.wishes));
+        let ran = Patterns::new(&typed_or(&[], ran))?;
         let excluded = Patterns::new(&self.excluded_before)?;
         let paths = |is_hit: &dyn Fn(&Entry) -> bool| {
             Vec::from_iter(index.build.leaves().filter(|it| is_hit(it)).map(|it| it.path.clone()))
         };
-        let is_link = |it: &Entry| matches!(it.kind, Kind::Link { .. });
-        let cannot_run = |it: &Entry| matches!(it.kind, Kind::File { executable: false, .. });
-        let was_confirmed = |link: &Entry| {
-            let has_it = |it: &Index| it.build.find(&link.path).is_some_and(is_link);
-            kept.cover(&link.path) && self.forerunners().any(has_it)
+        let is_stopped = |it: &Entry| {
+            matches!(it.kind, Kind::File { executable: false, .. }) && ran.cover(&it.path)
         };
-        let links = self.to_keep(in_force, &index.build);
-        let links = links.filter(|it| is_link(it) && !was_confirmed(it));
-        let unkept =
-            |it: &Entry| !is_link(it) && was_kept(&it.path) && !index.kept.contains(&it.path);
-        let is_new =
-            |it: &Entry| !self.forerunners().take(1).any(|base| base.build.has_leaf(&it.path));
-        let ahead = Patterns::new(&self.excluded_ahead)?;
-        let is_hotfix = self.in_play(&index.build).count() < self.forerunners().count();
-        for path in paths(&|it| is_hotfix && ahead.cover(&it.path) && is_new(it)) {
-            tracing::warn!("players get {path}, though the sealed release would exclude it");
-        }
         let is_let_in = |it: &Entry| {
-            (excluded.cover(&it.path) || !is_hotfix && ahead.cover(&it.path)) && is_new(it)
+            excluded.cover(&it.path)
+                && !self.forerunners().take(1).any(|parent| parent.build.has_leaf(&it.path))
         };
         let mistakes = [
-            Mistake::about(paths(&unkept), Mistake::NoLongerKept),
-            Mistake::about(links.map(|it| it.path.clone()).collect(), Mistake::KeptLink),
-            Mistake::about(
-                paths(&|it| cannot_run(it) && ran.cover(&it.path)),
-                Mistake::NoLongerRuns,
-            ),
+            Mistake::about(paths(&is_stopped), Mistake::NoLongerRuns),
             Mistake::about(paths(&is_let_in), Mistake::NoLongerExcluded),
         ];
         Ok(mistakes.into_iter().flatten().collect())
@@ -184,7 +136,16 @@ fn folders_of(path: &str) -> impl Iterator<Item = &str> {
 }
 
 /// An empty pattern names nothing, and so only keeps the earlier ones from being inherited.
-fn typed_or<'a>(typed: &'a [String], inherited: impl Iterator<Item = &'a String>) -> Vec<String> {
+pub(super) fn typed_or<'a>(
+    typed: &'a [String],
+    inherited: impl Iterator<Item = &'a String>,
+) -> Vec<String> {
     let all = BTreeSet::from_iter(typed.iter().chain(inherited.filter(|_| typed.is_empty())));
     all.into_iter().filter(|it| !it.is_empty()).cloned().collect()
+}
+
+pub(super) fn to_sign(patterns: Vec<String>) -> Result<Vec<String>, Error> {
+    let Some(pattern) = patterns.get(PATTERNS_MAX).cloned() else { return Ok(patterns) };
+    let reason = format!("a release has at most {PATTERNS_MAX} patterns for each option");
+    Err(Error::Pattern { pattern, reason })
 }

@@ -1,0 +1,96 @@
+//! The builds from which a release descends.
+//!
+//! `release` compares a build with those before it, and signs the outcome. Two releases that have a build in
+//! common are then of one game, however far their files have grown apart.
+
+use std::collections::HashSet;
+
+use patchswarm_trust::Digest;
+use serde::{Deserialize, Serialize};
+
+use super::limits::at_most;
+use super::{Build, Index, Prints};
+
+/// The most builds in a list. The oldest join all branches of a game, and the newest are those which a
+/// studio still gives to `--from`, so those between are forgotten.
+const ANCESTORS_MAX: usize = 64;
+
+/// Each build goes by the hash of its paths and contents. The oldest come first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestry {
+    /// The builds of which `release` found this one, or one of these, to be the next version.
+    #[serde(deserialize_with = "at_most::<ANCESTORS_MAX, _, _>")]
+    line: Vec<Digest>,
+    /// The lines that it ended: by `--force`, or by dropping their program.
+    #[serde(deserialize_with = "at_most::<ANCESTORS_MAX, _, _>")]
+    replaced: Vec<Digest>,
+}
+
+impl Ancestry {
+    /// An empty build is of no game.
+    pub(crate) fn of(build: &Build) -> Self {
+        let line = Vec::from_iter((build.size() > 0).then(|| Prints::of(build).contents));
+        Self { line, replaced: Vec::new() }
+    }
+
+    pub(crate) fn go_on_from(&mut self, earlier: &Self) {
+        join(&mut self.line, &earlier.line);
+        join(&mut self.replaced, &earlier.replaced);
+    }
+
+    pub(crate) fn replace(&mut self, earlier: &Self) {
+        join(&mut self.replaced, &earlier.replaced);
+        join(&mut self.replaced, &earlier.line);
+    }
+
+    pub(crate) fn is_in_line_with(&self, other: &Self) -> bool {
+        self.line.iter().any(|it| other.line.contains(it))
+    }
+
+    pub(crate) fn has_replaced(&self, other: &Self) -> bool {
+        self.replaced.iter().any(|it| other.line.contains(it))
+    }
+}
+
+impl Index {
+    /// Its ancestry, with its own build. An earlier patchswarm signed none, and then the deltas tell.
+    pub(crate) fn descent(&self) -> Ancestry {
+        let mut all = self.ancestry.clone();
+        let old = self.builds().skip(1).filter(|_| self.ancestry == Ancestry::default());
+        for build in old.filter(|it| self.follows(it.leaves())).chain([&self.build]) {
+            all.go_on_from(&Ancestry::of(build));
+        }
+        all
+    }
+}
+
+fn join(list: &mut Vec<Digest>, more: &[Digest]) {
+    let mut seen = HashSet::new();
+    list.extend(more);
+    list.retain(|it| seen.insert(*it));
+    if list.len() > ANCESTORS_MAX {
+        list.drain(ANCESTORS_MAX / 2..list.len() - ANCESTORS_MAX / 2);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(mut ancestry: Ancestry, builds: std::ops::Range<u32>) -> Ancestry {
+        for build in builds {
+            let line = vec![Digest::of(&build.to_le_bytes())];
+            ancestry.go_on_from(&Ancestry { line, replaced: Vec::new() });
+        }
+        ancestry
+    }
+
+    #[test]
+    fn branches_stay_in_line_for_years_and_the_list_stays_readable() {
+        let fork = after(Ancestry::default(), 0..500);
+        let [live, beta] = [500..1500, 1500..2500].map(|it| after(fork.clone(), it));
+        assert!(live.is_in_line_with(&beta) && fork.is_in_line_with(&live));
+        assert!(!live.is_in_line_with(&after(Ancestry::default(), 3000..3100)));
+        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&live).unwrap()), Ok(live));
+    }
+}

@@ -1,0 +1,97 @@
+//! Whether a release is of the installed game.
+//!
+//! It is if the publisher has signed that. Otherwise nobody has compared the two, and the install does what
+//! `release` would have done.
+
+use patchswarm_trust::PatchId;
+
+use super::state::Version;
+use super::times::seen_by_the_game;
+use super::{Job, Wishes};
+use crate::Error;
+use crate::format::{Ancestry, Build};
+
+/// The ancestry of the installed release, and of one that is on its way. Its loss lets no release in, and the
+/// next check of the installed one writes it again.
+const NOTE: &str = "ancestry";
+type Noted = Vec<(PatchId, Ancestry)>;
+
+impl Job<'_> {
+    /// Refuses a release that would take away most of the files of these builds that are here. A part that the
+    /// player drops does not count, and a sealed release is judged once it is open.
+    pub(super) fn check_kin(&self, builds: &[&Build], wishes: &Wishes) -> Result<(), Error> {
+        let (index, manifest) = (self.release.whole(), self.release.manifest());
+        let installed = self.record.state.version();
+        if wishes.replace || self.release.is_sealed() {
+            return Ok(());
+        }
+        let is_a_strangers =
+            index.product.is_empty() && installed.is_some_and(|it| !manifest.is_from(it.publisher));
+        let mut is_refused = false;
+        for build in builds.iter().filter(|it| it.size() > 0) {
+            // Games on one engine have the same file names.
+            let is_alien = is_a_strangers && !index.knows_data_of(build);
+            // Asked first of the whole build, which needs no look at the disk.
+            if !is_alien && index.follows(build.leaves())
+                || installed.map_or(Ok(false), |it| self.is_signed_as_kin(it, build))?
+            {
+                return Ok(());
+            }
+            let mut here = Vec::new();
+            for entry in build.leaves().filter(|entry| entry.size() > 0) {
+                here.extend(seen_by_the_game(self.disk, &entry.path)?.map(|_| entry));
+            }
+            is_refused |= is_alien && !here.is_empty() || !index.follows(here);
+        }
+        let (install, offered) = (self.disk.root().into(), index.version.clone());
+        match index.build.size() {
+            _ if !is_refused => Ok(()),
+            0 => Err(Error::EmptyRelease { install, offered }),
+            _ => Err(Error::OtherGame { install, offered }),
+        }
+    }
+
+    /// Whether the two releases are of one line, or the game's own channel goes back behind the installed one.
+    fn is_signed_as_kin(&self, installed: &Version, build: &Build) -> Result<bool, Error> {
+        let (index, manifest) = (self.release.whole(), self.release.manifest());
+        let mut noted = self.disk.recall_vital::<Noted>(NOTE)?.into_iter().flatten();
+        let held = noted.find(|it| it.0 == installed.release);
+        let (held, offered) =
+            (held.map_or_else(|| Ancestry::of(build), |it| it.1), index.descent());
+        let is_its_channel = manifest.channel().is_some_and(|channel| {
+            let mut listed = channel.grant().releases.iter();
+            manifest.is_from(installed.publisher)
+                && (!index.product.is_empty() || listed.any(|it| it.patch == installed.release))
+        });
+        let goes_back = index.number < installed.number || held.has_replaced(&offered);
+        Ok(index.build.size() > 0
+            && (held.is_in_line_with(&offered) || is_its_channel && goes_back))
+    }
+
+    /// For a release that has been admitted.
+    pub(super) fn note_ancestry(&self) -> Result<(), Error> {
+        let (state, id) = (&self.record.state, self.release.manifest().id());
+        if !self.applies || self.release.is_sealed() {
+            return Ok(());
+        }
+        let mut noted = match self.disk.recall_vital::<Noted>(NOTE) {
+            // Nothing that it may hold is needed any longer.
+            Err(Error::NoteUnreadable(_)) if state.version().is_none_or(|it| it.release == id) => {
+                Noted::new()
+            }
+            Err(Error::NoteUnreadable(_)) => return Ok(()),
+            noted => noted?.unwrap_or_default(),
+        };
+        if noted.iter().any(|it| it.0 == id) {
+            return Ok(());
+        }
+        let held = [state.version(), state.reached()].map(|it| it.map(|it| it.release));
+        noted.retain(|it| held.contains(&Some(it.0)));
+        noted.push((id, self.release.whole().descent()));
+        match self.disk.keep(NOTE, &noted) {
+            // A game that is up to date must not fail for want of it.
+            Err(error) if error.is_disk_full() => Ok(()),
+            written => written,
+        }
+    }
+}
