@@ -30,7 +30,6 @@ impl Job<'_> {
                 self.turn_back()?;
             }
             self.check_order(wishes)?;
-            self.note_ancestry()?;
         }
         Seen::note_beside(self.disk, self.release.manifest().channel(), &self.record.state)?;
         self.keep_pin(wishes.is_pinned)?;

@@ -67,6 +67,7 @@ impl Job<'_> {
     }
 
     fn finish(&mut self) -> Result<(), Error> {
+        self.only_finishes = true;
         self.disk.check_own_folders()?;
         self.disk.sync_aside()?;
         // The release was admitted when it began.

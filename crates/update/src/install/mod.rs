@@ -126,6 +126,8 @@ pub(crate) struct Job<'a> {
     disk_max: u64,
     /// Whether the download is applied as it comes, and not only kept for later.
     applies: bool,
+    /// Whether nobody has asked for its release, which only a mixed game needs.
+    only_finishes: bool,
     /// Whether this run has called the game playable, and now adds a later part.
     is_played: bool,
     /// What gave the manifest.
@@ -185,6 +187,7 @@ impl<'a> Job<'a> {
             pin: None,
             disk_max: u64::MAX,
             applies: true,
+            only_finishes: false,
             is_played: false,
             fetched_from: None,
             failed: BTreeSet::new(),
@@ -239,6 +242,7 @@ impl<'a> Job<'a> {
             self.heed_withdrawal(&finding, supply)?;
             let changes = self.changes(&survey)?;
             self.check_way(&changes, &survey)?;
+            self.note_ancestry()?;
             if survey.is_only_for_a_plan && survey.has_staged(&changes.placed) {
                 (presume, last) = (presume.for_a_commit(), Some(survey.into_recent()));
                 continue;

@@ -68,12 +68,9 @@ impl Job<'_> {
             && (held.is_in_line_with(&offered) || is_its_channel && goes_back))
     }
 
-    /// For a release that has been admitted.
+    /// Before an admitted release changes the game.
     pub(super) fn note_ancestry(&self) -> Result<(), Error> {
         let (state, id) = (&self.record.state, self.release.manifest().id());
-        if !self.applies || self.release.is_sealed() {
-            return Ok(());
-        }
         let mut noted = match self.disk.recall_vital::<Noted>(NOTE) {
             // Nothing that it may hold is needed any longer.
             Err(Error::NoteUnreadable(_)) if state.version().is_none_or(|it| it.release == id) => {

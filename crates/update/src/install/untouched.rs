@@ -134,8 +134,8 @@ impl Job<'_> {
             let Some(path) = self.first_sign(commit, intent, survey)?.map(String::from) else {
                 let mut files = intent.paths.iter().filter_map(|it| survey.file(&it.path));
                 // Another release's run clears those away itself, and need not call the game ready with them.
-                let has_strays =
-                    !self.is_committing() && !strays(commit, intent, survey).is_empty();
+                let has_strays = (self.only_finishes || !self.is_committing())
+                    && !strays(commit, intent, survey).is_empty();
                 let is_in_doubt = has_strays || files.any(FoundFile::has_unreadable_piece);
                 return Ok(if is_in_doubt { Finding::InDoubt } else { Finding::Untouched });
             };

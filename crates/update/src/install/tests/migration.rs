@@ -89,7 +89,10 @@ fn a_killed_update_is_finished_and_needs_no_network_once_it_has_changed_the_game
             let notes = read_tree(&player.path(".patchswarm")).into_keys();
             let notes = notes.filter(|name| !name.starts_with("set-aside"));
             let notes: Vec<_> = notes.filter(|name| !name.ends_with(".new")).collect();
-            assert_eq!(notes, ["installed", "installed.copy", "lock", "pin", "pin.copy"]);
+            assert_eq!(
+                notes,
+                ["ancestry", "installed", "installed.copy", "lock", "pin", "pin.copy"]
+            );
         }
     }
 }
