@@ -8,7 +8,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
-| S1 | [A day-one patch resets the settings that its sealed release keeps](a-day-one-patch-resets-kept-settings.md) | new | open |
 | S1 | [A first install with no pin takes any publisher](a-first-install-with-no-pin-takes-any-publisher.md) | B80 | partly mended |
 | S1 | [A lone origin with an old disk says yes to a withdrawn release](a-lone-origin-with-an-empty-disk-says-yes.md) | new | partly mended |
 | S1 | [A manifest passes for a channel whose name has no suffix](a-manifest-passes-for-a-channel-with-no-suffix.md) | B70 | partly mended |
@@ -16,7 +15,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A retired publisher's key still makes an origin](a-retired-publisher-key-still-makes-an-origin.md) | new | partly mended |
 | S1 | [A stale channel of format 1 undoes a rollback](a-format-1-channel-undoes-a-rollback.md) | new | open |
 | S1 | [A stale channel takes back a game that came by a manifest](a-stale-channel-takes-back-what-a-manifest-installed.md) | new | open |
-| S1 | [An editor's release that has a base deletes the game](an-editor-with-a-base-deletes-the-game.md) | new | partly mended |
 | S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new | partly mended |
 | S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | partly mended |
 | S1 | [Any admission key lets an empty origin say yes](any-admission-key-lets-an-empty-origin-say-yes.md) | new | open |
@@ -29,7 +27,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
 | S2 | [A dropped file that the game writes again is set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | open |
 | S2 | [A finished beta fills a restarted server's disk](a-finished-beta-fills-a-restarted-servers-disk.md) | new | open |
-| S2 | [A fix of the old game is refused as another game](a-fix-of-the-old-game-is-refused.md) | new | open |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | open |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
@@ -122,6 +119,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A copy from between a rollback and a second promotion takes a game back](a-copy-from-between-two-promotions-rolls-back.md) | new | mended |
 | S1 | [A crash after the receipt forgets a withdrawal](a-crash-after-the-receipt-forgets-a-withdrawal.md) | new | mended |
 | S1 | [A damaged withdrawal beside the manifest passes for another patch's](a-damaged-withdrawal-passes-for-another-patchs.md) | new | mended |
+| S1 | [A day-one patch resets the settings that its sealed release keeps](a-day-one-patch-resets-kept-settings.md) | new | mended |
 | S1 | [A deleted game was finished into a withdrawn release](a-deleted-game-is-finished-into-a-withdrawn-release.md) | B74 | mended |
 | S1 | [A delta from a played copy that has no record takes saves from their place](a-played-copy-with-no-record-sets-saves-aside.md) | new | mended |
 | S1 | [A dropped pak that the player had moved to another disk stayed in the game](a-dropped-pak-stayed-behind-a-link.md) | new | mended |
@@ -223,13 +221,16 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [After an interrupted repair, `get` deleted the player's saved games](get-deleted-saves-after-a-repair.md) | F1, K1, W9 | mended |
 | S1 | [After an upgrade, `get` saved a folder with another patch's unfinished files in it](an-upgrade-saved-another-patchs-unfinished-files.md) | new | mended |
 | S1 | [After an upgrade, a list that mixed IPv4 and IPv6 origins was dropped or refused](an-upgrade-refused-a-mixed-list-of-origins.md) | new | mended |
+| S1 | [An `--exclude` for one release is inherited for ever](a-one-off-exclude-is-inherited-for-ever.md) | new | mended |
 | S1 | [An add-on that brings the program along replaces a game of few files](an-add-on-with-the-program-replaces-a-small-game.md) | new | mended |
 | S1 | [An add-on that was made with a base deletes the game](an-add-on-with-a-base-deletes-the-game.md) | new | mended |
 | S1 | [An added origin's key comes back with the same build](a-leaked-added-origins-key-comes-back-with-the-same-build.md) | new | mended |
 | S1 | [An edit that came while a repair was setting the old bytes aside was lost](an-edit-during-a-copy-was-lost.md) | new | mended |
 | S1 | [An edit that kept the file's time was overwritten unasked](an-edit-that-kept-the-time-was-lost.md) | K3 | mended |
+| S1 | [An editor's release that has a base deletes the game](an-editor-with-a-base-deletes-the-game.md) | new | mended |
 | S1 | [An old pak that was copied back was called right](an-old-pak-that-is-copied-back-is-called-right.md) | B72 | mended |
 | S1 | [An old upload undoes a withdrawal](an-old-upload-undoes-a-withdrawal.md) | B59 | mended |
+| S1 | [An open beta's `--keep` holds a hotfix back](a-betas-mark-holds-a-hotfix-back.md) | new | mended |
 | S1 | [An open release names a sealed build's files](an-open-release-names-a-sealed-builds-files.md) | B79 | mended |
 | S1 | [An origin confirmed a withdrawal before it was on the disk](a-confirmed-withdrawal-was-lost.md) | O7 | mended |
 | S1 | [An origin gives private channels to strangers](an-origin-gives-private-channels-to-strangers.md) | new | mended |
@@ -351,6 +352,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A deadline left no time to sync many folders](a-deadline-left-no-time-to-sync-folders.md) | new | mended |
 | S2 | [A file named `public` beside the publisher's key stopped `withdraw`](a-file-named-public-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A fix cannot be fetched after a rollback](a-fix-after-a-rollback-cannot-be-fetched.md) | new | mended |
+| S2 | [A fix of the old game is refused as another game](a-fix-of-the-old-game-is-refused.md) | new | mended |
 | S2 | [A folder did not finish from a mirror that limits connections](a-folder-passed-a-mirrors-connection-limit.md) | new | mended |
 | S2 | [A folder of small files did not finish from a mirror that failed now and then](small-files-did-not-come-from-a-mirror.md) | new | mended |
 | S2 | [A folder on another disk, or a link on exFAT, left the game half updated on every run](commit-that-could-never-end.md) | F13 | mended |
@@ -553,6 +555,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A connection that drained with no reason given would have aborted the peer](a-drained-connection-might-abort.md) | new | mended |
 | S3 | [A culprit that had been let in again got two more intervals when it injected again](a-culprit-let-in-again-was-convicted-late.md) | J14 | mended |
 | S3 | [A damaged copy of a channel is not mended](a-damaged-copy-of-a-channel-is-not-mended.md) | new | mended |
+| S3 | [A day-one patch gives every player a sealed release's new part](a-day-one-patch-loses-a-sealed-releases-part.md) | new | mended |
 | S3 | [A dial that failed on a lossy path sent hundreds of full packets](a-failed-dial-sent-a-storm.md) | H6 | mended |
 | S3 | [A download by TCP passed `--up-mbit` with its acknowledgements](a-download-by-tcp-passed-the-limit.md) | new | mended |
 | S3 | [A download of which nothing can be read is not fetched again](a-wholly-unreadable-download-is-not-fetched-again.md) | new | mended |
@@ -568,6 +571,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A folder's download failed under a low limit on open files](a-folder-took-every-descriptor.md) | new | mended |
 | S3 | [A following seeder runs without the list of seeders](a-following-seeder-runs-without-the-list-of-seeders.md) | new | mended |
 | S3 | [A following server ignores `pause` and `set_limits`](a-following-server-ignores-pause-and-set-limits.md) | new | mended |
+| S3 | [A game is called ready with the empty folders of an update that was cut short](finishing-first-calls-a-game-ready-with-stray-folders.md) | new | mended |
 | S3 | [A game that saved ended its own install](a-game-that-saves-ends-its-own-install.md) | new | mended |
 | S3 | [A half updated game could not finish once its URL gave an older release](a-rolled-back-url-left-a-game-half-updated.md) | new | mended |
 | S3 | [A hotfix is refused for a sealed release's parts](a-hotfix-is-refused-for-a-later-releases-parts.md) | new | mended |

@@ -6,25 +6,9 @@
 use std::collections::HashSet;
 
 use patchswarm_trust::Digest;
-use serde::{Deserialize, Serialize};
 
-use super::limits::at_most;
-use super::{Build, Index, Prints};
-
-/// The most builds in a list. The oldest join all branches of a game, and the newest are those which a
-/// studio still gives to `--from`, so those between are forgotten.
-const ANCESTORS_MAX: usize = 64;
-
-/// Each build goes by the hash of its paths and contents. The oldest come first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ancestry {
-    /// The builds of which `release` found this one, or one of these, to be the next version.
-    #[serde(deserialize_with = "at_most::<ANCESTORS_MAX, _, _>")]
-    line: Vec<Digest>,
-    /// The lines that it ended: by `--force`, or by dropping their program.
-    #[serde(deserialize_with = "at_most::<ANCESTORS_MAX, _, _>")]
-    replaced: Vec<Digest>,
-}
+use super::index::ANCESTORS_MAX;
+use super::{Ancestry, Build, Index, Prints};
 
 impl Ancestry {
     /// An empty build is of no game.

@@ -3,15 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 
-use patchswarm_trust::{ENTRIES_MAX, Layout};
+use patchswarm_trust::{Digest, ENTRIES_MAX, Layout};
 use serde::{Deserialize, Serialize};
 
 use super::limits::{PATTERNS_MAX, at_most};
 use super::segment::{MADE_MAX, READS_MAX};
-use super::{Ancestry, Build, Chunk, Cuts, Entry, FormatError, Kind, Piece, SegmentKey, ensure};
+use super::{Build, Chunk, Cuts, Entry, FormatError, Kind, Piece, SegmentKey, ensure};
 
 /// The most older builds in one release.
 pub const DELTAS_MAX: usize = 16;
+
+/// The most builds in a list. The oldest join all branches of a game, and the newest are those which a
+/// studio still gives to `--from`, so those between are forgotten.
+pub(super) const ANCESTORS_MAX: usize = 64;
 
 /// A release, checked against the layout of its patch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,6 +54,17 @@ pub struct Index {
     /// The paths in `dropped` at which only an old build with no record had a file or a link. That
     /// build may have been a played copy, and they its saves.
     pub unproven: BTreeSet<String>,
+}
+
+/// The builds from which a release descends, each by the hash of its paths and contents. The oldest come first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ancestry {
+    /// The builds of which `release` found this one, or one of these, to be the next version.
+    #[serde(deserialize_with = "at_most::<ANCESTORS_MAX, _, _>")]
+    pub(super) line: Vec<Digest>,
+    /// The lines that it ended: by `--force`, or by dropping their program.
+    #[serde(deserialize_with = "at_most::<ANCESTORS_MAX, _, _>")]
+    pub(super) replaced: Vec<Digest>,
 }
 
 /// The patterns that a release was made with. Players go by the marks on its entries instead.

@@ -17,13 +17,12 @@ mod parts;
 mod route;
 pub mod segment;
 
-pub use ancestry::Ancestry;
 pub use build::{Build, Entry, Kind, Piece};
 pub(crate) use build::{OWN_FOLDER, is_listable, link_objection};
 pub use chunks::{Chunk, Cuts};
 pub(crate) use chunks::{Cutter, with_starts};
 pub use cipher::SegmentKey;
-pub use index::{Borrowed, DELTAS_MAX, Index, Payload, Segment, Wishes};
+pub use index::{Ancestry, Borrowed, DELTAS_MAX, Index, Payload, Segment, Wishes};
 pub(crate) use limits::PATTERNS_MAX;
 pub(crate) use outline::{Holding, Need, Outline, Preload, Prints, Sealed};
 pub(crate) use packed::{DROPPED_MAX, UNPACKED_MAX};
