@@ -1,6 +1,6 @@
 # Jitter is taken for a full line
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent test of the transport.
 
@@ -8,6 +8,10 @@ Found as new. Severity S3. Open.
 
 **Cause.** The governor allows a fixed 10 ms of noise, and takes the rest for a queue of its own.
 
-**What to try.** Measure the noise while the line is idle.
+**Fix.** In playing mode each link's jitter is measured by the median step from one packet's wait to the next, which a queue keeps small. The median over the links, up to 100 ms, is not counted as a queue.
 
-**Still open.** On a line with tens of milliseconds of jitter, a download uses only a small part of the speed, above all in playing mode. The expected failure is `playing_mode_takes_no_jitter_for_a_queue`.
+**Test.** `playing_mode_takes_no_jitter_for_a_queue` was the expected failure. The script says mended: 8.4 Mbit/s, and 10.1 without the jitter. A first form, which took the jitter off each reading, passed the script and not that test.
+
+**Cost.** On such a line, a survey of its speed builds a queue as long as the jitter.
+
+**Still open.** Outside playing mode, a line with about 100 ms of jitter carries only a small part of its speed, though the download finishes. It has no expected failure, since no promise names that speed.

@@ -5,6 +5,7 @@
 //! to the others. A rate needs no scaling by the round trip, so far senders get as much as near ones.
 
 mod grants;
+mod jitter;
 mod senders;
 mod slowness;
 #[cfg(test)]
@@ -124,6 +125,10 @@ impl Downlink {
     /// A packet of this link has stood in queues for `wait`, not counting its sender's own.
     pub fn waited(&mut self, link: u64, wait: f64, round_trip: f64) {
         self.senders.waited(link, wait, round_trip);
+        if self.governor.is_playing() {
+            let packet_time = PACKET / self.governor.best_speed().max(self.governor.speed());
+            self.senders.observe_jitter(link, wait, packet_time);
+        }
     }
 
     /// So many bytes have come by this link, and so many of its packets have not.
@@ -218,6 +223,9 @@ impl Downlink {
         self.allowed += self.grants.at(now - lag).total * length;
         let Self { carried, allowed, .. } = *self;
         let reading = Reading { counted_at: now, left_at: now, queue, carried, allowed, lag };
+        if self.governor.is_playing() {
+            self.governor.set_jitter(self.senders.shared_jitter());
+        }
         self.governor.observe(now, reading);
         self.stretch_if_idle(length.min(self.round()), was_empty);
         lag

@@ -55,6 +55,7 @@ pub(crate) struct Governor {
     rivalry: Rivalry,
     /// Present in playing mode.
     restraint: Option<Restraint>,
+    jitter: f64,
 }
 
 impl Governor {
@@ -70,6 +71,7 @@ impl Governor {
             is_server: false,
             rivalry: Rivalry::default(),
             restraint: None,
+            jitter: 0.0,
         }
     }
 
@@ -109,6 +111,16 @@ impl Governor {
         self.restraint = is_playing.then(|| self.restraint.unwrap_or(fresh));
     }
 
+    pub(crate) fn set_jitter(&mut self, jitter: f64) {
+        self.jitter = jitter;
+    }
+
+    /// The part of a reading that is no queue of ours. Playing mode takes the shortest of queues for
+    /// a full line, so there it includes the line's jitter.
+    fn offset(&self) -> f64 {
+        self.rivalry.offset() + if self.is_playing() { self.jitter } else { 0.0 }
+    }
+
     pub(crate) fn is_playing(&self) -> bool {
         self.restraint.is_some()
     }
@@ -135,7 +147,7 @@ impl Governor {
 
     /// The least queue of the last few readings.
     pub(crate) fn standing_queue(&self) -> f64 {
-        self.flow(0.5).map_or(0.0, |flow| flow.least_queue - self.rivalry.offset()).max(0.0)
+        self.flow(0.5).map_or(0.0, |flow| flow.least_queue - self.offset()).max(0.0)
     }
 
     pub(crate) fn observe(&mut self, now: f64, reading: Reading) {
@@ -202,7 +214,7 @@ impl Governor {
     /// The rate that brings the present `queue` to the aim within about `settle_time`.
     pub(crate) fn rate(&self, now: f64, queue: f64, settle_time: f64) -> f64 {
         let aim = self.history.last().map_or(0.0, |last| self.aim(last.lag));
-        let error = aim - (queue - self.rivalry.offset()).max(0.0);
+        let error = aim - (queue - self.offset()).max(0.0);
         let gain = 1.0 + error / settle_time.max(6.0 * PACKET / self.speed);
         let rate = self.rivalry.rate(now, self.speed * gain.clamp(GAIN.0, GAIN.1));
         self.ceiling().filter(|_| !self.is_surveying(now)).map_or(rate, |ceiling| rate.min(ceiling))
@@ -237,7 +249,7 @@ impl Governor {
     }
 
     fn flow(&self, spans: f64) -> Option<Flow> {
-        self.history.flow(spans * self.span(), self.noise(), self.rivalry.offset())
+        self.history.flow(spans * self.span(), self.noise(), self.offset())
     }
 
     fn span(&self) -> f64 {
@@ -255,7 +267,7 @@ impl Governor {
 
     /// A reading under this shows no queue.
     pub(crate) fn empty(&self) -> f64 {
-        self.rivalry.offset() + self.noise() / 2.0
+        self.offset() + self.noise() / 2.0
     }
 
     /// A reading under this is no reason to slow down.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::ROUND_TRIP_MAX;
 use super::grants::Grants;
+use super::jitter::Jitter;
 use crate::{Loss, PACKET};
 
 /// Seconds over which each link's rate is averaged.
@@ -27,6 +28,7 @@ struct Sender {
     bytes: f64,
     lost: f64,
     loss: Loss,
+    jitter: Jitter,
     /// Averages of its rate, and of the most that any sender was allowed when that was sent.
     rate: f64,
     allowed: f64,
@@ -40,6 +42,17 @@ impl Senders {
         let wait = if sender.loss.overflow() > 0.0 { wait.max(OVERFLOW_WAIT) } else { wait };
         sender.wait = Some(sender.wait.map_or(wait, |least| least.min(wait)));
         sender.round_trip = round_trip.min(ROUND_TRIP_MAX);
+    }
+
+    pub(super) fn observe_jitter(&mut self, link: u64, wait: f64, packet_time: f64) {
+        self.0.entry(link).or_default().jitter.observe(wait, packet_time);
+    }
+
+    /// The median among the links that have shown theirs.
+    pub(super) fn shared_jitter(&self) -> f64 {
+        let mut all: Vec<_> = self.0.values().filter_map(|it| it.jitter.reach()).collect();
+        all.sort_unstable_by(f64::total_cmp);
+        all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
     }
 
     pub(super) fn received(&mut self, link: u64, bytes: usize, lost_packets: usize) {
@@ -88,6 +101,7 @@ impl Senders {
             let (bytes, lost) =
                 (std::mem::take(&mut sender.bytes), std::mem::take(&mut sender.lost));
             total += bytes;
+            sender.jitter.age(length);
             sender.loss.record(now, bytes / PACKET + lost, lost);
             sender.rate += (bytes / length - sender.rate) * weight;
             let allowed = grants.at(now - sender.round_trip - length).each;

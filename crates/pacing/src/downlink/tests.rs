@@ -242,7 +242,6 @@ fn playing_mode_leaves_half_the_downlink_idle_until_it_ends() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: jitter")]
 fn playing_mode_takes_no_jitter_for_a_queue() {
     thread_local!(static HELD: std::cell::Cell<(f64, f64)> = const { std::cell::Cell::new((0.0, 0.0)) });
     let mut model = Model::new(20.0, &[(1000.0, 0.04); 4]);
@@ -255,7 +254,7 @@ fn playing_mode_takes_no_jitter_for_a_queue() {
     model.downlink.set_playing(0.0, true);
     model.run(8.0);
     let (used, _) = model.run(30.0);
-    assert!(used > 0.25, "known issue: jitter leaves only {used} of the line in use");
+    assert!(used > 0.25, "jitter leaves only {used} of the line in use");
 }
 
 #[test]
