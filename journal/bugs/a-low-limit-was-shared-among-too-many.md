@@ -39,5 +39,6 @@ a far line of 10 Mbit/s was full again within 15 to 20 s, about 5 s later than b
 
 A second tester found that [the first form of the turns](teasers-starve-a-limited-player.md) kept a fast line slow after a dip, which was mended.
 
-**Still open.** A very low `--down-mbit` can stop a download. Beside 25 other players, a player with the least limit, 0.032, got no block in the last 80 s of a run of 160 s. At 0.05 it may need a minute for its first block. It keeps and changes as many links as any player, and their messages seem to take the whole limit. No fix has been tried.
-The expected failure, which shows only the number of links, is `the_least_limit_is_not_spent_on_a_crowd_of_neighbours`.
+**The least limit.** At 0.032 Mbit/s beside 25 players, four such players got no block in 160 s. Each opened about 180 links meanwhile, and the answers to twelve dials in 5 s are more than that limit. Under 0.1 Mbit/s, dials are now paced by the limit. The same four then got 98 to 245 KB. The test is `the_least_download_limit_is_not_spent_on_the_answers_to_dials`. Such a player finds a new neighbour more slowly: it dials once in 4.5 s at the least limit.
+
+**Still open.** Under the least `--down-mbit`, 0.032, blocks take only 15 to 40% of the limit, and stop while a crowd of neighbours calls. The player lets in as many as any other. The expected failure is `the_least_limit_is_not_spent_on_a_crowd_of_neighbours`.

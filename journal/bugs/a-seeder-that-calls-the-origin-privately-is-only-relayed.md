@@ -1,6 +1,6 @@
 # A seeder that calls the origin on a private network is only relayed
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent test of the transport.
 
@@ -8,6 +8,10 @@ Found as new. Severity S3. Open.
 
 **Cause.** The origin passes on the private address that it sees.
 
-**What to try.** Let a seeder name its public address and prove it, as a player proves its IPv6 address.
+**Fix.** Such a seeder names its machine's public address, in the new message `PublicAddress`. The origin believes that only from a seeder that it sees at a private address, and names it only to peers on the internet.
 
-**Still open.** Players reach a seeder only through the relay if it calls the origins by a private address. Have seeders call the public one. The expected failure is `a_public_seeder_that_calls_the_origin_on_a_private_network_links_directly`.
+**Test.** The two in `crates/protocol/tests/rules/private_seeders.rs`. The script says mended.
+
+**Cost.** A new message.
+
+**Still open.** A seeder that calls the origins by a private address is relayed if it is the one that dials a player, or if its public address is a cloud's mapping and no signed list names it. The expected failure is `a_public_seeder_that_calls_the_origin_on_a_private_network_links_directly`.

@@ -28,6 +28,8 @@ pub(crate) struct Context {
     pub(crate) block_cost: usize,
     /// See [`crate::Input::UplinkSpeed`].
     pub(crate) uplink_speed: Option<u64>,
+    /// See [`crate::Input::DownlinkLimit`].
+    pub(crate) downlink_limit: Option<u64>,
     pub(crate) now: Time,
     pub(crate) wall_ms: u64,
     pub(crate) record_us: u64,
@@ -60,6 +62,7 @@ impl Context {
             interval: settings.manifest.terms().key_interval,
             block_cost: settings.block_cost,
             uplink_speed: None,
+            downlink_limit: None,
             now: now.monotonic,
             wall_ms: now.wall_ms,
             record_us: now.record_us,

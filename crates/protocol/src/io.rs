@@ -84,6 +84,8 @@ pub enum Input {
     DownlinkSpeed(u64),
     /// How we are now reached, if we are behind a NAT and an origin puts callers through.
     HomeChanged(Option<Home>),
+    /// The address that this machine's datagrams to the internet leave with.
+    OwnAddress(std::net::SocketAddr),
     /// An [`Output::Work`] is done. Jobs may finish in any order.
     Done(Outcome),
     /// The answer to [`Output::Save`].

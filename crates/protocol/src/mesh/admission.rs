@@ -186,6 +186,7 @@ impl Mesh {
         } else if self.links[&id].is_local && cx.role == Role::Player {
             self.ask_for_near(cx, id);
         }
+        self.tell_public_address(cx, id);
         cx.report(Event::Linked { peer });
         self.neighbour(id)
     }

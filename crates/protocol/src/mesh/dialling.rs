@@ -48,6 +48,9 @@ const DIALS_PERIOD_MAX: Duration = Duration::from_secs(5);
 const LINE_PER_SEARCH: u32 = 2;
 const SEARCH_DIALS_MAX: u32 = 48;
 
+/// In bits a second.
+const LOW_LIMIT: u64 = 100_000;
+
 /// The least time that a dial is counted on for, and the longest handshake that can lengthen it.
 const PATIENCE_MIN: Duration = Duration::from_millis(200);
 const HANDSHAKE_MAX: Duration = Duration::from_secs(3);
@@ -184,7 +187,15 @@ pub(super) fn period(cx: &Context) -> Duration {
 fn gap(cx: &Context, is_cut_off: bool) -> Duration {
     let usual = period(cx) / DIALS;
     let time = cx.upload_time(DIAL_BYTES as usize).filter(|_| is_cut_off);
-    time.map_or(usual, |it| (it * LINE_PER_SEARCH).clamp(period(cx) / SEARCH_DIALS_MAX, usual))
+    let searching =
+        time.map(|it| (it * LINE_PER_SEARCH).clamp(period(cx) / SEARCH_DIALS_MAX, usual));
+    limited_gap(cx).or(searching).unwrap_or(usual)
+}
+
+/// The same under a limit so low that the answers to our usual dials would take most of it.
+fn limited_gap(cx: &Context) -> Option<Duration> {
+    let limit = cx.downlink_limit.filter(|&it| it < LOW_LIMIT)?;
+    Some(Duration::from_secs_f64((8 * DIAL_BYTES) as f64 / limit.max(1) as f64) * LINE_PER_SEARCH)
 }
 
 impl Mesh {
@@ -223,6 +234,7 @@ impl Mesh {
             (false, false) => Urgency::Calm,
         };
         let burst = if urgency == Urgency::Calm { DIALS } else { DIALS / 3 };
+        let burst = if limited_gap(cx).is_some() { DIALS / 6 } else { burst };
         let is_cut_off = urgency == Urgency::Isolated && needs.route;
         let span = gap(cx, is_cut_off) * burst;
         // The debt of a calm peer's larger burst would hold the search up for most of an interval.

@@ -52,6 +52,8 @@ struct List {
 struct Entry {
     contact: Contact,
     first_ip: Option<IpAddr>,
+    /// What a seeder on our private network says. Boxed, since few entries have one.
+    public_address: Option<Box<SocketAddr>>,
     payload: u8,
     listed_at: Time,
     /// From us to it, or zero if it has not called since we started.
@@ -87,6 +89,7 @@ impl Directory {
         list.entries.push_back(Entry {
             contact,
             first_ip,
+            public_address: None,
             payload,
             listed_at: cx.now,
             round_trip: Duration::ZERO,
@@ -107,6 +110,23 @@ impl Directory {
     pub(super) fn set_round_trip(&mut self, peer: &PeerId, time: Duration) {
         let entries = self.seeders.get_mut(peer).into_iter().chain(self.players.get_mut(peer));
         entries.for_each(|entry| entry.round_trip = time);
+    }
+
+    pub(super) fn set_public_address(&mut self, seeder: &PeerId, address: SocketAddr) {
+        self.seeders
+            .get_mut(seeder)
+            .into_iter()
+            .for_each(|it| it.public_address = Some(address.into()));
+    }
+
+    /// The seeder's contact for a peer on the internet.
+    pub(super) fn in_public(&self, mut seeder: Contact) -> Contact {
+        let List { entries, numbers, dropped, .. } = &self.seeders;
+        let named = numbers
+            .get(&seeder.peer)
+            .and_then(|it| entries[it - dropped].public_address.as_deref());
+        seeder.address.direct = named.copied().or(seeder.address.direct);
+        seeder
     }
 
     pub(super) fn round_trip(&self, contact: &Contact) -> Option<Duration> {

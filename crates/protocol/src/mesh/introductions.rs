@@ -93,6 +93,10 @@ impl Mesh {
             _ if is_cut_off => [self.neighbours_worth_naming(cx), self.acquaintances(cx)].concat(),
             _ => self.neighbours_worth_naming(cx),
         };
+        if asker.scope(cx) == Scope::Public {
+            let seeders = known.iter_mut().filter(|(it, _)| it.seeder);
+            seeders.for_each(|(it, _)| *it = self.directory.in_public(*it));
+        }
         known.sort_by_key(|(contact, _)| !contact.address.can_meet(asker.address.home));
         let near = self.near_contacts(cx, asker, &known, self.hoarders(cx));
         let Some(Link { peer, payload, named, .. }) = self.links.get_mut(&to) else { return };

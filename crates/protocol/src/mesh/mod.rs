@@ -16,6 +16,7 @@ mod near_contacts;
 mod nearness;
 mod origins;
 mod places;
+mod public_address;
 mod region;
 mod stranded;
 
@@ -73,6 +74,8 @@ pub(crate) struct Mesh {
     charged_at: Time,
     /// The most neighbours that we keep, besides guests and these extra ones.
     pub(crate) places: usize,
+    /// This machine's own, if it has one.
+    public_address: Option<std::net::SocketAddr>,
     /// Links beyond the usual, for a player with a fast line.
     extra_links: usize,
 }
@@ -133,6 +136,7 @@ impl Mesh {
             rewired_at: cx.now,
             charged_at: cx.now,
             places: cx.role.links_max(),
+            public_address: None,
             extra_links: 0,
         }
     }

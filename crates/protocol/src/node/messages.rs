@@ -69,6 +69,7 @@ impl Node {
             Message::Goodbye(why) => self.mesh.goodbye(cx, link, why),
             Message::Status(status) => self.on_status(link, neighbour, &status),
             Message::Seconded => self.clock.poll.seconded(link),
+            Message::PublicAddress(address) => self.mesh.heard_public_address(link, address),
             Message::GetPeers => self.mesh.asked_for_peers(cx, link),
             Message::Peers(contacts) => self.on_peers(link, contacts),
             Message::Stranded { is_isolated, contacts } => {
@@ -127,12 +128,11 @@ impl Node {
                 let blocks = self.upload.shares.blocks_in(cx.interval);
                 proofs.wished_for(cx, link, &names, culprits, (blocks, self.upload.is_busy()));
             }
-            Message::CollectProofs(_) => {}
             Message::LackProofs(names) => proofs.refused(cx, link, &names),
             Message::Proof(proof) | Message::UrgentProof(proof) => self.on_proof(link, *proof),
 
             Message::Statement(_) | Message::Receipt | Message::Vouch => {}
-            Message::Channel(_) | Message::NotServed => {}
+            Message::Channel(_) | Message::NotServed | Message::CollectProofs(_) => {}
             Message::Survey(survey) => self.on_survey(link, survey),
             Message::Answer(answer) => self.surveys.answered(cx, link, *answer),
             Message::Failed(failure) => self.surveys.failed(cx, neighbour.role, &failure),

@@ -178,6 +178,8 @@ pub enum Message {
     Vouch,
     /// The sender is starved of these generations. A lingering player may fetch them for it.
     Wanted(Vec<u32>),
+    /// From a seeder to an origin on its private network: players reach it there.
+    PublicAddress(SocketAddr),
 }
 
 /// See [`Message::Failed`]. It has no text, so a player can put none before an operator.

@@ -259,3 +259,15 @@ fn an_origins_word_counts_beside_a_stale_hint_and_a_stale_memory() {
     introduce(&mut rig, ORIGIN, 2000);
     assert!(dials_soon(&mut rig, 2000));
 }
+
+#[test]
+fn the_least_download_limit_is_not_spent_on_the_answers_to_dials() {
+    let mut rig = player();
+    rig.give(patchswarm_protocol::Input::DownlinkLimit(Some(32_000)));
+    rig.connect(ORIGIN, true);
+    rig.greet(ORIGIN);
+    rig.say(ORIGIN, Message::Peers((100..118).map(|name| contact(name, name)).collect()));
+    rig.wait(std::time::Duration::from_secs(5));
+    let dials = (100..118).filter(|&name| rig.dials.contains_key(&id(name))).count();
+    assert!((1..=3).contains(&dials), "{dials}");
+}

@@ -187,6 +187,7 @@ impl Driver {
             jobs: Vec::new(),
             news: vec![Report::Started { peer, role, listen }],
         };
+        driver.inputs.extend(driver.links.network().own_address().map(Input::OwnAddress));
         driver.brief_statements(options, is_vouched);
         driver.totals.generations_damaged = rotten.len() as u64;
         driver.news.extend(rotten.into_iter().map(|generation| Report::Damaged { generation }));
