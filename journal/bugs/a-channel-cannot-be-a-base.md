@@ -1,6 +1,6 @@
 # A channel cannot be a base
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent test of the operator's commands, on real processes.
 
@@ -8,5 +8,8 @@ Found as new. Severity S3. Open.
 
 **Cause.** Any file that `--base` names is read as a manifest.
 
-**Still open.** `release --base` takes no channel. Give it the live release's public folder.
-The expected failure is `a_channel_may_be_the_base`.
+**Fix.** A channel's file stands for its live release, whose objects are found on the site. That release's notes and secret are looked for beside `--keys`.
+
+**Test.** `a_channel_may_be_the_base`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A first install takes another game's channel
 
-Found as new. Severity S1. Mended.
+Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent test of the known bugs.
 
@@ -13,3 +13,6 @@ Found as new. Severity S1. Mended.
 **Test.** `a_first_install_that_names_its_product_takes_no_other_of_the_same_key`. The script that showed the bug now adds `--product skyforge` to its update, and judges the same.
 
 **Cost.** Such a studio's launchers need the option.
+
+**Still open.** If one key signs several games whose channels have one name, and a web server mixes up their folders, a first install gets the wrong game. Give `update` the `--product`, or put the game in the channel's name.
+The expected failure is `a_first_install_that_names_no_product_takes_no_other_games_channel`.

@@ -1,6 +1,6 @@
 # A folder of only the changed files deletes the rest of the game
 
-Found as B64. Severity S1. Mended.
+Found as B64. Severity S1. Partly mended.
 
 **Found by.** An independent test of the known bugs, on real processes.
 
@@ -13,3 +13,6 @@ Found as B64. Severity S1. Mended.
 **Test.** `a_folder_of_only_the_changed_files_is_refused_though_it_is_most_of_the_game`.
 
 **Cost.** A release that changes every file and drops one needs `--force`. A build that lacks a file and has others unchanged is an ordinary release, with a `drops` line.
+
+**Still open.** A folder of the changed files and one large unchanged one is, byte for byte, a build that drops the rest. If the rest is under half of the game's data, `release` takes it. Read its `drops` lines.
+The expected failure is `a_folder_of_the_changed_files_and_a_large_unchanged_one_is_refused`.

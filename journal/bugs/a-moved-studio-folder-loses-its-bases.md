@@ -1,6 +1,6 @@
 # A studio's folder that has moved loses its bases
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent test of a studio's work, on real processes.
 
@@ -8,5 +8,8 @@ Found as new. Severity S3. Open.
 
 **Cause.** `bases.txt` holds absolute paths.
 
-**Still open.** After the `--out` folders have moved, `promote --copy` to a new site misses the objects of earlier bases. Correct the paths in `bases.txt`.
-The expected failure is `bases_are_found_after_the_folder_around_them_has_moved`.
+**Fix.** If a noted folder is gone, the end of its path is looked for under each folder around the `--out`. That also serves the notes of earlier programs.
+
+**Test.** `bases_are_found_after_the_folder_around_them_has_moved`.
+
+**Cost.** None.

@@ -16,6 +16,7 @@ mod log;
 mod new_origin;
 mod offline;
 mod orders;
+mod out_folder;
 mod outlet;
 mod payloads;
 mod publish;

@@ -1,13 +1,13 @@
 //! `patchswarm publish`.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish};
-use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
+use patchswarm_runtime::files::FileContext;
 use patchswarm_runtime::listing::{self, Contents};
 use patchswarm_trust::{
     Deadline, Identity, Layout, Manifest, ManifestError, Origin, PatchKind, Salt, Terms,
@@ -15,6 +15,7 @@ use patchswarm_trust::{
 
 use crate::earlier_keys::{EarlierKeys, origin_name};
 use crate::failure::Failure;
+use crate::out_folder::{Out, ensure_absent};
 use crate::screen::{answer, bar_style};
 
 /// The name of a plain patch's manifest in `--out`.
@@ -81,14 +82,7 @@ pub(crate) struct Launch {
     pub(crate) publisher: Identity,
     secrets: Vec<(PathBuf, String)>,
     pub(crate) manifest_path: PathBuf,
-    _out: Out,
-}
-
-/// Keeps a second command from writing to the same `--out`.
-struct Out {
-    /// The folders that were made for it, innermost first.
-    made: Vec<PathBuf>,
-    lock: Option<Lock>,
+    out: Out,
 }
 
 pub(crate) fn publish(args: &PublishArgs) -> Result<(), Failure> {
@@ -96,7 +90,7 @@ pub(crate) fn publish(args: &PublishArgs) -> Result<(), Failure> {
     let launch = Launch::prepare(&args.launch, manifest_path, &[&args.path])?;
     let (block_len, terms) = (args.launch.block_len(), launch.terms.clone());
     let manifest = hash_and_sign(&args.path, block_len, terms, &launch.publisher)?;
-    launch.write(&manifest)?;
+    launch.write(&manifest, || Ok(()))?;
     answer(format_args!(
         "patch      {} ({})",
         manifest.id(),
@@ -176,20 +170,10 @@ impl Launch {
             web_confirms: false,
         };
 
-        let out = std::path::absolute(&args.out).to("find", &args.out)?;
-        let out =
-            resolve(&out, LINKS_MAX).ok_or_else(|| Failure::OutBehindLinks(args.out.clone()))?;
-        for path in published {
-            let patch = path.canonicalize().to("read", path)?;
-            if out.starts_with(&patch) {
-                return Err(Failure::OutInsidePatch(args.out.clone()));
-            }
-        }
-        let out = Out::claim(&args.out)?;
-        for path in secrets.iter().map(|(path, _)| path).chain([&manifest_path]) {
-            ensure_absent(path)?;
-        }
-        Ok(Self { terms, publisher, secrets, manifest_path, _out: out })
+        let out = Out::claim(&args.out, &manifest_path, published)?;
+        out.clear_unfinished(args.publisher_key.as_deref())?;
+        secrets.iter().try_for_each(|(path, _)| ensure_absent(path))?;
+        Ok(Self { terms, publisher, secrets, manifest_path, out })
     }
 
     /// Has one more secret written with the others.
@@ -197,13 +181,13 @@ impl Launch {
         ensure_absent(&path).map(|()| self.secrets.push((path, text)))
     }
 
-    /// The manifest comes last, so that there is never one whose keys are lost.
-    pub(crate) fn write(&self, manifest: &Manifest) -> Result<(), Failure> {
-        self.manifest_path.parent().map(files::create_folder).transpose()?;
-        for (path, text) in &self.secrets {
-            files::write_new(path, text.as_bytes(), Readers::OwnerOnly)?;
-        }
-        Ok(files::write_new(&self.manifest_path, &manifest.to_bytes(), Readers::Anyone)?)
+    /// See [`Out::write`].
+    pub(crate) fn write(
+        &self,
+        manifest: &Manifest,
+        rest: impl FnOnce() -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        self.out.write(manifest, &self.secrets, rest)
     }
 
     pub(crate) fn print_files(&self) -> Result<(), Failure> {
@@ -213,49 +197,6 @@ impl Launch {
             .iter()
             .try_for_each(|(path, _)| answer(format_args!("secret     {}", path.display())))
     }
-}
-
-impl Out {
-    fn claim(path: &Path) -> Result<Self, Failure> {
-        let is_absent = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
-        let made = path.ancestors().take_while(is_absent).map(Path::to_owned).collect();
-        files::create_folder(path)?;
-        let lock = Lock::on_folder(path)?.ok_or_else(|| Failure::OutInUse(path.into()))?;
-        Ok(Self { made, lock: Some(lock) })
-    }
-}
-
-impl Drop for Out {
-    /// A command that has failed leaves no empty folder.
-    fn drop(&mut self) {
-        self.lock.take();
-        self.made.iter().for_each(|folder| drop(fs::remove_dir(folder)));
-    }
-}
-
-pub(crate) fn ensure_absent(path: &Path) -> Result<(), Failure> {
-    match files::if_present(path.symlink_metadata()).to("read", path)? {
-        Some(_) => Err(Failure::WouldOverwrite(path.into())),
-        None => Ok(()),
-    }
-}
-
-/// How many links that lead nowhere yet are followed. A loop of them must end.
-const LINKS_MAX: u32 = 8;
-
-/// Where an absolute path will lead once its missing folders have been made. `None` if that takes
-/// more `links`.
-fn resolve(path: &Path, links: u32) -> Option<PathBuf> {
-    path.components().try_fold(PathBuf::new(), |mut so_far, part| {
-        match part {
-            std::path::Component::ParentDir => _ = so_far.pop(),
-            _ => so_far.push(part),
-        }
-        so_far.canonicalize().ok().or_else(|| match so_far.read_link() {
-            Ok(target) => resolve(&so_far.with_file_name(target), links.checked_sub(1)?),
-            Err(_) => Some(so_far),
-        })
-    })
 }
 
 /// Reads the patch twice, since one pass over a file that is being written sees a mix of versions.

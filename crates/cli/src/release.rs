@@ -16,7 +16,8 @@ use patchswarm_trust::UnlockKey;
 use patchswarm_update::{Recipe, Release};
 
 use crate::failure::Failure;
-use crate::publish::{Launch, LaunchArgs, ensure_absent};
+use crate::out_folder::ensure_absent;
+use crate::publish::{Launch, LaunchArgs};
 use crate::screen::bar_style;
 use summary::Summary;
 
@@ -27,7 +28,7 @@ pub(crate) struct ReleaseArgs {
     /// The folder of an older version, from which to make a delta; may be repeated
     #[arg(long, value_name = "OLD_BUILD")]
     from: Vec<PathBuf>,
-    /// The public folder of the last release; only what that lacks is written, with a delta from it
+    /// The public folder of the last release, or a channel on which it is live; only what that lacks is written, with a delta from it
     #[arg(long, value_name = "PUBLIC")]
     base: Option<PathBuf>,
     #[command(flatten)]
@@ -126,17 +127,18 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
         let bar = Bar::new();
         let watcher = |task: &str, done, total| bar.show(task, done, total);
         let release = recipe.make(&draft, launch.terms.clone(), &launch.publisher, &watcher)?;
-        files::patiently(|| fs::rename(&draft, &objects)).to("rename", &draft)?;
+        launch.write(release.manifest(), || {
+            files::patiently(|| fs::rename(&draft, &objects)).to("rename", &draft)?;
+            crate::statement_files::write_current(&public, release.manifest(), &launch.publisher)?;
+            bases::note(&args.launch.out, recipe.base.as_ref())?;
+            inherited::note(&args.launch.out, &release, &recipe)
+        })?;
         Ok::<_, Failure>(release)
     };
     let release = make().inspect_err(|_| {
         fs::remove_dir_all(&draft).ok();
         fs::remove_dir(&public).ok();
     })?;
-    crate::statement_files::write_current(&public, release.manifest(), &launch.publisher)?;
-    bases::note(&args.launch.out, recipe.base.as_ref())?;
-    inherited::note(&args.launch.out, &release, &recipe)?;
-    launch.write(release.manifest())?;
 
     let summary = Summary::of(&release, &recipe, &launch);
     if args.json {

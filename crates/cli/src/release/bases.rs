@@ -4,10 +4,12 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_runtime::{Error, Manifest};
+use patchswarm_trust::Channel;
 use patchswarm_update::{Base, Release};
 
 use crate::failure::Failure;
 use crate::statement_files::{places_in, signed_at};
+use crate::studio::{folders_around, manifest_in};
 
 /// The secret of a sealed release, in its `--out`.
 pub(super) const UNLOCK_KEY: &str = "unlock.key";
@@ -16,17 +18,40 @@ pub(super) const UNLOCK_KEY: &str = "unlock.key";
 /// folder has only what was new.
 const NOTE: &str = "bases.txt";
 
-/// `given` is a public folder, the manifest in it, or the `--out` around it.
+/// `given` is a public folder, the manifest in it, the `--out` around it, or a channel on which it is live.
 pub(crate) fn read(given: &Path, earlier_out: Option<&Path>) -> Result<Base, Failure> {
     let given = given.canonicalize().to("read", given)?;
-    let manifest = match given.join("public").join(Release::MANIFEST) {
+    let path = match given.join("public").join(Release::MANIFEST) {
         _ if given.is_file() => given,
         inner if inner.exists() => inner,
         _ => given.join(Release::MANIFEST),
     };
-    let outs = Vec::from_iter(manifest.ancestors().nth(2).into_iter().chain(earlier_out));
-    let release = open(with_its_statements(&manifest, &outs)?, &outs)?;
-    Ok(Base { folders: folders(&manifest, release.manifest(), &outs)?, release })
+    let (manifest, places) = match Channel::looks_like_file(&files::read_small(&path)?) {
+        true => {
+            let live = patchswarm_runtime::load_manifest(&path, None)?;
+            let listed = live.via().into_iter().flat_map(|it| it.manifest_at.clone());
+            let places = Vec::from_iter(listed.chain([path]));
+            (live, places)
+        }
+        false => (with_its_statements(files::read_manifest(&path)?, [path.clone()]), vec![path]),
+    };
+    // A site's copy has neither the secret of a sealed release nor the notes.
+    let is_a_copy = !places[0].ends_with(Path::new("public").join(Release::MANIFEST));
+    let own = earlier_out.filter(|_| is_a_copy).and_then(|it| out_of(&manifest, it));
+    let around = places.iter().filter_map(|it| it.ancestors().nth(2));
+    let outs = Vec::from_iter(around.chain(earlier_out).chain(own.as_deref()));
+    let mut all = Vec::new();
+    for place in &places {
+        let more = folders(place, &manifest, &outs)?;
+        all.extend(Vec::from_iter(more.into_iter().filter(|it| !all.contains(it))));
+    }
+    Ok(Base { folders: all, release: open(manifest, &outs)? })
+}
+
+/// The `--out` of that release, if it lies beside these `keys`.
+pub(super) fn out_of(release: &Manifest, keys: &Path) -> Option<PathBuf> {
+    let is_its = |out: &PathBuf| manifest_in(out).is_some_and(|it| it.id() == release.id());
+    folders_around(keys).into_iter().find(is_its)
 }
 
 /// Those that have any of the objects of the manifest at `path`, by the notes in these `--out` folders.
@@ -35,33 +60,47 @@ pub(crate) fn folders(
     manifest: &Manifest,
     outs: &[&Path],
 ) -> Result<Vec<PathBuf>, Error> {
+    let has_any = |folder: &Path| {
+        folder.is_dir() && manifest.objects().any(|it| folder.join(it.path()).exists())
+    };
     let mut candidates = vec![path.with_file_name(Release::OBJECTS)];
-    for out in outs {
+    for out in outs.iter().filter_map(|it| it.join(".").canonicalize().ok()) {
         let note = files::if_present(std::fs::read(out.join(NOTE))).to("read", &out.join(NOTE))?;
         candidates.push(out.join("public").join(Release::OBJECTS));
-        candidates.extend(files::text(&note.unwrap_or_default()).lines().map(PathBuf::from));
+        for noted in files::text(&note.unwrap_or_default()).lines().map(Path::new) {
+            match has_any(noted) {
+                true => candidates.push(noted.into()),
+                false => candidates.extend(after_a_move(noted, &out)),
+            }
+        }
     }
     let mut folders = Vec::new();
     for folder in candidates.iter().filter_map(|it| it.canonicalize().ok()) {
-        let has_any = || manifest.objects().any(|it| folder.join(it.path()).exists());
-        if !folders.contains(&folder) && has_any() {
+        if !folders.contains(&folder) && has_any(&folder) {
             folders.push(folder);
         }
     }
     Ok(folders)
 }
 
+/// Where a `noted` folder lies if any folder around both it and `out` has moved. An object is named by its
+/// hash, so a wrong place does no harm.
+fn after_a_move<'a>(noted: &'a Path, out: &'a Path) -> impl Iterator<Item = PathBuf> {
+    let ends = noted.ancestors().skip(1).filter_map(|it| noted.strip_prefix(it).ok());
+    ends.flat_map(|end| out.ancestors().map(move |it| it.join(end)))
+}
+
 /// They tell whether it has been unlocked. A damaged file of them is no reason not to release.
-pub(super) fn with_its_statements(path: &Path, outs: &[&Path]) -> Result<Manifest, Error> {
-    let manifest = files::read_manifest(path)?;
-    let places = outs.iter().flat_map(|out| places_in(out, &manifest)).chain([path.into()]);
+fn with_its_statements(manifest: Manifest, places: impl IntoIterator<Item = PathBuf>) -> Manifest {
     let statements =
-        Vec::from_iter(places.flat_map(|it| signed_at(&it, &manifest).unwrap_or_default()));
-    Ok(manifest.amended_by_any(&statements))
+        places.into_iter().flat_map(|it| signed_at(&it, &manifest).unwrap_or_default());
+    manifest.amended_by_any(&Vec::from_iter(statements))
 }
 
 /// One that is still sealed is opened if one of these folders has the secret.
 pub(super) fn open(manifest: Manifest, outs: &[&Path]) -> Result<Release, Failure> {
+    let places = Vec::from_iter(outs.iter().flat_map(|out| places_in(out, &manifest)));
+    let manifest = with_its_statements(manifest, places);
     let keys = outs.iter().filter_map(|out| files::read_unlock_key(&out.join(UNLOCK_KEY)).ok());
     let mut tries = keys.filter_map(|key| Release::maybe_sealed(manifest.clone(), Some(key)).ok());
     Ok(tries

@@ -31,7 +31,14 @@ pub(super) fn add_to(
     let outs = Vec::from_iter(args.earlier_out().into_iter().chain(around));
     let (mut patterns, mut unknown) = (Vec::new(), Vec::new());
     for release in recipe.followed().filter(|it| it.index().wishes.excludes) {
-        match exclusions_of(release, &outs)? {
+        let mut found = exclusions_of(release, &outs)?;
+        if found.is_none()
+            && let Some(own) =
+                args.earlier_out().and_then(|it| bases::out_of(release.manifest(), it))
+        {
+            found = exclusions_of(release, &[&own])?;
+        }
+        match found {
             Some(found) => patterns.extend(found),
             None => unknown.push(Mistake::ExclusionsUnknown(release.index().version.clone())),
         }
@@ -60,7 +67,7 @@ fn last_release(args: &LaunchArgs) -> Result<Option<Release>, Failure> {
     if !is_expected && files::if_present(path.metadata()).to("read", &path)?.is_none() {
         return Ok(None);
     }
-    bases::open(bases::with_its_statements(&path, &[out])?, &[out]).map(Some)
+    bases::open(files::read_manifest(&path)?, &[out]).map(Some)
 }
 
 fn exclusions_of(release: &Release, outs: &[&Path]) -> Result<Option<Vec<String>>, Failure> {

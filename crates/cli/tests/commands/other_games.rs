@@ -222,3 +222,35 @@ fn a_game_that_was_released_on_its_editors_keys_is_not_replaced_by_the_editor() 
     launch.start(&format!("update {theirs} --install game")).expect_failure(3, "--replace");
     assert_holds(&launch, "game", "v2");
 }
+
+#[test]
+fn a_channel_goes_back_to_what_it_has_had_but_not_to_an_older_tool() {
+    let launch = Launch::new(1_000, "");
+    let first = [("sky.exe", 1), ("main.pak", 2)];
+    let maps = ["a.pak", "b.pak", "c.pak", "d.pak"].into_iter().zip(10..);
+    publish(&launch, 1, &first, "");
+    // `release` then compares none of them.
+    launch.write("copied.key", launch.read("r1/publisher.key"));
+    publish(&launch, 2, &[("editor.exe", 3)], "--publisher-key copied.key");
+    publish(&launch, 3, &Vec::from_iter(maps.chain(first)), "--publisher-key copied.key");
+    promote(&launch, 1, "");
+    promote(&launch, 3, "");
+    assert_gives(&launch, LIVE, "v3");
+    promote(&launch, 2, "");
+    update(&launch, LIVE, "").expect_failure(3, "--replace");
+    promote(&launch, 1, "");
+    assert_gives(&launch, LIVE, "v1");
+}
+
+/// See journal/bugs/a-first-install-takes-another-games-channel.md.
+#[test]
+#[should_panic(expected = "known issue: the other game is installed")]
+fn a_first_install_that_names_no_product_takes_no_other_games_channel() {
+    let launch = Launch::new(1_000, "");
+    publish(&launch, 1, &[("racer.exe", 1)], "--product racer");
+    publish(&launch, 2, &[("puzzle.exe", 2)], "--keys r1 --product puzzle");
+    // As a web server would that gives the puzzle's folder for the racer's URL.
+    promote(&launch, 2, "");
+    update(&launch, LIVE, "").end();
+    assert!(!launch.has("game/puzzle.exe"), "known issue: the other game is installed");
+}

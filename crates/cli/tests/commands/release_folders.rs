@@ -5,12 +5,10 @@ use std::os::unix::fs::PermissionsExt;
 
 use patchswarm_runtime::files;
 
-use crate::harness::{Launch, Process};
-use crate::release_guards::build;
+use crate::harness::Launch;
+use crate::release_guards::{build, index_in, refused};
 use crate::release_patterns::released;
 use crate::updates::release;
-
-const RENAMES: &str = "rename,renameat,renameat2";
 
 /// Runs the command with this `fault` in the `nth` of each of these calls. Returns whether it met the fault.
 fn run_into(launch: &Launch, line: &str, (calls, fault): (&str, &str), nth: u32) -> bool {
@@ -18,10 +16,6 @@ fn run_into(launch: &Launch, line: &str, (calls, fault): (&str, &str), nth: u32)
     crate::update_faults::under(&Vec::from_iter(strace.split(' ')), &launch.command(line)).end();
     let trace = files::text(&launch.read("trace"));
     trace.contains("INJECTED") || trace.contains("SIGKILL")
-}
-
-fn succeeds(launch: &Launch, line: &str) -> bool {
-    Process::spawn(launch.command(line)).end().0 == Some(0)
 }
 
 #[test]
@@ -38,40 +32,47 @@ fn what_a_killed_release_has_unpacked_of_its_base_is_private() {
     assert!(!scratch.exists());
 }
 
-/// See journal/bugs/a-release-that-was-cut-short-cannot-be-run-again.md.
 #[test]
-#[should_panic(expected = "known issue: it is refused")]
-fn a_release_can_be_run_again_wherever_it_was_killed() {
-    let launch = released(&[], "");
-    let line = "release v2 --origin localhost:1 --out r2";
-    for _ in (1..).take_while(|&nth| run_into(&launch, line, (RENAMES, "signal=KILL"), nth)) {
-        assert!(succeeds(&launch, line), "known issue: it is refused");
-        fs::remove_dir_all(launch.path("r2")).unwrap();
+fn bases_are_found_after_the_folder_around_them_has_moved() {
+    for [first, second, third] in [["r1", "r2", "r3"], ["1/out", "2/out", "3/out"]] {
+        let launch = Launch::new(0, "");
+        let next = |pak, last: String, out: String| {
+            build(&launch, "v", &[pak]);
+            release(&launch, "v", &format!("--out {out} --base {last} --keys {last}"));
+        };
+        build(&launch, "v", &["game", "a.pak"]);
+        release(&launch, "v", &format!("--out job/{first}"));
+        next("b.pak", format!("job/{first}"), format!("job/{second}"));
+        fs::create_dir(launch.path("far")).unwrap();
+        fs::rename(launch.path("job"), launch.path("far/away")).unwrap();
+        next("c.pak", format!("far/away/{second}"), format!("far/away/{third}"));
+        fs::rename(launch.path("far/away"), launch.path("back")).unwrap();
+        for (site, out) in [second, third].into_iter().enumerate() {
+            launch.succeed(&format!(
+                "promote back/{out}/public/release.manifest --copy --channel www{site}/live.channel \
+                 --publisher-key back/{out}/publisher.key"
+            ));
+        }
     }
 }
 
-/// See journal/bugs/a-moved-studio-folder-loses-its-bases.md.
 #[test]
-#[should_panic(expected = "known issue: an object is not found")]
-fn bases_are_found_after_the_folder_around_them_has_moved() {
-    let launch = Launch::new(0, "");
-    build(&launch, "v", &["game", "a.pak"]);
-    release(&launch, "v", "--out job/r1");
-    build(&launch, "v", &["b.pak"]);
-    release(&launch, "v", "--out job/r2 --base job/r1 --keys job/r1");
-    fs::rename(launch.path("job"), launch.path("moved")).unwrap();
-    let promote = "promote moved/r2/public/release.manifest --copy --channel www/live.channel";
-    let line = format!("{promote} --publisher-key moved/r2/publisher.key");
-    assert!(succeeds(&launch, &line), "known issue: an object is not found");
-}
-
-/// See journal/bugs/a-channel-cannot-be-a-base.md.
-#[test]
-#[should_panic(expected = "known issue: the channel is refused")]
 fn a_channel_may_be_the_base() {
-    let launch = released(&[], "");
-    let promote = "promote r1/public/release.manifest --copy --channel www/live.channel";
-    launch.succeed(&format!("{promote} --publisher-key r1/publisher.key"));
-    let line = "release v2 --base www/live.channel --keys r1 --origin localhost:1 --out r2";
-    assert!(succeeds(&launch, line), "known issue: the channel is refused");
+    for (channel, copy) in [("www/live.channel", "--copy"), ("live.channel", "")] {
+        let launch = released(&["a.pdb"], "--keep video.ini --exclude *.pdb");
+        let promote = |out: &str, to: &str| {
+            let key = "--publisher-key r1/publisher.key";
+            launch.succeed(&format!("promote {out}/public/release.manifest {key} --channel {to}"));
+        };
+        promote("r1", &format!("{channel} {copy}"));
+        release(&launch, "v2", "--out beta --keys r1 --exclude *.pdb");
+        build(&launch, "v2", &["game"]);
+        let next = format!("v2 --base {channel} --keys beta");
+        let said = refused(&launch, &next, "a.pdb");
+        assert!(!said.contains("not at hand") && !said.contains("missing"), "{said}");
+        release(&launch, &next, "--out r2 --exclude *.pdb");
+        let (base, index) = (index_in(&launch, "r1"), index_in(&launch, "r2"));
+        assert_eq!((&index.payloads[1].from, index.kept), (&base.build, base.kept));
+        promote("r2", "new-site/next.channel --copy");
+    }
 }

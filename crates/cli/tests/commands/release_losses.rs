@@ -96,3 +96,14 @@ fn a_players_world_stays_though_the_old_build_was_a_played_copy_with_no_sign() {
     }
     launch.succeed("verify r2/public/release.manifest --install player");
 }
+
+/// See journal/bugs/a-folder-of-changed-files-deletes-the-rest.md.
+#[test]
+#[should_panic(expected = "known issue: it passes for a whole build")]
+fn a_folder_of_the_changed_files_and_a_large_unchanged_one_is_refused() {
+    let launch = released(&["data/voices.pak"], "");
+    build(&launch, "v2", &["game", "data/a.pak", "video.ini"]);
+    fs::remove_file(launch.path("v2/data/voices.pak")).unwrap();
+    launch.command("release v2 --keys r1 --origin localhost:1 --out r2").output().unwrap();
+    assert!(!launch.has("r2"), "known issue: it passes for a whole build");
+}

@@ -3,8 +3,9 @@
 //! It is if the publisher has signed that. Otherwise nobody has compared the two, and the install does what
 //! `release` would have done.
 
-use patchswarm_trust::PatchId;
+use patchswarm_trust::{Channel, PatchId};
 
+use super::channels::Seen;
 use super::state::Version;
 use super::times::seen_by_the_game;
 use super::{Job, Wishes};
@@ -58,14 +59,24 @@ impl Job<'_> {
         let held = noted.find(|it| it.0 == installed.release);
         let (held, offered) =
             (held.map_or_else(|| Ancestry::of(build), |it| it.1), index.descent());
-        let is_its_channel = manifest.channel().is_some_and(|channel| {
-            let mut listed = channel.grant().releases.iter();
-            manifest.is_from(installed.publisher)
-                && (!index.product.is_empty() || listed.any(|it| it.patch == installed.release))
-        });
-        let goes_back = index.number < installed.number || held.has_replaced(&offered);
-        Ok(index.build.size() > 0
-            && (held.is_in_line_with(&offered) || is_its_channel && goes_back))
+        if index.build.size() == 0 {
+            return Ok(false);
+        }
+        if held.is_in_line_with(&offered) {
+            return Ok(true);
+        }
+        let Some(channel) = manifest.channel().filter(|_| manifest.is_from(installed.publisher))
+        else {
+            return Ok(false);
+        };
+        let lists = |it: &Channel, id| it.grant().releases.iter().any(|it| it.patch == id);
+        let has_a_product = !index.product.is_empty();
+        // A lower number alone may be that of a tool which is promoted to the wrong channel.
+        let homes = Seen::read(self.disk)?.homes_of(installed.release);
+        let came_before = index.number < installed.number
+            && (has_a_product || homes.iter().any(|it| lists(it, manifest.id())));
+        Ok((has_a_product || lists(channel, installed.release))
+            && (came_before || held.has_replaced(&offered)))
     }
 
     /// Before an admitted release changes the game.
