@@ -368,6 +368,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A hostile relay made a player keep memory without limit](a-relay-filled-its-client.md) | T7 | mended |
 | S2 | [A kill in the repair of a shared object is not resumed](a-kill-in-the-repair-of-a-shared-object-is-not-resumed.md) | new | mended |
 | S2 | [A large server that was killed in a repair took its other rot for an edit](unfound-rot-stopped-a-killed-server.md) | new | mended |
+| S2 | [A late origin made players drop their deltas](a-late-origin-makes-players-drop-their-delta.md) | new | mended |
 | S2 | [A lawful answer from the router aborted a player that maps a port](a-pcp-option-aborted-a-player.md) | A3 | mended |
 | S2 | [A lost delta stalled an update although the whole build was there](a-lost-delta-stalls-an-update-beside-the-whole-build.md) | new | mended |
 | S2 | [A mirror that was slow on each connection was never given a second](a-slow-mirror-kept-one-connection.md) | new | mended |

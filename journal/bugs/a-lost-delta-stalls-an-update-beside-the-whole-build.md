@@ -8,7 +8,7 @@ Found as new. Severity S2. Mended.
 
 **Cause.** The route was chosen once, by its cost.
 
-**Fix.** After 20 key intervals of `no_blocks` while keys still come, the update plans without the deltas that it lacks. If that stalls too, it tries them again.
+**Fix.** After 20 key intervals of `no_blocks` while keys still come, the update plans without the deltas that it lacks, [if the whole build is offered and fits](a-late-origin-makes-players-drop-their-delta.md).
 
 **Test.** `an_update_whose_delta_nobody_has_takes_the_whole_build`.
 

@@ -323,7 +323,8 @@ impl Supply for Swarm<'_> {
         }
         let is_over =
             |it: &mut Instant| is_idle && it.elapsed() > STARVED_AFTER * self.heard.key_interval;
-        Ok(News { is_starved: self.heard.starving_since().take_if(is_over).is_some(), ..news })
+        let starved = self.heard.starving_since().take_if(is_over).and(self.running.as_ref());
+        Ok(News { offered_instead: starved.map(|it| it.selected.offered()), ..news })
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use crate::channels::{LIVE, pin, promote};
 use crate::harness::{Launch, MIB, Process};
+use crate::orders::Steered;
 use crate::update_faults::{can_run, under, update};
 use crate::updates::{self, MANIFEST, assert_holds, released};
 use crate::web::{reply, scripted};
@@ -128,17 +129,49 @@ fn status_is_not_taken_for_the_running_game() {
     assert_holds(&launch, "game", "v2");
 }
 
-#[test]
-fn an_update_whose_delta_nobody_has_takes_the_whole_build() {
+/// Returns the origin too.
+fn with_a_rotten_delta() -> (Launch, Process) {
     let launch = released("--open");
     let manifest = patchswarm_runtime::files::read_manifest(&launch.path(MANIFEST)).unwrap();
     let release = patchswarm_update::Release::new(manifest.clone()).unwrap();
     let delta = manifest.layout().generation_at(release.index().payloads[1].segments[0].offset);
     let path = launch.path("pub2/public/objects").join(manifest.object(delta).unwrap().path());
-    let _origin = updates::origin(&launch, "");
+    let origin = updates::origin(&launch, "");
     let (mut object, time) =
         (File::options().write(true).open(&path).unwrap(), path.metadata().unwrap().modified());
     object.write_all(b"rot").and_then(|()| object.set_modified(time?)).unwrap();
+    (launch, origin)
+}
+
+/// A stall is reported after 8 s, and another route is tried 10 s later. Progress is told each second.
+fn outlast_the_turn(player: &mut Process) {
+    (0..25).for_each(|_| _ = player.expect("progress"));
+}
+
+#[test]
+fn an_update_keeps_to_its_delta_while_nobody_offers_the_whole_build_either() {
+    let launch = released("--open");
+    let line = format!("origin {MANIFEST} pub2/public --key pub2/origin-0.key --json --commands");
+    let mut origin = Steered::run(&launch, &format!("{line} --listen 127.0.0.1:{}", launch.port));
+    origin.order("set_uploading", r#","uploading":false"#).expect("progress");
+    let mut player = Process::spawn(update(&launch, "--json"));
+    outlast_the_turn(&mut player);
+    origin.order("set_uploading", r#","uploading":true"#);
+    player.expect_success();
+    assert_eq!(player.count("planned"), 1);
+}
+
+#[test]
+fn an_update_waits_for_its_delta_if_the_whole_build_does_not_fit() {
+    let (launch, _origin) = with_a_rotten_delta();
+    let mut player = Process::spawn(update(&launch, "--json --max-disk 7MiB"));
+    outlast_the_turn(&mut player);
+    player.terminate().expect_failure(9, "stopped");
+}
+
+#[test]
+fn an_update_whose_delta_nobody_has_takes_the_whole_build() {
+    let (launch, _origin) = with_a_rotten_delta();
     let mut player = Process::spawn(update(&launch, "--json"));
     assert_eq!(player.expect("planned")["from"], "v1");
     player.expect("planned");

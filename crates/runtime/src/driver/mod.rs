@@ -363,6 +363,9 @@ impl Driver {
             terms: self.links.manifest().terms(),
         };
         self.news.extend(self.stalls.tick(&situation, self.links.network()));
+        if let (Some(selected), Some(_)) = (&self.saving.patch().selected, self.stalls.current()) {
+            selected.set_offered(self.machine.node().offered());
+        }
     }
 
     fn sample(&mut self) {

@@ -29,6 +29,7 @@ struct Shared {
     applied: Mutex<BTreeSet<u32>>,
     to_free: Mutex<Vec<u32>>,
     has_any_to_free: Notify,
+    offered: Mutex<Vec<u32>>,
 }
 
 impl Selected {
@@ -64,6 +65,15 @@ impl Selected {
     /// The bytes of all its generations.
     pub fn size(&self, layout: &Layout) -> u64 {
         self.generations.iter().map(|&generation| layout.file_len(generation) as u64).sum()
+    }
+
+    /// The generations of the whole patch, in order, that neighbours offered when the peer was last stalled.
+    pub fn offered(&self) -> Vec<u32> {
+        lock(&self.shared.offered).clone()
+    }
+
+    pub(crate) fn set_offered(&self, generations: Vec<u32>) {
+        *lock(&self.shared.offered) = generations;
     }
 
     pub(crate) fn has(&self, generation: u32) -> bool {

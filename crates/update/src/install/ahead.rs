@@ -67,6 +67,7 @@ impl Job<'_> {
             // The update plans from the record, and must know of any rot that this download is to mend.
             self.take_stock(&survey)?;
             survey.count_on_no_kept_file();
+            self.keep_to_a_route_that_fits(&survey)?;
             let fitted = self.make_room(&mut survey)?;
             self.tell_plan(&fitted);
             let parts = self.release.whole().parts_in(&self.release.index().build);
@@ -92,7 +93,10 @@ impl Job<'_> {
             news.decoded.iter().for_each(|it| _ = to_come.remove(it));
             if news.is_saved {
                 return Ok(true);
-            } else if news.is_starved && self.go_round(&Vec::from_iter(to_come.clone())) {
+            } else if news
+                .offered_instead
+                .is_some_and(|it| self.go_round(&Vec::from_iter(to_come.clone()), &it))
+            {
                 supply.end();
                 return Download::unselect(self.disk).map(|()| false);
             }

@@ -84,8 +84,8 @@ pub(crate) struct News {
     pub(crate) decoded: Vec<u32>,
     /// All of it is verified and synced, each object under its own name.
     pub(crate) is_saved: bool,
-    /// For a long while nobody has offered any of the rest, though the origins are heard.
-    pub(crate) is_starved: bool,
+    /// For a long while none of the rest has come, though the origins are heard. These generations are on offer.
+    pub(crate) offered_instead: Option<Vec<u32>>,
 }
 
 impl Download {

@@ -138,6 +138,8 @@ pub(crate) struct Job<'a> {
     guess: Option<(Download, Vec<u32>)>,
     /// Where the deltas' segments start that nobody has offered for a long while.
     lost: BTreeSet<u64>,
+    /// Whether a plan without those has been found not to fit.
+    is_whole_too_large: bool,
     /// Whether further stages follow, for which an earlier run may have staged files.
     has_later_parts: bool,
     /// Whether its plan stands for several stages, and is only weighed.
@@ -193,6 +195,7 @@ impl<'a> Job<'a> {
             failed: BTreeSet::new(),
             guess: None,
             lost: BTreeSet::new(),
+            is_whole_too_large: false,
             has_later_parts: false,
             is_weighed: false,
             may_be_later: false,
@@ -279,6 +282,7 @@ impl<'a> Job<'a> {
                     return Err(Error::HalfUpdated(self.disk.root().into()));
                 }
                 false => {
+                    self.keep_to_a_route_that_fits(&survey)?;
                     let fitted = self.make_room(&mut survey)?;
                     self.carry_out(fitted, (survey, &finding, presume), supply)?
                 }

@@ -18,7 +18,9 @@ use super::reading;
 use super::reserved::Reserved;
 use super::state::{Held, State};
 use super::step::Step;
+use super::survey::Survey;
 use crate::Error;
+use crate::format::Segment;
 
 /// The steps that run at once may take as much memory as the download brings in this time, within
 /// these bounds. So a player on a home line stays small.
@@ -106,7 +108,10 @@ impl Job<'_> {
                     memory = memory.max(memory_for(fetched, began.elapsed()));
                     if is_saved {
                         meter = self.pace.start(Phase::Applying, left);
-                    } else if news.is_starved && self.go_round(&queue.generations_to_come()) {
+                    } else if news
+                        .offered_instead
+                        .is_some_and(|it| self.go_round(&queue.generations_to_come(), &it))
+                    {
                         return Ok(true);
                     }
                 }
@@ -139,16 +144,36 @@ impl Job<'_> {
         Ok(if failed.is_empty() { Staged::All } else { Staged::SomeWrong })
     }
 
-    /// Nobody offers these generations, which rise. Has the next plan take from the whole build what deltas in
-    /// them would make, or else try the deltas again. Says whether that plan may differ.
-    pub(super) fn go_round(&mut self, lacking: &[u32]) -> bool {
-        let layout = self.release.manifest().layout();
-        let deltas = self.release.index().payloads.iter().skip(1).flat_map(|it| &it.segments);
-        let lost =
-            deltas.filter(|it| it.generations(layout).any(|it| lacking.binary_search(&it).is_ok()));
+    /// The `lacking` generations do not come. If the other route is `offered`, has the next plan take from the whole
+    /// build what deltas in them would make, or else try the deltas again. Both lists rise. Says whether it did.
+    pub(super) fn go_round(&mut self, lacking: &[u32], offered: &[u32]) -> bool {
+        let (layout, payloads) = (self.release.manifest().layout(), &self.release.index().payloads);
+        let is_offered =
+            |it: &Segment| it.generations(layout).all(|it| offered.binary_search(&it).is_ok());
+        let is_lacking =
+            |it: &&Segment| it.generations(layout).any(|it| lacking.binary_search(&it).is_ok());
+        let deltas = || payloads.iter().skip(1).flat_map(|it| &it.segments);
         let before = self.lost.len();
-        self.lost.extend(lost.map(|it| it.offset));
-        self.lost.len() > before || !std::mem::take(&mut self.lost).is_empty()
+        if !self.is_whole_too_large
+            && payloads.iter().take(1).flat_map(|it| &it.segments).all(is_offered)
+        {
+            let lost = deltas().filter(is_lacking).filter(|it| !is_offered(it));
+            self.lost.extend(lost.map(|it| it.offset));
+        } else {
+            deltas().filter(|it| is_offered(it)).for_each(|it| _ = self.lost.remove(&it.offset));
+        }
+        self.lost.len() != before
+    }
+
+    /// An update that fits by its deltas waits for them, rather than fail for want of room.
+    pub(super) fn keep_to_a_route_that_fits(&mut self, survey: &Survey) -> Result<(), Error> {
+        if !self.lost.is_empty()
+            && matches!(self.fit(survey, &self.search(survey)?), Err(Error::NoSpace { .. }))
+        {
+            self.lost.clear();
+            self.is_whole_too_large = true;
+        }
+        Ok(())
     }
 }
 

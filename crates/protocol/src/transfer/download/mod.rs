@@ -222,6 +222,13 @@ impl Download {
         holders.into_iter().map(|(&link, _)| link).collect()
     }
 
+    /// The generations that some neighbour who is serving says it holds whole.
+    pub(crate) fn offered(&self) -> Vec<u32> {
+        let is_offered =
+            |&it: &u32| self.suppliers.values().any(|s| s.serving && s.rank(it) == FULL);
+        (0..self.supply.len() as u32).filter(is_offered).collect()
+    }
+
     /// Whether any neighbour has said that it has blocks.
     pub(crate) fn has_offers(&self) -> bool {
         self.suppliers.values().any(|it| it.whole || !it.ranks.is_empty())
