@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use clap::Args;
 use patchswarm_runtime::files::{self, Readers};
-use patchswarm_runtime::{Controls, Error, file_name_of, load_channel};
+use patchswarm_runtime::{Controls, Error, file_name_of, load_channel, seeder_list_location};
 use patchswarm_trust::{Channel, Identity, Lineage, PeerId};
 
 use super::file::folder_of;
@@ -102,7 +102,10 @@ impl KeyArgs {
     /// Notes beside the publisher's key that this `channel` has been written at `path`.
     pub(super) fn note(&self, path: &Path, channel: &Channel) {
         Record::note(path, channel, &self.publisher_key);
-        if let Some(previous) = &self.previous_key {
+        let last = channel.handovers().last().map(|it| it.old);
+        let is_the_last =
+            |file: &&PathBuf| files::read_key(file).is_ok_and(|it| Some(it.id()) == last);
+        if let Some(previous) = self.previous_key.as_ref().filter(is_the_last) {
             retired_keys::note(previous, (channel.publisher(), &self.publisher_key));
         }
     }
@@ -130,18 +133,22 @@ impl KeyArgs {
             (None, None) => self.publisher_key.with_file_name("renewal.key"),
         };
         let found = match files::read_key(&path) {
-            Err(Error::NoKeyOrTicketFile(_)) => {
-                // One key renews all of a game's channels, whichever release's folder began each.
-                let sibling = neighbours.iter().find(|it| it.publisher() == lineage.present());
-                if let Some(sibling) =
-                    sibling.filter(|_| self.renewal_key.is_none() && old.is_none())
-                {
-                    return Ok((sibling.grant().renewer, None));
-                }
-                let key = Identity::generate(&mut rand::rng());
-                return Ok((key.id(), Some((path, key))));
-            }
-            key => key?.id(),
+            Err(Error::NoKeyOrTicketFile(_)) => None,
+            key => Some(key?.id()),
+        };
+        // One key renews all of a game's channels. A file that none of them uses may have been replaced.
+        let siblings = || {
+            neighbours.iter().filter(|it| it.publisher() == lineage.present()).map(Channel::grant)
+        };
+        if self.renewal_key.is_none()
+            && siblings().all(|it| Some(it.renewer) != found)
+            && let Some(latest) = siblings().max_by_key(|it| it.serial)
+        {
+            return Ok((latest.renewer, None));
+        }
+        let Some(found) = found else {
+            let key = Identity::generate(&mut rand::rng());
+            return Ok((key.id(), Some((path, key))));
         };
         let mut retired = old.into_iter().chain(neighbours).filter(|it| is_retired(it, lineage));
         match self.renewal_key.is_none() && retired.any(|it| it.grant().renewer == found) {
@@ -186,9 +193,15 @@ impl Keys {
         Ok(())
     }
 
-    /// Says what a handover has left to do, now that the channel has gone from `old` to `new`.
-    pub(super) fn print_what_is_left(&self, old: Option<&Channel>, new: &Channel) {
-        if old.is_some_and(|it| it.grant().renewer != self.renewer) {
+    /// Says what a handover has left to do, now that the channel at `path` has gone from `old` to `new`.
+    pub(super) fn print_what_is_left(&self, path: &Path, old: Option<&Channel>, new: &Channel) {
+        if old.is_some_and(|it| it.publisher() != new.publisher())
+            && seeder_list_location(path).exists()
+        {
+            print("to sign    the list of seeders again, with `list-seeders` and the new key");
+        }
+        let replaced = old.map(|it| it.grant().renewer).filter(|&it| it != self.renewer);
+        if replaced.is_some() {
             print(
                 "to give    the new renewal key to the job that runs `renew`; the old one no longer works",
             );
@@ -197,6 +210,10 @@ impl Keys {
             let name = &other.grant().name;
             if is_retired(other, &self.lineage) {
                 print(format_args!("to hand over {name} too, with --handovers-from"));
+            } else if replaced == Some(other.grant().renewer) {
+                print(format_args!(
+                    "to give    {name} that --renewal-key too, since the old one still renews it"
+                ));
             } else if is_retired(new, other.lineage()) {
                 tracing::warn!(
                     "{name} says that this key has been handed over, so installs that have seen that refuse this channel"

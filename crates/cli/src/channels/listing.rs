@@ -84,17 +84,16 @@ impl Past {
         listed.map(|it| Listed { is_served: false, ..it.clone() }).collect()
     }
 
-    /// Warns if an amendment of the last release has moved an origin, and the `live` one lacks that move.
-    pub(super) fn warn_of_moved_origins(&self, live: &Manifest) {
-        let Some(last) = self.0.first().and_then(|it| it.release.as_ref()).map(Release::manifest)
-        else {
-            return;
-        };
-        let origins = live.terms().origins.iter().zip(&last.terms().origins);
-        for (index, ((ours, theirs), published)) in
-            origins.zip(last.published_origins()).enumerate()
-        {
-            if ours == published && ours != theirs {
+    /// Warns if an origin has been moved by the last release, or by an amendment of it, and the `live` one,
+    /// which has this `number`, lacks that move.
+    pub(super) fn warn_of_moved_origins(&self, live: &Manifest, number: u64) {
+        let Some(last) = self.0.first().and_then(|it| it.release.as_ref()) else { return };
+        let (is_a_step_back, last) = (number < last.index().number, last.manifest());
+        for (index, ours) in live.terms().origins.iter().enumerate() {
+            if let Some(theirs) =
+                last.terms().origins.iter().find(|it| it.key == ours.key && *it != ours)
+                && (is_a_step_back || last.published_origins().contains(ours))
+            {
                 tracing::warn!(
                     "origin {index} was moved from {} to {}; unless it is back, give this release that --move-origin too",
                     ours.address,

@@ -111,9 +111,9 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
     write(&args.channel, &channel)?;
     args.keys.note(&args.channel, &channel);
     promotion.print(&channel, &place);
-    pasts[0].warn_of_moved_origins(&promotion.at(&place));
+    pasts[0].warn_of_moved_origins(&promotion.at(&place), index.number);
     pasts[0].print_what_new_keys_need(manifest, &args.channel);
-    keys.print_what_is_left(old, &channel);
+    keys.print_what_is_left(&args.channel, old, &channel);
     Ok(())
 }
 

@@ -8,6 +8,7 @@ use patchswarm_runtime::{Exchange, exchange_statements};
 use patchswarm_trust::{Manifest, Origin};
 
 use crate::failure::Failure;
+use crate::studio::folders_around;
 
 /// A file beside the publisher's key, with a line for each server, the newest last.
 pub(crate) struct Earlier {
@@ -20,7 +21,12 @@ pub(crate) struct Earlier {
 impl Earlier {
     /// It only adds to what is tried and printed, so a file that cannot be read stops nothing.
     pub(crate) fn read(publisher_key: &Path, manifest: &Manifest) -> Self {
-        let path = publisher_key.with_file_name(format!("{:.16}.servers-so-far", manifest.id()));
+        let name = format!("{:.16}.servers-so-far", manifest.id());
+        // An earlier command may have been given another release's copy of the key.
+        let mut around =
+            folders_around(&publisher_key.with_file_name("")).into_iter().map(|it| it.join(&name));
+        let path = around.find(|it| it.symlink_metadata().is_ok());
+        let path = path.unwrap_or_else(|| publisher_key.with_file_name(&name));
         let read = files::read_own(path.as_path());
         let is_unread = read.is_err();
         let bytes = read.unwrap_or_else(|error| {

@@ -173,3 +173,14 @@ fn an_origin_is_moved_for_the_release_to_which_it_was_added() {
     let earlier = load_manifest(&launch.path(&copy_of(&launch, 1)), None).unwrap();
     assert_eq!(earlier.terms().origins[1].address, "localhost:1");
 }
+
+#[test]
+fn a_rollback_warns_of_an_origin_that_a_later_release_has_moved() {
+    let launch = releases(1);
+    launch.succeed("release v1 --keys r1 --out r2 --origin localhost:1");
+    let warns = |number| {
+        let (_, said) = Process::spawn(launch.command(&promotion(number))).end();
+        said.contains("--move-origin")
+    };
+    assert_eq!([1, 2, 1].map(warns), [false, false, true]);
+}

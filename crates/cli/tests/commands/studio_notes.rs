@@ -7,7 +7,7 @@ use patchswarm_trust::Manifest;
 
 use crate::channels::add_release;
 use crate::harness::Launch;
-use crate::promotions::{LIVE, RENEW, copy_of, follower, promotion, releases};
+use crate::promotions::{LIVE, RENEW, channel, copy_of, follower, promotion, releases};
 use crate::uploads::site;
 
 const NEW_KEY: &str = "--publisher-key new/identity.key";
@@ -122,4 +122,39 @@ fn an_origin_is_moved_for_the_releases_from_before_a_handover() {
     assert_eq!(on_the_site(&launch, 1).terms().origins, on_the_site(&launch, 2).terms().origins);
     delete_notes(&launch, "new");
     launch.fail(&format!("{line}{port}"), 4, "not moved for v1");
+}
+
+#[test]
+fn a_new_channel_takes_no_renewal_key_that_has_been_replaced() {
+    let launch = releases(1);
+    launch.succeed(&promotion(1));
+    launch.succeed(&format!("{} --renewal-key second.key", promotion(1)));
+    launch.succeed(&promotion(1).replace("live", "beta"));
+    let [live, beta] = [LIVE, "www/beta.channel"].map(|it| channel(&launch, it).grant().renewer);
+    assert_eq!(beta, live);
+}
+
+#[test]
+fn a_change_of_keys_names_what_is_left_to_do() {
+    let launch = releases(1);
+    launch.succeed(&promotion(1));
+    launch.succeed(&promotion(1).replace("live", "beta"));
+    let said = launch.succeed(&format!("{} --renewal-key second.key", promotion(1)));
+    assert!(said.contains("beta.channel that --renewal-key"), "{said}");
+    let peer = launch.succeed("identity --state new");
+    launch.write("seeders.txt", format!("here {}@127.0.0.1:1", peer.trim()));
+    launch.succeed(&format!("list-seeders {LIVE} seeders.txt --key r1/publisher.key"));
+    assert!(launch.succeed(&handover()).contains("`list-seeders`"));
+}
+
+#[test]
+fn a_removed_mirror_is_named_whichever_copy_of_the_key_removed_it() {
+    let launch = releases(2);
+    let _origin = crate::channels::origin(&launch, "r1/public", "");
+    let (release, mirror) = ("r1/public/release.manifest --publisher-key", site(&launch));
+    for change in ["add", "remove"] {
+        launch.succeed(&format!("amend {release} r1/publisher.key --{change}-mirror {mirror}/"));
+    }
+    let said = launch.succeed(&format!("withdraw {release} r2/publisher.key"));
+    assert!(said.contains(&mirror), "{said}");
 }
