@@ -140,6 +140,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A machine that was left running answered for an origin that had been moved](an-old-machine-answered-for-a-moved-origin.md) | new | mended |
 | S1 | [A name that changed only its spelling was deleted, on disks that fold names](update-deleted-a-respelled-name.md) | F6 | mended |
 | S1 | [A neighbour that an update had had long ago excused a withdrawal that was cut short](an-old-link-excused-a-cut-withdrawal.md) | new | mended |
+| S1 | [A new channel revives a retired renewal key](a-new-channel-revives-a-retired-renewal-key.md) | new | mended |
 | S1 | [A new file that was changed with its times kept was called ready](a-staged-file-was-changed-with-its-times-kept.md) | new | mended |
 | S1 | [A new file that was taken away during the last check was installed as zeros](a-quarantined-file-was-installed-as-zeros.md) | new | mended |
 | S1 | [A new file under an inherited pattern is not kept](a-new-file-under-a-keep-pattern-is-reset.md) | new | mended |
@@ -250,6 +251,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [An update's last look did not ask the mirrors that it had just heard of](the-last-look-did-not-follow-mirrors.md) | new | mended |
 | S1 | [An upgraded seeder served a release that it knew to be withdrawn](an-upgrade-forgot-a-seeders-withdrawal.md) | new | mended |
 | S1 | [An upgraded seeder served a withdrawn release that it had under `--also`](an-upgrade-forgot-a-second-releases-withdrawal.md) | new | mended |
+| S1 | [Another copy of the key forgets removed mirrors](another-copy-of-the-key-forgets-removed-mirrors.md) | new | mended |
 | S1 | [Another game that was made with a base replaces the first](another-game-with-a-base-replaces-the-first.md) | new | mended |
 | S1 | [Another spelling of a channel deletes the live release](another-spelling-of-a-channel-deletes-the-live-release.md) | new | mended |
 | S1 | [Another studio's game with the same file names replaces the first](another-game-with-the-same-names-replaces-the-first.md) | new | mended |
@@ -290,6 +292,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [The rollback of a large update is refused as another game](a-rollback-of-a-large-update-is-refused-as-another-game.md) | new | mended |
 | S1 | [Two `amend`s at once both succeeded, and one was lost](two-amendments-at-once-lost-one.md) | new | mended |
 | S1 | [Two damaged copies of a note turned into defaults](two-damaged-copies-of-a-note-became-defaults.md) | new | mended |
+| S1 | [Two first promotions lose the renewal key](two-first-promotions-lose-the-renewal-key.md) | new | mended |
 | S1 | [Two overlapping `publish` or `release` commands overwrote each other's secret keys](overlapping-commands-overwrote-keys.md) | F11 | mended |
 | S1 | [Two promotions at once lose a noted copy](two-promotions-at-once-lose-a-noted-copy.md) | new | mended |
 | S1 | [Unlock trusts an origin that awaits a vouch](unlock-trusts-an-origin-that-awaits-a-vouch.md) | new | mended |
@@ -607,6 +610,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A resumed update passed `--max-disk`](a-resumed-update-passes-max-disk.md) | new | mended |
 | S3 | [A right clock was refused until a wrong origin had come to doubt itself](a-newcomer-is-refused-for-a-moment.md) | new | mended |
 | S3 | [A right pattern needs `--force` for each new file](a-right-pattern-needs-force-every-week.md) | new | mended |
+| S3 | [A rollback after a move by release gets no warning](a-rollback-after-a-move-by-release-gets-no-warning.md) | new | mended |
 | S3 | [A rollback forgot a new player's parts](a-rollback-forgets-a-new-players-parts.md) | new | mended |
 | S3 | [A rollback was refused for a player of a new part](a-rollback-is-refused-for-a-player-of-a-new-part.md) | new | mended |
 | S3 | [A rotating name server gave dials the same dead address again and again](a-rotating-name-server-gave-dials-a-dead-address.md) | new | mended |

@@ -5,15 +5,15 @@
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, Readers};
-use patchswarm_trust::{Channel, Digest};
+use patchswarm_trust::{Channel, Digest, Listed};
 
 use crate::studio::{folders_around, manifest_in};
 
 /// What the studio's own folders know of one channel's file.
 pub(super) struct Record {
     folders: Vec<PathBuf>,
-    /// The serial and the text of the latest note.
-    latest: Option<(u64, String)>,
+    /// The serial and the releases in the latest note.
+    latest: Option<(u64, Vec<String>)>,
 }
 
 impl Record {
@@ -29,7 +29,8 @@ impl Record {
         let name = name(channel);
         let read = |folder: &PathBuf| {
             let text = files::text(&files::read_small(&folder.join(&name)).ok()?);
-            Some((text.lines().next()?.parse().ok()?, text))
+            let mut lines = text.lines().map(String::from);
+            Some((lines.next()?.parse().ok()?, Vec::from_iter(lines)))
         };
         Self { latest: folders.iter().filter_map(read).max(), folders }
     }
@@ -37,13 +38,14 @@ impl Record {
     /// The `channel` has been written at `path`. Without the note, later commands ask for more.
     pub(super) fn note(path: &Path, channel: &Channel, key: &Path) {
         let note = key.with_file_name(name(path));
-        if let Err(error) = files::write_durably(note, text(channel).as_bytes(), Readers::Anyone) {
+        let text = format!("{}\n{}\n", channel.grant().serial, releases(channel).join("\n"));
+        if let Err(error) = files::write_durably(note, text.as_bytes(), Readers::Anyone) {
             tracing::info!(%error, "the promotion is not noted beside the key");
         }
     }
 
     pub(super) fn is_the_latest(&self, channel: &Channel) -> bool {
-        self.latest.as_ref().is_some_and(|(_, noted)| *noted == text(channel))
+        self.latest == Some((channel.grant().serial, releases(channel)))
     }
 
     pub(super) fn has_a_later_than(&self, channel: &Channel) -> bool {
@@ -53,8 +55,8 @@ impl Record {
     /// Whether the studio itself has chosen what this channel serves. Earlier programs left no note, and
     /// then each of those releases must lie in one of its folders.
     pub(super) fn is_the_studios(&self, channel: &Channel) -> bool {
-        if self.latest.is_some() {
-            return self.is_the_latest(channel);
+        if let Some((_, noted)) = &self.latest {
+            return *noted == releases(channel);
         }
         let own = Vec::from_iter(self.folders.iter().filter_map(|it| Some(manifest_in(it)?.id())));
         channel.grant().releases.iter().all(|it| !it.is_served || own.contains(&it.patch))
@@ -67,7 +69,7 @@ fn name(channel: &Path) -> String {
     format!("{:.16}.promoted", Digest::of(path.as_os_str().as_encoded_bytes()))
 }
 
-fn text(channel: &Channel) -> String {
-    let lines = channel.grant().releases.iter().map(|it| format!("{} {}\n", it.patch, it.place));
-    format!("{}\n{}", channel.grant().serial, String::from_iter(lines))
+fn releases(channel: &Channel) -> Vec<String> {
+    let line = |it: &Listed| format!("{} {} {}", it.patch, it.is_served, it.place);
+    channel.grant().releases.iter().map(line).collect()
 }
