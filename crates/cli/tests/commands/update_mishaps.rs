@@ -130,8 +130,8 @@ fn status_is_not_taken_for_the_running_game() {
 }
 
 /// Returns the origin too.
-fn with_a_rotten_delta() -> (Launch, Process) {
-    let launch = released("--open");
+fn with_a_rotten_delta(options: &str) -> (Launch, Process) {
+    let launch = released(options);
     let manifest = patchswarm_runtime::files::read_manifest(&launch.path(MANIFEST)).unwrap();
     let release = patchswarm_update::Release::new(manifest.clone()).unwrap();
     let delta = manifest.layout().generation_at(release.index().payloads[1].segments[0].offset);
@@ -163,7 +163,7 @@ fn an_update_keeps_to_its_delta_while_nobody_offers_the_whole_build_either() {
 
 #[test]
 fn an_update_waits_for_its_delta_if_the_whole_build_does_not_fit() {
-    let (launch, _origin) = with_a_rotten_delta();
+    let (launch, _origin) = with_a_rotten_delta("--open --block-size 256KiB");
     let mut player = Process::spawn(update(&launch, "--json --max-disk 7MiB"));
     outlast_the_turn(&mut player);
     player.terminate().expect_failure(9, "stopped");
@@ -171,7 +171,7 @@ fn an_update_waits_for_its_delta_if_the_whole_build_does_not_fit() {
 
 #[test]
 fn an_update_whose_delta_nobody_has_takes_the_whole_build() {
-    let (launch, _origin) = with_a_rotten_delta();
+    let (launch, _origin) = with_a_rotten_delta("--open");
     let mut player = Process::spawn(update(&launch, "--json"));
     assert_eq!(player.expect("planned")["from"], "v1");
     player.expect("planned");
