@@ -118,6 +118,7 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
         ..defaults
     };
     inherited::add_to(&mut recipe, &args.launch, args.base.as_deref())?;
+    inherited::warn_of_lost_terms(&recipe, &launch);
 
     files::create_folder(&public)?;
     // Under another name, so that a run that fails leaves nothing in the way of the next.

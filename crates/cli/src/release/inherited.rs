@@ -7,7 +7,7 @@ use patchswarm_update::{Mistake, Recipe, Release};
 
 use super::bases;
 use crate::failure::Failure;
-use crate::publish::{LaunchArgs, PATCH_MANIFEST};
+use crate::publish::{Launch, LaunchArgs, PATCH_MANIFEST};
 
 /// A file in `--out`: the release's id, and then a line for each pattern of `--exclude`.
 pub(super) const NOTE: &str = "excluded.txt";
@@ -48,6 +48,19 @@ pub(super) fn add_to(
         recipe.mistakes.extend(unknown);
     }
     Ok(())
+}
+
+/// Keys and mirrors are not taken from the base, and a script may have forgotten them. A trial needs neither.
+pub(super) fn warn_of_lost_terms(recipe: &Recipe, launch: &Launch) {
+    let Some(base) = recipe.base.as_ref().map(|it| it.release.manifest().terms()) else { return };
+    if base.admission != launch.terms.admission {
+        tracing::warn!(
+            "the base has other keys, so its servers cannot serve this release; give --keys to keep them"
+        );
+    }
+    if !base.mirrors.is_empty() && launch.terms.mirrors.is_empty() {
+        tracing::warn!("the base has a --mirror, and this release has none");
+    }
 }
 
 pub(super) fn note(out: &Path, release: &Release, recipe: &Recipe) -> Result<(), Failure> {

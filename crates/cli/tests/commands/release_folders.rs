@@ -7,7 +7,7 @@ use patchswarm_runtime::files;
 
 use crate::harness::Launch;
 use crate::release_guards::{build, index_in, refused};
-use crate::release_patterns::released;
+use crate::release_patterns::{released, warnings};
 use crate::updates::release;
 
 /// Runs the command with this `fault` in the `nth` of each of these calls. Returns whether it met the fault.
@@ -74,5 +74,18 @@ fn a_channel_may_be_the_base() {
         let (base, index) = (index_in(&launch, "r1"), index_in(&launch, "r2"));
         assert_eq!((&index.payloads[1].from, index.kept), (&base.build, base.kept));
         promote("r2", "new-site/next.channel --copy");
+    }
+}
+
+#[test]
+fn forgotten_keys_a_forgotten_mirror_and_a_link_for_windows_are_named() {
+    let mirror = "--mirror http://localhost:1/";
+    let launch = released(&["game.exe"], mirror);
+    let next = "v2 --base r1 --origin localhost:1";
+    let sound = warnings(&launch, &format!("{next} --keys r1 {mirror} --out r2"));
+    std::os::unix::fs::symlink("game.exe", launch.path("v2/start")).unwrap();
+    let said = warnings(&launch, &format!("{next} --out r3"));
+    for warning in ["give --keys", "has a --mirror", "start is a link"] {
+        assert!(said.contains(warning) && !sound.contains(warning), "{warning}: {said}");
     }
 }

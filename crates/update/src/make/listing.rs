@@ -116,6 +116,23 @@ impl Lister<'_> {
 }
 
 impl Unhashed {
+    /// Those that players would meet on some systems only.
+    pub(super) fn warn_of_troubles(&self) {
+        for path in &self.unrunnable {
+            tracing::warn!(
+                "{path} is a program, but players could not start it; name it with --executable"
+            );
+        }
+        let link = self.entries.iter().find(|it| matches!(it.kind, Kind::Link { .. }));
+        if let Some(Entry { path, .. }) = link
+            && self.entries.iter().any(|it| it.path.to_ascii_lowercase().ends_with(".exe"))
+        {
+            tracing::warn!(
+                "{path} is a link, which players on Windows can install only in developer mode"
+            );
+        }
+    }
+
     /// If it is an install, the files that no release gave it.
     pub(super) fn strays(&self) -> Vec<String> {
         let Some((_, given)) = &self.record else { return Vec::new() };

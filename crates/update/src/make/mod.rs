@@ -260,11 +260,7 @@ impl Recipe {
         let entries = Vec::from_iter(old.iter().map(|it| &it.entries[..]));
         reasons.extend(overlong(Index::least_len(&new.entries, &entries, piece_len)));
         refuse(&self.build, reasons)?;
-        for path in &new.unrunnable {
-            tracing::warn!(
-                "{path} is a program, but players could not start it; name it with --executable"
-            );
-        }
+        new.warn_of_troubles();
         Ok(())
     }
 
