@@ -1,6 +1,6 @@
 # A finished beta fills a restarted server's disk
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent test of the servers.
 
@@ -8,8 +8,8 @@ Found as new. Severity S2. Open.
 
 **Cause.** Deleting waits until every channel has been read in this run.
 
-**Still open.** A channel that was not read may list any release as live, so its kept copy cannot allow deleting. The server shows `channel_failed`. Restart it without that channel in `--follow`.
+**Fix.** While a channel is unread, a server still deletes a release that another channel has dropped, unless the unread one's kept copy lists it. Any other release in the store waits as before.
 
-**Test.** `a_finished_beta_keeps_no_later_release_from_being_deleted`, an expected failure.
+**Test.** `a_finished_beta_keeps_no_later_release_from_being_deleted`.
 
-**Cost.** None.
+**Cost.** If the unread channel has come to list such a release meanwhile, the server fetches it again once it can read that channel.

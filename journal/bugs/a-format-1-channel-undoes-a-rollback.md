@@ -1,6 +1,6 @@
 # A stale channel of format 1 undoes a rollback
 
-Found as new. Severity S1. Open.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent test of the latest fixes.
 
@@ -8,6 +8,10 @@ Found as new. Severity S1. Open.
 
 **Cause.** A grant of format 1 has [no id](an-origin-mixes-up-two-channels-of-one-name.md) but its own hash, so two such grants pass for different channels.
 
-**What to try.** Compare a grant of format 1 by product and name.
+**Fix.** Nothing signed says whether two grants with other ids are of one channel, so neither is taken for the other. But an origin's marks now give each channel's name, serial and live release.
+A copy is in doubt if no origin follows its id, and one follows a later namesake with another live release. A player then takes no yes, `renew` refuses, and so does a store that is given a new place.
+That is one function, `GrantMark::may_be_stale`. It also covers a copy from before a channel was begun anew. To compare such grants by name alone would have mixed up a studio's live and staging channels again.
 
-**Still open.** A stale copy of a channel that an earlier version of patchswarm wrote is not known to be stale by origins or by `renew`, so it can install a release that was rolled back. Withdraw such a release. The expected failure is `two_grants_of_format_1_are_states_of_one_channel`.
+**Test.** `a_copy_from_before_a_rollback_is_stale_whatever_has_become_of_the_id`, `two_channels_with_no_ids_stay_apart` and `each_of_two_origins_may_follow_a_namesake_of_its_own`.
+
+**Cost.** Such a player waits for the web's copy, and is not given the origin's. A namesake that no origin follows stops working while it is behind one that they do follow. A mark has 18 more bytes.

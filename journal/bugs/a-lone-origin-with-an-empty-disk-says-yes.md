@@ -14,11 +14,12 @@ The tests are `a_lone_origin_with_an_empty_disk_says_no_yes_once_its_channel_has
 
 **Cost.** A channel that nobody renews stops all updates.
 
-An origin with an empty disk now [waits until somebody vouches](an-origin-with-an-empty-disk-says-yes.md). Three cases are left.
+An origin with an empty disk now [waits until somebody vouches](an-origin-with-an-empty-disk-says-yes.md). So does one whose state folder is a copy, as from a backup: the note of a vouch holds its own file's time of birth.
+The test is `a_lone_origin_that_is_restored_from_a_backup_says_no_yes`. Three cases are left.
 
-- **An old disk,** or an old copy of the folder that `release` wrote. That start has the same files and the same answers from the network as a plain restart. No fix is possible while an origin may restart with the studio out of reach.
-- **An empty disk under a stale channel,** if the web that the origin itself reads has lost the withdrawal too. A fix is possible: followers could wait for a vouch as well. Every first deployment, and every new disk of a lone origin, would then need the publisher's key. It has not been built.
+- **A snapshot of a whole disk,** or an old copy of the folder that `release` wrote. That start has the same files and the same answers from the network as a plain restart. No fix is possible while an origin may restart with the studio out of reach.
+- **An empty disk under a stale channel,** if the web that the origin itself reads has lost the withdrawal too. That start reads the same bytes as a first deployment. So the only fix is for every first deployment to wait for the publisher, which would stop each studio that follows the manual. It has not been built. A follower that is restored from a backup is in the same state.
 - **`get`** needs no yes, so it saves a withdrawn patch from such an origin, as from any peer that has not heard.
 
-**Still open.** An origin that is restored from a backup, or whose new disk follows a stale copy of its channel, says yes to a release that was withdrawn meanwhile, if no other origin, seeder or web server that it reaches knows of that. Under a channel, that ends when the channel expires. Run `withdraw` again.
-The expected failures are `a_lone_origin_that_is_restored_from_a_backup_says_no_yes`, `a_lone_follower_with_a_new_disk_and_a_stale_channel_says_no_yes` and, for `get`, `a_lone_origin_with_an_empty_disk_and_nobody_to_ask_says_no_yes`.
+**Still open.** An origin that is restored from a snapshot of its disk, or whose new or old disk follows a stale copy of its channel, says yes to a release that was withdrawn meanwhile, if no other origin, seeder or web server that it reaches knows of that. Under a channel, that ends when the channel expires. Run `withdraw` again.
+The expected failures are `a_lone_origin_that_is_restored_from_a_snapshot_says_no_yes`, `a_lone_follower_with_a_new_disk_and_a_stale_channel_says_no_yes` and, for `get`, `a_lone_origin_with_an_empty_disk_and_nobody_to_ask_says_no_yes`.

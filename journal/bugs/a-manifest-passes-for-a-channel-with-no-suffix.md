@@ -8,11 +8,13 @@ Found as B70. Severity S1. Partly mended.
 
 **Cause.** Only the suffix `.channel` tells a first install that it must get a channel, and `promote` took any name.
 
-**Fix.** `promote` begins no channel without the suffix.
+**Fix.** `promote` begins no channel without the suffix. For those that exist, an origin's marks give the name of each channel that it follows, and `update` refuses a manifest that lay under such a name.
 
-**Test.** `a_new_channel_must_be_named_as_one`.
+**Test.** `a_new_channel_must_be_named_as_one` and `an_existing_channel_with_no_suffix_cannot_be_swapped_for_an_old_manifest`.
 
-**Cost.** A channel that already has such a name can still be promoted, since launchers hold its URL.
+**Cost.** None.
 
-**Still open.** If an existing channel's name does not end in `.channel`, a web server can put an old manifest in its place, and a new player installs that old release. `promote` only warns of such a name, so move launchers to a channel that has the suffix.
-The expected failure is `an_existing_channel_with_no_suffix_cannot_be_swapped_for_an_old_manifest`.
+Without such an origin, a first install has the same options, bytes and answers as one that was rightly given that manifest at that URL, so it cannot tell.
+
+**Still open.** If an existing channel's name does not end in `.channel`, and no origin in reach follows it, a web server can put an old manifest in its place, and a new player installs that release. Move launchers to a channel that has the suffix.
+The expected failure is `nor_can_it_if_no_origin_follows_it`.

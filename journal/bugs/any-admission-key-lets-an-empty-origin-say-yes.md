@@ -1,6 +1,6 @@
 # Any admission key lets an empty origin say yes
 
-Found as new. Severity S1. Open.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent test of the publisher's commands.
 
@@ -8,8 +8,8 @@ Found as new. Severity S1. Open.
 
 **Cause.** `catch_up_or_wait` takes that file to show that the folder is the `--out` of this release.
 
-**Fix.** None has been tried. It could also require the manifest there to be this one.
+**Fix.** A folder stands for a vouch only if it has `publisher.key`, which no server is given, and this very release in `public/`. It may be the folder of the origin's key, or of its manifest.
 
-**Test.** `a_new_origin_beside_an_admission_key_awaits_a_vouch`, which is expected to fail.
+**Test.** `no_folder_stands_for_a_vouch_but_the_one_that_release_wrote_for_that_release`.
 
-**Still open.** An origin on a new disk needs no vouch if its key lies in any release's `--out`, so it can say yes to a later release that was withdrawn.
+**Cost.** An origin that runs from an `--out` with no `publisher.key` needs a vouch, as one on any other machine does.

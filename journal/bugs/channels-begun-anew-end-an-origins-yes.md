@@ -1,6 +1,6 @@
 # Channels that are begun anew end an origin's yes
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent test of the latest fixes.
 
@@ -8,6 +8,8 @@ Found as new. Severity S2. Open.
 
 **Cause.** The origin keeps each channel's id, also once no place gives that channel, and its list has a limit.
 
-**What to try.** Forget an id when its place gives another.
+**Fix.** A release's peer keeps only the channels that its server follows now, and its manifest's.
 
-**Still open.** After the channels that an origin follows have been deleted and begun anew 256 times, it confirms no install until it is restarted. The expected failure is `an_origin_forgets_a_channel_that_has_been_begun_anew`.
+**Test.** `an_origin_forgets_a_channel_that_has_been_begun_anew`.
+
+**Cost.** None.

@@ -10,6 +10,6 @@ Found as new. Severity S3. Mended.
 
 **Fix.** An earlier release that is being copied need not disclose keys.
 
-**Test.** `a_slow_repair_of_an_earlier_release_fails_no_health_check`. It also passes without the fix, so only the reproduction shows that.
+**Test.** `a_slow_repair_of_an_earlier_release_fails_no_health_check`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # The dashboard is fine while the origin is on the wrong port
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent test of the servers.
 
@@ -8,11 +8,9 @@ Found as new. Severity S1. Partly mended.
 
 **Cause.** An origin took its own address to be up.
 
-**Fix.** An origin with no `--listen` compares its port with that of each live release, and reports `wrong_port`.
+**Fix.** An origin compares its port with that of each live release, and reports `wrong_port`. With `--listen` the port may be forwarded, so it first calls its own listed address, every 10 s.
+It warns until that call, or anyone else's for that release, has come through.
 
-**Test.** `an_origin_on_another_port_than_the_live_releases_says_so`.
+**Test.** `an_origin_on_another_port_than_the_live_releases_says_so`, `an_origin_that_was_given_its_port_says_that_players_call_another` and `the_warning_ends_once_the_port_is_forwarded`.
 
-**Cost.** The move still needs a restart. With `--listen` a port may be forwarded, so nothing is compared.
-
-**Still open.** An origin that was started with `--listen` gives no `wrong_port` warning when a new release sends players to another port, so it can look healthy while nobody reaches it. Check `--listen` yourself whenever a release changes an origin's port.
-The expected failure is `an_origin_that_was_given_its_port_says_that_players_call_another`.
+**Cost.** The move still needs a restart. Behind a router that changes the port and lets no machine call itself, the warning shows until the release's first caller.

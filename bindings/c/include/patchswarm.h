@@ -229,7 +229,7 @@ enum PatchswarmCode patchswarm_update(const struct PatchswarmOptions *options,
 enum PatchswarmCode patchswarm_fetch(const struct PatchswarmOptions *options,
                                      struct PatchswarmJob **job);
 
-// Starts to find out what `patchswarm_update` would take. It calls no peer and writes nothing. The
+// Starts to find out what `patchswarm_update` would take. It fetches no block and writes nothing. The
 // answer is the event `STATUS`.
 //
 // # Safety

@@ -89,7 +89,7 @@ pub unsafe extern "C" fn patchswarm_fetch(options: *const Options, job: *mut *mu
     unsafe { start(options, job, work::fetch) }
 }
 
-/// Starts to find out what `patchswarm_update` would take. It calls no peer and writes nothing. The
+/// Starts to find out what `patchswarm_update` would take. It fetches no block and writes nothing. The
 /// answer is the event `STATUS`.
 ///
 /// # Safety

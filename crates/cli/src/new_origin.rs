@@ -3,20 +3,27 @@
 
 use std::path::Path;
 
-use patchswarm_runtime::{Error, Options};
+use patchswarm_runtime::{Error, Options, files, is_url};
+use patchswarm_update::Release;
 
 use crate::statement_files::amended_in;
 
-/// For an origin that follows no channel. If its key lies in the folder that `release` wrote, it reads
-/// there what `vouch` would. Only an update needs a yes, so a plain patch needs neither.
+/// For an origin that follows no channel. If its key or its manifest lies in the folder that `release` wrote
+/// for this release, it reads there what `vouch` would. Only an update needs a yes, so a plain patch needs neither.
 pub(crate) fn catch_up_or_wait(options: &mut Options, key: &Path) -> Result<(), Error> {
     if options.manifest.index().is_none() || options.manifest.channel().is_some() {
         return Ok(());
     }
-    // Each such folder has this key, and no server is given it.
-    options.awaits_vouch = !key.with_file_name("admission.key").is_file();
-    if !options.awaits_vouch {
-        let known = amended_in(&key.with_file_name(""), &options.manifest)?;
+    let manifest =
+        options.location.iter().filter(|it| !is_url(it)).flat_map(|it| it.canonicalize());
+    let above_public = manifest.filter_map(|it| Some(it.parent()?.parent()?.into()));
+    // Servers are given the other keys, and copies of the public folder.
+    let studios = above_public.chain([key.with_file_name("")]);
+    options.awaits_vouch = true;
+    for folder in Vec::from_iter(studios.filter(|it| it.join("publisher.key").is_file())) {
+        let own = files::read_manifest(&folder.join("public").join(Release::MANIFEST));
+        options.awaits_vouch &= !own.is_ok_and(|it| it.id() == options.manifest.id());
+        let known = amended_in(&folder, &options.manifest)?;
         let withdrawal = known.withdrawal().and(known.statement());
         options.manifest = options.manifest.amended_by_any(withdrawal);
     }

@@ -42,6 +42,8 @@ pub(crate) struct Board {
     lacking: Option<(u64, Instant)>,
     /// Whether the manifest chooses an origin's port, and the one that it has.
     port: (bool, Option<u16>),
+    /// Whether nothing has come by the address that players are given, not even a probe.
+    is_unreached: bool,
     /// Since when an origin has confirmed nothing.
     pub(crate) unsure_since: Option<Instant>,
     /// Since the latest status, there has been work that may go on with no peer, and so with no status.
@@ -82,6 +84,7 @@ impl Board {
             earlier: Totals::default(),
             lacking: None,
             port: (options.listen.is_none(), None),
+            is_unreached: false,
             unsure_since: None,
             is_at_other_work: false,
             disclosed_at: None,
@@ -134,6 +137,7 @@ impl Board {
             Report::Surroundings(found) => {
                 self.servers.hear(&found.origins, now);
                 self.unsure_since = self.unsure_since.or(Some(now)).filter(|_| found.withholds_yes);
+                self.is_unreached = found.is_unreached;
                 self.failures.clone_from(&found.failures);
             }
             // No later report comes, and there are no neighbours any more.
@@ -169,7 +173,8 @@ impl Board {
     pub(crate) fn is_on_the_wrong_port(&self) -> bool {
         let listed = self.own_place().and_then(|it| self.servers.origins.get(usize::from(it)));
         let listed = listed.and_then(|it| it.address.rsplit_once(':')?.1.parse::<u16>().ok());
-        self.port.0 && listed.zip(self.port.1).is_some_and(|(listed, own)| listed != own)
+        (self.port.0 || self.is_unreached)
+            && listed.zip(self.port.1).is_some_and(|(listed, own)| listed != own)
     }
 
     /// Seconds since an origin last disclosed a key, or since any other peer last got one.

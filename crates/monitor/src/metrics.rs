@@ -85,6 +85,7 @@ impl Sheet {
             ("checked_bytes", "In checked blocks that are not decoded yet.", at.checked_bytes),
             ("unchecked_bytes", "In blocks that wait for a verdict.", at.unchecked_bytes),
             ("links", "Neighbours.", at.links.into()),
+            ("port_links", "Links on the port, for all releases.", status.port_links as u64),
             ("expelled_peers", "Peers that this one holds a proof against.", at.expelled.into()),
         ] {
             self.gauge(name, help, value as f64)?;

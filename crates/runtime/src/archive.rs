@@ -36,6 +36,8 @@ struct Known {
     publishers: Vec<PeerId>,
     /// Those with a file here that could not be read as a withdrawal.
     unread: Vec<PatchId>,
+    /// Withdrawals from state folders, whose signers have yet to be known.
+    unclaimed: Vec<(PatchId, Statement)>,
     /// By their signers.
     withdrawals: BTreeMap<PeerId, BTreeMap<PatchId, Statement>>,
 }
@@ -91,7 +93,34 @@ impl Archive {
 
     /// Replaces those.
     pub fn set_channels(&self, channels: Vec<Channel>) {
-        self.known().channels = channels;
+        let mut known = self.known();
+        if known.channels == channels {
+            return;
+        }
+        known.channels = channels;
+        let mut unclaimed = std::mem::take(&mut known.unclaimed);
+        drop(known);
+        // One that cannot be written is told all the same, and its state folder still has it.
+        unclaimed.retain(|(patch, it)| matches!(self.take(*patch, it), Ok(false)));
+        self.known().unclaimed.append(&mut unclaimed);
+    }
+
+    /// Takes up the withdrawals in a state folder, once [a channel](Self::set_channels) has their key. Their
+    /// manifests may be gone.
+    pub fn search(&self, state: &Path) {
+        let mut known = self.known();
+        for path in files::children(state).unwrap_or_default() {
+            let is_one =
+                path.extension().is_some_and(|it| it.as_encoded_bytes().starts_with(b"statement"));
+            let is_kept = |patch: &_| known.withdrawals.values().any(|it| it.contains_key(patch));
+            let Some(patch) = patch_of(&path).filter(|it| is_one && !is_kept(it)) else { continue };
+            match files::read_small(&path).map(|it| Statement::from_file(&it)) {
+                Ok(Ok(all)) => known
+                    .unclaimed
+                    .extend(all.into_iter().filter(is_withdrawal).map(|it| (patch, it))),
+                _ => known.unread.push(patch),
+            }
+        }
     }
 
     /// The manifest of a release that is about to be served, under any withdrawal that is kept here. Fails

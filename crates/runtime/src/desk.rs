@@ -70,9 +70,10 @@ impl Desk {
         let Some(patch) = alpn.last_chunk().copied().map(PatchId) else {
             return self.network.close(link);
         };
+        let channels = self.archive.channels();
         let news = match self.archive.withdrawal(patch) {
             Some(withdrawal) => vec![Message::Statement(withdrawal.into())],
-            None => self.archive.channels().iter().filter_map(Message::channel).collect(),
+            None => channels.iter().map(|it| Message::channel(it, &channels)).collect(),
         };
         let no = (!self.archive.is_live(patch, crate::unix_ms())).then_some(Message::NotServed);
         news.iter().chain(&no).for_each(|it| self.send(link, it));

@@ -66,11 +66,10 @@ impl Host {
         Self::with(vec![first], true)
     }
 
-    /// A clone for the peer of one more patch. It may have more origins, and other addresses for them.
-    pub fn admit(&self, manifest: &Manifest) -> Result<Self, Error> {
-        have_the_same_keys(&self.0.manifests[0], manifest)
-            .then(|| self.clone())
-            .ok_or(Error::CannotShare)
+    /// Fails unless these patches can use a lasting port at once. One may have more origins than the other, and
+    /// other addresses for them.
+    pub fn admit(one: &Manifest, other: &Manifest) -> Result<(), Error> {
+        have_the_same_keys(one, other).then_some(()).ok_or(Error::CannotShare)
     }
 
     /// Gives the port's peers what the server knows beyond their own patches. An origin then also answers

@@ -87,7 +87,7 @@ pub use location::{
     load_manifest_unless_stopped,
 };
 pub use options::{Limits, Manners, Options, Part};
-pub use patch::{PARTIAL, Selected, cancel_download};
+pub use patch::{PARTIAL, Selected, cancel_download, ensure_room};
 pub use patchswarm_mirror::{Miss, Reason as MirrorReason, without_password};
 pub use patchswarm_net::{abort_on_fatal_panics, is_contained_panic, raise_descriptor_limit};
 pub use patchswarm_protocol::Goal;

@@ -139,6 +139,9 @@ pub struct Status {
     pub left_s: Option<u64>,
     /// Why nothing moves, for as long as that is so.
     pub stalled: Option<Stall>,
+    /// The links on this peer's port, with those of other patches and of strangers.
+    #[serde(skip)]
+    pub port_links: usize,
     /// The protocol's own figures.
     #[serde(flatten)]
     pub detail: Progress,
@@ -197,6 +200,7 @@ impl Speedometer {
         let done_bytes = total.min(at.verified_bytes + at.checked_bytes + at.unchecked_bytes);
         let left_s = (bytes_per_s > 0).then(|| (total - done_bytes).div_ceil(bytes_per_s));
         Status {
+            port_links: 0,
             total_bytes: total,
             done_bytes,
             bytes_per_s,

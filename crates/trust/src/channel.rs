@@ -37,7 +37,7 @@ pub struct Channel(Arc<Wire>);
 /// What the publisher says in a [`Channel`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChannelGrant {
-    /// See [`Channel::id`]. Version 1 has none, so it is written and signed apart from the other fields.
+    /// See [`Channel::next_id`]. Version 1 has none, so it is written and signed apart from the other fields.
     #[serde(skip)]
     pub id: Option<[u8; 32]>,
     /// The game, as its releases name it.

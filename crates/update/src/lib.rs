@@ -46,6 +46,7 @@ mod error;
 pub mod format;
 mod heartbeat;
 mod install;
+mod latest;
 mod location;
 mod make;
 mod mistake;

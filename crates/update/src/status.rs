@@ -53,10 +53,19 @@ pub struct Named {
     pub version: String,
 }
 
-/// What an update with these options would take. It calls no peer and writes nothing, so it may run beside
-/// an update. A channel or a release that the update would refuse is an error.
+/// What an update with these options would take. It writes nothing, so it may run beside an update, and it calls
+/// the origins only about a step back. A channel or a release that the update would refuse is an error.
 /// `controls` can stop it while it hashes a game.
 pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
+    weigh(options, controls).map_err(|error| match (error, options.peer.manifest.channel()) {
+        (Error::Superseded(later), Some(read)) => {
+            Error::OlderChannel { seen: later.grant().serial, offered: read.grant().serial }
+        }
+        (error, _) => error,
+    })
+}
+
+fn weigh(options: &Options, controls: &Controls) -> Result<Status, Error> {
     let Options { install, peer, parts, .. } = options;
     let manifest = &runtime::amended_manifest(&peer.state, &peer.manifest)?;
     ensure_unexpired(manifest)?;
@@ -64,8 +73,9 @@ pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
     let choice = disk.as_ref().map(Choice::read).transpose()?.unwrap_or_default();
     let (release, (found, build)) = (choice.open(manifest)?, recorded(install)?.unzip());
     release.ensure_product(options.product.as_deref())?;
+    let wishes = options.wishes(controls);
     if let Some(disk) = &disk {
-        Seen::read(disk)?.check(&release, peer.location.as_deref(), peer.publisher)?;
+        Seen::read(disk)?.check(&release, peer, &wishes)?;
     }
     let chosen = choice.parts(disk.as_ref(), &release, parts.as_ref())?;
     let (release, whole) = (release.with_parts(&chosen), release.whole());
@@ -80,7 +90,7 @@ pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
         true => (0, 0),
         false => cost(
             &release,
-            (&chosen, &options.wishes()),
+            (&chosen, &wishes),
             install,
             &Pace::new(controls.clone(), Arc::new(drop)),
         )?,

@@ -14,6 +14,7 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Channel, UnlockKey, Via};
 
 use crate::install::{Cleared, Download, News, POLL, Pace, Supply};
+use crate::latest::ensure_no_channel;
 use crate::{Error, Report};
 
 /// For so many key intervals nobody must have offered a block before another route is tried. That outlasts the
@@ -37,7 +38,7 @@ pub(crate) struct Swarm<'a> {
     mirror_reasons: Arc<Mutex<Vec<runtime::MirrorReason>>>,
     heard: Heard,
     /// Is given each later state of the channel, before anything is done by it. It may have a handover.
-    pub(crate) keep_channel: &'a dyn Fn(&Channel) -> Result<(), Error>,
+    pub(crate) keep_channel: &'a dyn Fn(&Via) -> Result<(), Error>,
     /// Whether any question of this update has been answered.
     has_asked: bool,
 }
@@ -148,8 +149,9 @@ impl Swarm<'_> {
         let manifest = &mut self.options.manifest;
         match channel.zip(manifest.via().cloned()) {
             Some((channel, via)) if channel.outranks(&via.channel) => {
-                (self.keep_channel)(&channel)?;
-                *manifest = manifest.found_via(Via { channel, ..via });
+                let later = Via { channel, ..via };
+                (self.keep_channel)(&later)?;
+                *manifest = manifest.found_via(later);
                 Ok(())
             }
             _ => Ok(()),
@@ -194,7 +196,7 @@ impl Swarm<'_> {
         let has_expired = *heard.unconfirmed() == Some(UnconfirmedReason::Expired);
         match (self.withdrawal()?, cleared) {
             (Some(reason), _) => Err(runtime::Error::Withdrawn(reason).into()),
-            (None, Some(cleared)) => Ok(cleared),
+            (None, Some(cleared)) => ensure_no_channel(&self.options, &cleared).map(|()| cleared),
             (None, None) if self.pace.controls.is_stopped() => Err(Error::Stopped),
             (None, None) if has_expired => Err(Error::ChannelExpired),
             (None, None) => Err(runtime::Error::Unconfirmed.into()),

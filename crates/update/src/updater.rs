@@ -109,10 +109,11 @@ impl Options {
         install.join(OWN_FOLDER).join("state")
     }
 
-    pub(crate) fn wishes(&self) -> Wishes {
+    pub(crate) fn wishes(&self, controls: &Controls) -> Wishes {
         Wishes {
             is_pinned: self.peer.publisher.is_some(),
             allow_older: self.allow_older,
+            latest: crate::latest::Latest::of(&self.peer, controls),
             replace: self.replace,
             quick: self.quick,
             parts: self.parts.clone(),
@@ -207,6 +208,14 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
             &Heartbeat::start(&Pace::new(pace.controls.clone(), pace.tell.clone()))?;
         let (error, manifest) = match update_or_finish(&options, pace) {
             Ok(served) => return served,
+            // The ticket may be for the release that is live, and our copy of the channel stale.
+            Err(error @ Error::Runtime(runtime::Error::BadTicket { .. })) => {
+                let later = options.wishes(&pace.controls).latest.is_confirmed().err();
+                (
+                    later.filter(|it| matches!(it, Error::Superseded(_))).unwrap_or(error),
+                    &options.peer.manifest,
+                )
+            }
             Err(error) => (error, &options.peer.manifest),
         };
         let next = match (&error, manifest.via()) {
@@ -335,13 +344,13 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     let peer = kept_within(&disk, install, peer);
     let (state, is_open) = (peer.place(&peer.state), peer.manifest.terms().open);
     runtime::remember_withdrawal(state.clone(), &peer.manifest);
-    Seen::read(&disk)?.check(&release, peer.location.as_deref(), peer.publisher)?;
-    let wishes = options.wishes();
+    let wishes = options.wishes(&pace.controls);
+    Seen::read(&disk)?.check(&release, &peer, &wishes)?;
     if release.is_sealed() {
         let manifest = runtime::amended_manifest(&peer.state, &peer.manifest)?;
         release = Choice::read(&disk)?.open(&manifest)?;
     }
-    let keep_channel = |channel: &_| Seen::note(&disk, channel);
+    let keep_channel = |via: &_| Seen::note(&disk, via);
     let mut swarm = Swarm::new(peer, !linger.is_zero(), pace.clone());
     (swarm.ask_for, swarm.keep_channel) = (options.ask_for, &keep_channel);
 

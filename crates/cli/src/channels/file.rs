@@ -29,6 +29,9 @@ pub(super) fn ensure_latest(own: &LoadedChannel, live: &Manifest) -> Result<bool
     };
     ensure(live)?;
     let exchange = exchange_statements(live, &live.terms().origins)?;
+    if exchange.may_be_stale {
+        return Err(Failure::OldCopy(own.location.clone()));
+    }
     ensure(&exchange.manifest).map(|()| !exchange.answered.is_empty())
 }
 
@@ -52,8 +55,9 @@ pub(super) fn folder_of(channel: &Path) -> Result<PathBuf, Failure> {
 }
 
 /// A web server may read the file to which a link leads.
-fn behind_links(channel: &Path) -> PathBuf {
-    channel.canonicalize().unwrap_or_else(|_| channel.into())
+pub(super) fn behind_links(channel: &Path) -> PathBuf {
+    let unmade = || Some(folder_of(channel).ok()?.canonicalize().ok()?.join(channel.file_name()?));
+    channel.canonicalize().ok().or_else(unmade).unwrap_or_else(|| channel.into())
 }
 
 pub(super) fn write(path: &Path, channel: &Channel) -> Result<(), Failure> {

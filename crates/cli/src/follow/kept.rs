@@ -10,7 +10,7 @@ use std::sync::Mutex;
 
 use patchswarm_runtime::files::{self, FileContext, Readers, with_suffix};
 use patchswarm_runtime::{Error, LoadedChannel, file_name_of};
-use patchswarm_trust::{Channel, Digest, PeerId, SeederList};
+use patchswarm_trust::{Channel, Digest, GrantMark, PeerId, SeederList};
 
 use super::lock;
 
@@ -67,16 +67,28 @@ impl KeptChannels {
     }
 
     /// The newest state that is known of the channel that was `read` at `location`, or why that is refused.
+    /// Each place that is followed has a history of its own.
     pub(super) fn judge(&self, location: &Path, read: &Channel) -> Result<Channel, &'static str> {
-        let (own, product) = (self.path(location), &read.grant().product);
-        for (path, seen) in &*lock(&self.channels) {
-            if (*path == own || is_the_same(seen, read)) && !read.follows(seen) {
-                return Err("it is older than the one that was seen, or another's");
-            } else if seen.handovers().any(|it| it.ends(product, read.lineage())) {
-                return Err("its key has been handed over; promote on it with the new key");
-            }
+        let strays = Vec::from_iter(self.strays().into_iter().map(|(_, it)| it));
+        let (channels, product) = (lock(&self.channels).clone(), &read.grant().product);
+        let own = channels.get(&self.path(location));
+        let mut seen = strays.iter().filter(|it| is_the_same(it, read)).chain(own);
+        let marks = Vec::from_iter(strays.iter().map(GrantMark::of));
+        if seen.any(|it| !read.follows(it)) {
+            Err("it is older than the one that was seen, or another's")
+        } else if own.is_none() && GrantMark::of(read).may_be_stale(&marks) {
+            Err(
+                "it is older than one of its name that was followed before; if it is right, promote on it again",
+            )
+        } else if channels
+            .values()
+            .flat_map(Channel::handovers)
+            .any(|it| it.ends(product, read.lineage()))
+        {
+            Err("its key has been handed over; promote on it with the new key")
+        } else {
+            Ok(self.newest(read.clone()))
         }
-        Ok(self.newest(read.clone()))
     }
 
     /// Goes by this from now on. After an error that lasts only for this run, so call it again.
@@ -98,7 +110,11 @@ impl KeptChannels {
         drop(unknown);
         keep_redirect(&own, &loaded.location, loaded.found_at.as_deref())?;
         write_if_changed(&own, Some(&channel.to_bytes()), Readers::Anyone)?;
-        for (path, _) in self.strays().iter().filter(|(_, seen)| channel.follows(seen)) {
+        // A namesake may be all that is known of a place that has yet to be read.
+        let has_all =
+            self.followed.iter().all(|it| lock(&self.channels).contains_key(&self.path(it)));
+        let is_outgrown = |it: &Channel| channel.follows(it) && (has_all || channel.is_same_as(it));
+        for (path, _) in self.strays().iter().filter(|(_, seen)| is_outgrown(seen)) {
             lock(&self.channels).remove(path);
             remove(path);
         }
@@ -129,17 +145,22 @@ impl KeptChannels {
         list
     }
 
+    /// Its last renewal, or a later grant that was seen under another spelling.
     fn newest(&self, channel: Channel) -> Channel {
-        let later = |best: Channel, it: &Channel| {
-            if it.is_same_as(&best) && it.outranks(&best) { it.clone() } else { best }
+        let later = |best: Channel, (path, it): (&PathBuf, &Channel)| {
+            let counts = it.grant() == best.grant() || !self.is_followed(path);
+            if counts && it.is_same_as(&best) && it.outranks(&best) { it.clone() } else { best }
         };
-        lock(&self.channels).values().fold(channel, later)
+        lock(&self.channels).iter().fold(channel, later)
+    }
+
+    fn is_followed(&self, copy: &Path) -> bool {
+        self.followed.iter().any(|it| self.path(it) == copy)
     }
 
     /// Those that were followed by a path or URL that this run is not given.
     fn strays(&self) -> Vec<(PathBuf, Channel)> {
-        let is_followed = |path: &Path| self.followed.iter().any(|it| self.path(it) == path);
-        lock(&self.channels).clone().into_iter().filter(|it| !is_followed(&it.0)).collect()
+        lock(&self.channels).clone().into_iter().filter(|it| !self.is_followed(&it.0)).collect()
     }
 
     fn path(&self, location: &Path) -> PathBuf {

@@ -55,6 +55,8 @@ struct Follower<'a> {
     channels: Mutex<BTreeMap<usize, LoadedChannel>>,
     /// The places of those that have been read in this run. A kept copy may be out of date.
     read: Mutex<BTreeSet<usize>>,
+    /// The releases that a channel has listed in this run, or in its kept copy, until they are deleted.
+    once_listed: Mutex<BTreeSet<PatchId>>,
     /// Why players cannot load that live release, for each channel by its place.
     unloadable: Mutex<BTreeMap<usize, (PatchId, String)>>,
     port: Mutex<Port>,
@@ -85,6 +87,7 @@ pub(crate) fn run(
         state,
         former_states,
         read: Mutex::default(),
+        once_listed: Mutex::default(),
         controls: Steering::start(&args.peer)?.controls(),
         channels: Mutex::default(),
         unloadable: Mutex::default(),
@@ -111,6 +114,10 @@ pub(crate) fn run(
 impl Follower<'_> {
     /// Takes up what the store has, before any call is answered.
     fn recall(&self) {
+        for top in self.former_states.iter().chain([&self.state]) {
+            let inner = files::children(&top.join(INNER)).unwrap_or_default();
+            inner.iter().chain([top]).for_each(|it| self.archive.search(it));
+        }
         for (place, location) in self.args.follow.iter().enumerate() {
             self.store.channels.at_start(location).into_iter().for_each(|it| self.hold(place, it));
         }
@@ -127,6 +134,8 @@ impl Follower<'_> {
 
     fn hold(&self, place: usize, loaded: LoadedChannel) {
         let mut channels = lock(&self.channels);
+        let served = loaded.channel.grant().releases.iter().filter(|it| it.is_served);
+        lock(&self.once_listed).extend(served.map(|it| it.patch));
         channels.insert(place, loaded);
         self.archive.set_channels(channels.values().map(|it| it.channel.clone()).collect());
     }
@@ -137,7 +146,8 @@ impl Follower<'_> {
         let (mut started, mut is_tidy, mut tried_at) = (BTreeSet::new(), false, Instant::now());
         while !(self.controls.is_stopped() && running.is_empty()) {
             // Asked first, since a channel may be read at any moment.
-            let (knows_all, listed) = (self.knows_all(), self.listed());
+            let (knows_all, once_listed) = (self.knows_all(), lock(&self.once_listed).clone());
+            let listed = self.listed();
             running.retain(|_, (_, thread)| !thread.is_finished());
             for (patch, (serving, _)) in &running {
                 serving.steer(self, listed.contains_key(patch));
@@ -158,10 +168,15 @@ impl Follower<'_> {
                 );
             }
             let wanted = BTreeSet::from_iter(listed.keys().chain(running.keys()).copied());
-            let has_leftovers = !(is_tidy && started.is_subset(&wanted));
-            if knows_all && has_leftovers && tried_at.elapsed() >= LOOK_EVERY {
-                (is_tidy, tried_at) = (self.keep_only(&wanted), Instant::now());
-                for patch in started.extract_if(.., |it| is_tidy && !wanted.contains(it)) {
+            let dropped = &once_listed - &wanted;
+            let is_due = !dropped.is_empty() || (knows_all && !is_tidy);
+            if is_due && !self.store.channels.has_unknown() && tried_at.elapsed() >= LOOK_EVERY {
+                let is_done = self.keep_only(&wanted, (!knows_all).then_some(&dropped));
+                (is_tidy, tried_at) = (is_done && knows_all, Instant::now());
+                if is_done {
+                    self.forget(&dropped);
+                }
+                for patch in started.extract_if(.., |it| is_done && dropped.contains(it)) {
                     tracing::info!(%patch, "no channel lists this release any more");
                     patchswarm_runtime::return_freed_memory();
                     self.tell(json!({ "event": "dropped", "patch": patch }));
@@ -171,24 +186,32 @@ impl Follower<'_> {
         }
     }
 
-    /// Whether anything may be deleted. A channel that has not been read in this run may list anything.
+    /// Whether all may be deleted that is not listed. A channel that has not been read in this run may list
+    /// what its kept copy does not, so until then only what another has dropped may go.
     fn knows_all(&self) -> bool {
         lock(&self.read).len() == self.args.follow.len()
             && !lock(&self.channels).is_empty()
             && !self.store.channels.has_unknown()
     }
 
-    /// Deletes all else, unless it is too early to tell.
-    fn keep_only(&self, wanted: &BTreeSet<PatchId>) -> bool {
+    /// Deletes all else, or `only` those of it. Returns false if it is too early to tell.
+    fn keep_only(&self, wanted: &BTreeSet<PatchId>, only: Option<&BTreeSet<PatchId>>) -> bool {
         let give_up = |error: &Error| tracing::warn!(%error, "an old release stays on the disk");
-        let names = Vec::from_iter(wanted.iter().map(|it| format!("{it:.16}")));
         let states = files::children(&self.state.join(INNER)).inspect_err(give_up);
         for state in states.iter().flatten().filter(|it| it.is_dir()) {
-            if !names.iter().any(|it| state.ends_with(it)) {
+            let has = |all: &BTreeSet<_>| all.iter().any(|it| state.ends_with(format!("{it:.16}")));
+            if !has(wanted) && only.is_none_or(has) {
                 retire_state(state).inspect_err(give_up).ok();
             }
         }
-        self.store.keep_only(wanted).inspect_err(give_up).unwrap_or(true)
+        self.store.keep_only(wanted, only).inspect_err(give_up).unwrap_or(true)
+    }
+
+    /// A channel may have listed one of them again meanwhile.
+    fn forget(&self, deleted: &BTreeSet<PatchId>) {
+        let channels = lock(&self.channels);
+        let is_listed = |patch| channels.values().any(|it| it.channel.serves(patch));
+        lock(&self.once_listed).retain(|&it| !deleted.contains(&it) || is_listed(it));
     }
 
     /// Each release to be served, with the place of the first channel on which it is live.

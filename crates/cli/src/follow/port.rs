@@ -1,10 +1,10 @@
 //! The one port on which a server that follows channels serves all its releases.
 //!
-//! The release that opens it decides where it is, and which others fit. So one that was made wrongly
-//! must not keep it.
+//! The release that opens it decides where it is, so one that was made wrongly must not keep it. Those that use it
+//! decide which others fit.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use patchswarm_runtime::{Archive, Error, Host};
 use patchswarm_trust::{Manifest, PatchId};
@@ -12,7 +12,8 @@ use patchswarm_trust::{Manifest, PatchId};
 #[derive(Default)]
 pub(super) struct Port {
     /// With the release that opened it.
-    host: Option<(Arc<Host>, PatchId)>,
+    host: Option<(Host, Manifest)>,
+    users: Vec<(Weak<Host>, Manifest)>,
     /// Those that could not open it.
     failed: BTreeSet<PatchId>,
 }
@@ -24,21 +25,24 @@ impl Port {
         manifest: &Manifest,
         archive: &Archive,
     ) -> Result<Arc<Host>, Error> {
+        self.users.retain(|(it, _)| it.strong_count() > 0);
+        self.admit(manifest)?;
         self.host
-            .take_if(|(host, _)| Arc::strong_count(host) == 1 && host.admit(manifest).is_err());
+            .take_if(|(_, opener)| self.users.is_empty() && Host::admit(opener, manifest).is_err());
         let (host, _) = match &mut self.host {
             Some(open) => open,
-            none => none.insert((
-                Host::lasting(manifest.clone())?.with_archive(archive).into(),
-                manifest.id(),
-            )),
+            none => none
+                .insert((Host::lasting(manifest.clone())?.with_archive(archive), manifest.clone())),
         };
-        host.admit(manifest).map(|_| host.clone())
+        let held = Arc::new(host.clone());
+        self.users.push((Arc::downgrade(&held), manifest.clone()));
+        Ok(held)
     }
 
-    /// Fails if the port is open, and has other origins than this release.
+    /// Fails if the port is used by a release with other origins than this one.
     pub(super) fn admit(&self, manifest: &Manifest) -> Result<(), Error> {
-        self.host.iter().try_for_each(|(host, _)| host.admit(manifest).map(drop))
+        let mut users = self.users.iter().filter(|(it, _)| it.strong_count() > 0);
+        users.try_for_each(|(_, it)| Host::admit(it, manifest))
     }
 
     /// For a release that has found that the port cannot be opened. Says whether any of the `listed`
@@ -48,7 +52,7 @@ impl Port {
         patch: PatchId,
         mut listed: impl Iterator<Item = PatchId>,
     ) -> bool {
-        self.failed.extend(self.host.take_if(|(_, opener)| *opener == patch).map(|_| patch));
+        self.failed.extend(self.host.take_if(|(_, opener)| opener.id() == patch).map(|_| patch));
         listed.any(|it| !self.failed.contains(&it))
     }
 }

@@ -123,11 +123,17 @@ impl Serving {
         };
         options.host = Some((*host).clone());
         open_port(&options)?;
+        // A failure counts only now, so that an origin with a full disk still tells of withdrawals.
+        if follower.store.manifest(self.patch).is_none() {
+            follower.store.keep_manifest(&options.manifest)?;
+        }
         let mut is_whole = true;
+        let _room;
         if options.manifest.withdrawal().is_none() {
             if follower.store.is_marked_as_withdrawn(self.patch) {
                 return Err(Failure::WithdrawalLost);
             }
+            _room = follower.store.claim_room(&options.manifest)?;
             is_whole = fetch(follower, &options.manifest, is_first, &self.controls)?;
             options.manifest = self.with_seeders(follower, options.manifest, &location);
         }
@@ -156,7 +162,7 @@ impl Serving {
                 let manifest_at = [place].into_iter().chain(found_at).collect();
                 kept.found_via(Via { channel, location: by.location.clone(), manifest_at })
             }),
-            None => load().and_then(|loaded| store.keep_manifest(&loaded).map(|()| loaded))?,
+            None => load().inspect(|it| _ = store.keep_manifest(it))?,
         };
         Ok(Some((manifest, by.location)))
     }

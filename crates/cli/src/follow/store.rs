@@ -11,10 +11,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, Weak};
 
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers, children};
-use patchswarm_runtime::{Error, read_statements, statement_location};
+use patchswarm_runtime::{Error, ensure_room, read_statements, statement_location};
 use patchswarm_trust::{Digest, Manifest, Object, PatchId, PeerId, Statement};
 use patchswarm_update::Release;
 
@@ -31,11 +31,16 @@ const WHOLE: &str = "whole";
 /// Only read: an empty file by which earlier programs marked a release.
 const WITHDRAWN: &str = "withdrawn";
 
+/// No release takes the last of the disk, which channels, manifests and statements need.
+const SPARE_BYTES: u64 = 256 << 10;
+
 pub(super) struct Store {
     root: PathBuf,
     pub(super) channels: KeptChannels,
     /// Manifests that could not be written. Only they can say what may be deleted to make room.
     unwritten: Mutex<BTreeMap<PatchId, Manifest>>,
+    /// The releases that are being served, or fetched for that.
+    claims: Mutex<Vec<Weak<Manifest>>>,
     _lock: Lock,
 }
 
@@ -54,7 +59,13 @@ impl Store {
         files::sync_folder(root).to("sync", root)?;
         files::create_folder(root.join(Release::OBJECTS))?;
         let channels = KeptChannels::open(root.join(CHANNELS), followed, pinned)?;
-        Ok(Self { root: root.into(), channels, unwritten: Mutex::default(), _lock: lock })
+        Ok(Self {
+            root: root.into(),
+            channels,
+            unwritten: Mutex::default(),
+            claims: Mutex::default(),
+            _lock: lock,
+        })
     }
 
     /// Under the statements that came with it. What cannot be read is fetched again.
@@ -108,6 +119,40 @@ impl Store {
         found.is_ok_and(|it| it.len() == u64::from(object.len))
     }
 
+    /// Fails unless what this release lacks fits beside what the others do. A part of it would serve nobody,
+    /// and keep a hotfix out. The claim lasts as long as the result.
+    pub(super) fn claim_room(&self, manifest: &Manifest) -> Result<Arc<Manifest>, Error> {
+        let (own, mut lacking) = (Arc::new(manifest.clone()), self.lacking(manifest));
+        let mut claims = lock(&self.claims);
+        claims.retain(|it| it.strong_count() > 0);
+        if !lacking.is_empty() {
+            lacking
+                .extend(claims.iter().filter_map(Weak::upgrade).flat_map(|it| self.lacking(&it)));
+            ensure_room(
+                lacking.values().sum::<u64>() + SPARE_BYTES,
+                &self.root.join(Release::OBJECTS).join(MARK),
+            )?;
+            claims.push(Arc::downgrade(&own));
+        }
+        Ok(own)
+    }
+
+    /// The files that it has yet to get, with the bytes that each will add.
+    fn lacking(&self, manifest: &Manifest) -> BTreeMap<PathBuf, u64> {
+        let patch = self.patch(manifest);
+        let files = match manifest.layout().has_objects() {
+            true => {
+                Vec::from_iter(manifest.objects().map(|it| (patch.join(it.path()), it.len.into())))
+            }
+            false => vec![(patch, manifest.layout().size())],
+        };
+        let rest = |(path, len): (PathBuf, u64)| {
+            let rest = len.saturating_sub(path.metadata().map_or(0, |it| it.len()));
+            (rest > 0).then_some((path, rest))
+        };
+        files.into_iter().filter_map(rest).collect()
+    }
+
     /// The mark only saves hashing before a start.
     pub(super) fn mark(&self, patch: PatchId, is_whole: bool) {
         let path = self.release(patch).join(WHOLE);
@@ -122,9 +167,17 @@ impl Store {
         Ok(manifests.flat_map(|it| Vec::from_iter(it.objects().map(|it| it.hash))).collect())
     }
 
-    /// Deletes all that these releases do not use. Returns false, and deletes nothing, while one of their
-    /// manifests has yet to come: it may be a hotfix of a release that is going.
-    pub(super) fn keep_only(&self, wanted: &BTreeSet<PatchId>) -> Result<bool, Error> {
+    /// Deletes all that the `wanted` releases do not use, or of the other releases `only` some. Returns false,
+    /// and deletes nothing, while a wanted manifest has yet to come: it may be a hotfix of a release that is going.
+    pub(super) fn keep_only(
+        &self,
+        wanted: &BTreeSet<PatchId>,
+        only: Option<&BTreeSet<PatchId>>,
+    ) -> Result<bool, Error> {
+        let is_spared = |patch: &PatchId| {
+            only.is_some_and(|it| !it.contains(patch)) && self.manifest(*patch).is_some()
+        };
+        let wanted = &(wanted | &self.releases()?.into_iter().filter(is_spared).collect());
         let (objects, mut used) = (self.root.join(Release::OBJECTS), BTreeSet::new());
         let mut unwritten = lock(&self.unwritten);
         unwritten.retain(|patch, _| wanted.contains(patch));

@@ -16,6 +16,9 @@ const SEEDERS_ASK_EVERY: Duration = Duration::from_secs(10);
 const MANIFESTS_ROUND: u32 = 12;
 const MANIFESTS_RETRY: Duration = Duration::from_secs(5);
 
+const DISPUTE: &str = "another place that is followed has this same channel with another live \
+    release; upload the latest to both or, if they are meant as two, delete one and promote on it anew";
+
 impl Follower<'_> {
     /// Keeps reading the channel at this place on the command line.
     pub(super) fn watch(&self, place: usize, location: &Path) {
@@ -60,10 +63,11 @@ impl Follower<'_> {
     /// Returns any trouble with the channel.
     fn go_by(&self, place: usize, loaded: LoadedChannel) -> Option<String> {
         let (kept, live) = (self.store.channels.keep(&loaded), loaded.channel.live().patch);
-        self.hold(place, loaded);
+        self.hold(place, loaded.clone());
+        let dispute = loaded.channel.is_disputed(&self.archive.channels()).then(|| DISPUTE.into());
         lock(&self.read).insert(place);
         let unloadable = lock(&self.unloadable).get(&place).filter(|it| it.0 == live).cloned();
-        kept.err().map(|it| it.to_string()).or(unloadable.map(|it| it.1))
+        kept.err().map(|it| it.to_string()).or(unloadable.map(|it| it.1)).or(dispute)
     }
 
     /// Loads it as a player does. One that cannot has no origin's address, and so reports no failure.

@@ -163,6 +163,8 @@ fn a_rollback_reaches_a_game_that_came_by_a_manifest() {
     assert_gives(&launch, "r2/public/release.manifest", "v2");
     promote(&launch, 2, "");
     promote(&launch, 1, "");
+    let mut origin = crate::following::origin(&launch, LIVE, "");
+    origin.expect("started");
     assert_gives(&launch, LIVE, "v1");
 }
 

@@ -313,6 +313,7 @@ impl Run {
         let status = fs::read_to_string(own.join("status")).unwrap();
         let memory = status.split_once("RssAnon:").unwrap().1.split_whitespace().next().unwrap();
         // Each of the others, and the player that has just left.
+        site.wait_until(|it| it.metric("port_links").is_some_and(|it| it <= NAMES.len() as f64));
         let links = (site.metric("links").unwrap() as usize).max(NAMES.len());
         [
             links,

@@ -216,7 +216,10 @@ fn a_beta_that_was_made_for_other_keys_is_only_a_warning() {
 #[test]
 fn a_slow_repair_of_an_earlier_release_fails_no_health_check() {
     let launch = studio("--open");
-    [1, 2].into_iter().for_each(|number| drop(promote(&launch, number, "")));
+    // The live release shares no object with the earlier, so it cannot be the one to mend that.
+    launch.write("v3/pak", &launch.bytes[1..9000]);
+    crate::updates::release(&launch, "v3", "--open --keys r1 --out r4 --force");
+    [1, 4].into_iter().for_each(|number| drop(promote(&launch, number, "")));
     let url = format!("{}/{LIVE}", crate::uploads::site(&launch));
     expect(&mut origin(&launch, &url, ""), "started", &launch, 1);
     let manifest =
@@ -230,8 +233,12 @@ fn a_slow_repair_of_an_earlier_release_fails_no_health_check() {
     let mut server = origin(&launch, &url, "--down-mbit 0.2");
     let site = Site::of(&mut server);
     expect(&mut server, "damaged", &launch, 1);
-    for _ in 0..(manifest.terms().key_interval * 3).as_secs() + 9 {
-        server.expect("progress");
-    }
-    assert_eq!(site.json("/health")["failures"], json!([]));
+    site.wait_until(|it| it.code("/health") == 200);
+    site.wait_until(|it| {
+        let failures = it.json("/health")["failures"].clone();
+        let is_mended =
+            fs::read(launch.path(&object)).is_ok_and(|it| it.iter().any(|&byte| byte != 7));
+        assert!(is_mended || failures == json!([]), "{failures}");
+        is_mended
+    });
 }

@@ -223,3 +223,37 @@ fn an_origin_that_cannot_copy_the_live_release_does_not_overrule_the_web() {
     launch.succeed(&format!("update {site}/{LIVE} {pin} --install game --ask-for 15s"));
     assert_eq!(launch.read("game/version"), [2]);
 }
+
+/// As an earlier program kept it, or this one before a crash.
+fn leave_only_the_releases_own_state(launch: &Launch, number: u8) {
+    promote(launch, number, "");
+    let first = following(launch, number, "--state state");
+    withdraw(launch, number, "r1/publisher.key");
+    drop(first);
+    fs::remove_dir_all(launch.path("store")).unwrap();
+    fs::remove_dir_all(launch.path("state/withdrawn")).ok();
+}
+
+#[test]
+fn such_a_withdrawal_outlasts_the_store_too() {
+    let launch = studio("--open");
+    leave_only_the_releases_own_state(&launch, 2);
+    promote(&launch, 1, "--earlier 0");
+    let _second = following(&launch, 1, "--state state");
+    update(&launch, 2, "--ask-for 1s").expect_failure(11, "withdrawn");
+}
+
+#[test]
+fn an_origin_that_can_write_nothing_tells_of_the_live_releases_withdrawal() {
+    let launch = studio("--open");
+    leave_only_the_releases_own_state(&launch, 1);
+    let mut command = std::process::Command::new("sh");
+    let line = format!("origin --follow {LIVE} --store store --state state --key r1/origin-0.key");
+    let options = format!("--no-http --json --log-level off --listen 127.0.0.1:{}", launch.port);
+    let script = format!("ulimit -f 0; exec \"$0\" {line} {options}");
+    command.current_dir(launch.path("")).args(["-c", &script, crate::harness::BINARY]);
+    let mut second = Process::spawn(command);
+    second.expect("ended");
+    let mirror = format!("--mirror {}/r1/public/", crate::uploads::site(&launch));
+    update(&launch, 1, &format!("{mirror} --unconfirmed")).expect_failure(11, "withdrawn");
+}

@@ -1,5 +1,5 @@
-//! No game goes back unless the publisher or the launcher has said so. No origin here follows a channel, so
-//! none can tell a player that its copy is stale.
+//! No game goes back unless the publisher or the launcher has said so. Few tests here have an origin that
+//! follows a channel, and no other can tell a player that its copy is stale.
 
 use std::fs;
 
@@ -7,6 +7,7 @@ use crate::channels::{
     LIVE, add_release, assert_gives, mirrored_studio, origin, promote, promotion, studio, update,
     withdraw,
 };
+use crate::following;
 use crate::harness::Launch;
 use crate::updates::assert_holds;
 
@@ -124,28 +125,53 @@ fn a_replaced_manifest_does_not_take_back_a_game_that_has_no_record() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stale channel takes back what a manifest installed")]
-fn a_copy_from_between_two_promotions_leaves_a_game_that_came_by_a_manifest() {
-    let (launch, _) = mirrored_studio();
-    let [_, rollback, _] = [2, 1, 2].map(|it| promote(&launch, it, ""));
-    assert_gives(&launch, "r2/public/release.manifest", "v2");
-    launch.write(LIVE, rollback);
-    update(&launch, LIVE, "").end();
-    let is_left = launch.read("game/version") == [2];
-    assert!(is_left, "known issue: a stale channel takes back what a manifest installed");
+fn a_copy_from_between_two_promotions_leaves_a_game_that_came_another_way() {
+    for (way, options) in [("r2/public/release.manifest", ""), (BETA, "--earlier 0")] {
+        let (launch, _) = mirrored_studio();
+        launch.succeed(&promotion(2, BETA));
+        let [_, rollback, _] = [2, 1, 2].map(|it| promote(&launch, it, options));
+        assert_gives(&launch, way, "v2");
+        launch.write(LIVE, rollback);
+        assert_live_is_refused(&launch, "v2");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a rollback misses a game that came by another channel")]
-fn a_rollback_with_no_withdrawal_reaches_a_game_that_came_by_another_channel() {
+fn a_rollback_that_an_origin_confirms_reaches_a_game_that_came_another_way() {
+    for way in ["r2/public/release.manifest", BETA] {
+        let launch = studio("--open");
+        launch.succeed(&promotion(2, BETA));
+        [1, 2].into_iter().for_each(|it| drop(promote(&launch, it, "")));
+        let mut origin = following::origin(&launch, LIVE, "");
+        following::expect(&mut origin, "started", &launch, 1);
+        assert_gives(&launch, way, "v2");
+        promote(&launch, 1, "");
+        launch.succeed(&format!("status {LIVE} --install game"));
+        assert_gives(&launch, LIVE, "v1");
+    }
+}
+
+#[test]
+fn an_origin_that_knows_of_a_second_promotion_leaves_that_game_up_to_date() {
+    let launch = studio("--open");
+    [2, 1].iter().for_each(|&it| _ = launch.succeed(&promotion(it, "www/live.channel")));
+    launch.copy("www", "cache");
+    launch.succeed(&promotion(2, "www/live.channel"));
+    let _origin = following::origin(&launch, "www/live.channel", "");
+    assert_gives(&launch, "r2/public/release.manifest", "v2");
+    launch.fail("status cache/live.channel --install game", 3, "older");
+    assert_gives(&launch, "cache/live.channel", "v2");
+}
+
+/// See journal/bugs/a-stale-channel-takes-back-what-a-manifest-installed.md.
+#[test]
+#[should_panic(expected = "known issue: a stale hotfix replaces what a manifest installed")]
+fn a_stale_copy_that_names_a_later_hotfix_leaves_a_game_that_came_by_a_manifest() {
     let (launch, _) = mirrored_studio();
-    promote(&launch, 1, "");
-    assert_gives(&launch, LIVE, "v1");
-    launch.succeed(&promotion(2, BETA));
-    promote(&launch, 2, "");
-    install_the_beta(&launch, 2);
-    promote(&launch, 1, "");
+    let [hotfix, _] = [3, 2].map(|it| promote(&launch, it, ""));
+    assert_gives(&launch, "r2/public/release.manifest", "v2");
+    launch.write(LIVE, hotfix);
     update(&launch, LIVE, "").end();
-    let is_back = launch.read("game/version") == [1];
-    assert!(is_back, "known issue: a rollback misses a game that came by another channel");
+    let is_left = launch.read("game/version") == [2];
+    assert!(is_left, "known issue: a stale hotfix replaces what a manifest installed");
 }

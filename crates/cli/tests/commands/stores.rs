@@ -222,7 +222,6 @@ fn a_damaged_copy_of_a_channel_is_written_again_and_still_holds_up_deleting() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a finished beta stops all deleting")]
 fn a_finished_beta_keeps_no_later_release_from_being_deleted() {
     let (launch, both) = (studio("--open"), format!("{LIVE} beta.channel"));
     launch.succeed("promote r1/public/release.manifest --channel beta.channel --publisher-key r1/publisher.key");
@@ -233,6 +232,6 @@ fn a_finished_beta_keeps_no_later_release_from_being_deleted() {
     expect(&mut server, "started", &launch, 2);
     promote(&launch, 3, "--earlier 0");
     expect(&mut server, "started", &launch, 3);
-    (0..2).for_each(|_| let_it_tidy(&mut server));
-    assert!(!has(&launch, 2), "known issue: a finished beta stops all deleting");
+    expect(&mut server, "dropped", &launch, 2);
+    assert!(has(&launch, 1) && !has(&launch, 2));
 }

@@ -15,9 +15,8 @@ fn succeeds(launch: &Launch, line: &str) -> bool {
     Process::spawn(launch.command(line)).end().0 == Some(0)
 }
 
-#[test]
-#[should_panic(expected = "known issue: a manifest passes for a channel with no suffix")]
-fn an_existing_channel_with_no_suffix_cannot_be_swapped_for_an_old_manifest() {
+/// `www/live` names the second release, and `web/live` is the first one's manifest.
+fn swapped_channel() -> Launch {
     let launch = releases(2);
     launch.succeed(&promotion(1));
     // As an earlier program began it.
@@ -28,13 +27,30 @@ fn an_existing_channel_with_no_suffix_cannot_be_swapped_for_an_old_manifest() {
     launch.write("www/live", bare.to_bytes());
     std::fs::remove_file(launch.path(LIVE)).unwrap();
     launch.succeed(&promotion(2).replace(LIVE, "www/live"));
-    let mut origin = following::origin(&launch, "www/live", "");
-    following::expect(&mut origin, "started", &launch, 1);
     launch.copy("www", "web");
     launch.copy("r1/public/release.manifest", "web/live");
+    launch
+}
+
+#[test]
+fn an_existing_channel_with_no_suffix_cannot_be_swapped_for_an_old_manifest() {
+    let launch = swapped_channel();
+    let mut origin = following::origin(&launch, "www/live", "");
+    following::expect(&mut origin, "started", &launch, 1);
+    update(&launch, "web/live", "").expect_failure(3, "in the place of a channel");
+    assert!(!launch.has("game/version"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a manifest passes for a channel with no suffix")]
+fn nor_can_it_if_no_origin_follows_it() {
+    let launch = swapped_channel();
+    let _origin = crate::channels::origin(&launch, "r1/public", "");
     update(&launch, "web/live", "").end();
-    let is_old = launch.has("game/version") && launch.read("game/version") == [1];
-    assert!(!is_old, "known issue: a manifest passes for a channel with no suffix");
+    assert!(
+        !launch.has("game/version"),
+        "known issue: a manifest passes for a channel with no suffix"
+    );
 }
 
 #[test]

@@ -1,8 +1,12 @@
 //! An origin on a new machine says no yes until somebody who would know of a withdrawal has vouched.
 
+use std::fs;
+use std::path::PathBuf;
+
 use crate::harness::{Launch, Process, free_port};
 use crate::only_a_yes::waits;
-use crate::updates::{MANIFEST, released};
+use crate::update_faults::copy;
+use crate::updates::{MANIFEST, release, released};
 
 const AS_PUBLISHER: &str = "pub2/public/release.manifest --publisher-key pub2/publisher.key";
 
@@ -66,8 +70,7 @@ fn an_origin_vouches_for_another_only_if_it_says_yes_itself() {
     launch.succeed(&format!("vouch {AS_PUBLISHER}"));
     drop(second);
     let mut third = on_machine(&launch, "third", 1, port);
-    let id = patchswarm_runtime::files::read_manifest(&launch.path(MANIFEST)).unwrap().id();
-    third.wait_until(|_| launch.has(&format!("third/state/{id}.vouched")));
+    third.wait_until(|_| vouch_note(&launch, "third").exists());
     drop(first);
     update(&launch, "game", "").expect_success();
 }
@@ -82,19 +85,63 @@ fn an_origin_whose_key_lies_in_the_studios_folder_finds_a_withdrawal_there() {
     update(&launch, "game", "").expect_failure(11, "crashes");
 }
 
-/// See journal/bugs/a-lone-origin-with-an-empty-disk-says-yes.md.
 #[test]
-#[should_panic(expected = "known issue: an old disk looks like a restart")]
-fn a_lone_origin_that_is_restored_from_a_backup_says_no_yes() {
+fn no_folder_stands_for_a_vouch_but_the_one_that_release_wrote_for_that_release() {
+    let launch = imaged("");
+    for key in ["admission.key", "origin-0.key"] {
+        launch.copy(&format!("pub2/{key}"), &format!("accounts/{key}"));
+    }
+    release(&launch, "v1", "--open --keys pub2 --out other --force");
+    for (machine, key) in [("accounts", "accounts/origin-0.key"), ("new", "other/origin-0.key")] {
+        let _origin = start(&launch, machine, key, launch.port);
+        assert_eq!(waits(update(&launch, "game", "--ask-for 1s")), "origin_unsure");
+    }
+}
+
+/// Returns the exit code of an update, once the origin runs from what `back_up` made before a withdrawal.
+fn after_a_restore(back_up: impl Fn(&Launch)) -> Option<i32> {
     let launch = imaged("");
     let origin = on_machine(&launch, "first", 0, launch.port);
     launch.succeed(&format!("vouch {AS_PUBLISHER}"));
     drop(origin);
-    crate::update_faults::copy(&launch, "first", "backup");
+    back_up(&launch);
     let origin = on_machine(&launch, "first", 0, launch.port);
     launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
     drop(origin);
     let _origin = on_machine(&launch, "backup", 0, launch.port);
-    let (code, _) = update(&launch, "game", "--ask-for 1s").end();
+    update(&launch, "game", "--ask-for 1s").end().0
+}
+
+fn vouch_note(launch: &Launch, machine: &str) -> PathBuf {
+    let id = patchswarm_runtime::files::read_manifest(&launch.path(MANIFEST)).unwrap().id();
+    launch.path(&format!("{machine}/state/{id}.vouched"))
+}
+
+#[test]
+fn a_lone_origin_that_is_restored_from_a_backup_says_no_yes() {
+    assert_eq!(after_a_restore(|it| copy(it, "first", "backup")), Some(13));
+}
+
+#[test]
+fn an_earlier_programs_note_of_a_vouch_counts() {
+    let launch = imaged("");
+    drop(on_machine(&launch, "first", 0, launch.port));
+    fs::write(vouch_note(&launch, "first"), []).unwrap();
+    for game in ["one", "two"] {
+        let _origin = on_machine(&launch, "first", 0, launch.port);
+        update(&launch, game, "").expect_success();
+    }
+}
+
+/// See journal/bugs/a-lone-origin-with-an-empty-disk-says-yes.md.
+#[test]
+#[should_panic(expected = "known issue: an old disk looks like a restart")]
+fn a_lone_origin_that_is_restored_from_a_snapshot_says_no_yes() {
+    let code = after_a_restore(|launch| {
+        copy(launch, "first", "backup");
+        // In a snapshot of a disk, it is the very same file.
+        let [own, copied] = ["first", "backup"].map(|it| vouch_note(launch, it));
+        fs::remove_file(&copied).and_then(|()| fs::hard_link(own, &copied)).unwrap();
+    });
     assert_ne!(code, Some(0), "known issue: an old disk looks like a restart");
 }

@@ -132,7 +132,7 @@ impl Node {
             Message::Proof(proof) | Message::UrgentProof(proof) => self.on_proof(link, *proof),
 
             Message::Statement(_) | Message::Receipt | Message::Vouch => {}
-            Message::Channel(_) | Message::NotServed | Message::CollectProofs(_) => {}
+            Message::Channel(..) | Message::NotServed | Message::CollectProofs(_) => {}
             Message::Survey(survey) => self.on_survey(link, survey),
             Message::Answer(answer) => self.surveys.answered(cx, link, *answer),
             Message::Failed(failure) => self.surveys.failed(cx, neighbour.role, &failure),

@@ -17,6 +17,7 @@ impl Node {
         let is_heard = |&link: &LinkId| self.mesh.silence(&self.cx, link) < self.cx.interval * 2;
         let place = |link| self.cx.manifest.origin_index(&self.mesh.peer_of(link)?);
         self.surveys.asking.then(|| Surroundings {
+            is_unreached: false,
             origins: self.routes.origins().into_iter().filter(is_heard).filter_map(place).collect(),
             failures: self.surveys.failures.counts(),
             withholds_yes: self.statements.word().speaks_for == 0,

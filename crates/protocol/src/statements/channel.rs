@@ -18,6 +18,8 @@ const OUTGROWN_MAX: usize = 32;
 /// its server follows.
 pub(super) struct Channels {
     newest: Vec<(GrantMark, Channel)>,
+    /// At an origin, what its server has for each place that it follows.
+    followed: Vec<Channel>,
     /// Grants that are known to be earlier than those.
     outgrown: VecDeque<GrantMark>,
     /// See [`Heard::Replaced`](super::Heard::Replaced).
@@ -27,12 +29,19 @@ pub(super) struct Channels {
 impl Channels {
     pub(super) fn of(manifest: &Manifest) -> Self {
         let newest = Vec::from_iter(manifest.channel().map(|it| (GrantMark::of(it), it.clone())));
-        Self { newest, outgrown: VecDeque::new(), is_replaced: false }
+        Self { newest, followed: Vec::new(), outgrown: VecDeque::new(), is_replaced: false }
+    }
+
+    /// Those that an origin tells of. Its server is the first to see that our manifest's has been begun anew.
+    fn told(&self) -> impl Iterator<Item = &(GrantMark, Channel)> {
+        let is_followed = |held: &Channel| self.followed.iter().any(|it| it.is_same_as(held));
+        let has_ended = |(_, ours): &(_, Channel)| !self.followed.is_empty() && !is_followed(ours);
+        self.newest.iter().skip(self.newest.first().is_some_and(has_ended).into())
     }
 
     /// For an origin's links.
     pub(super) fn messages(&self) -> impl Iterator<Item = Message> {
-        self.newest.iter().filter_map(|(_, channel)| Message::channel(channel))
+        self.told().map(|(_, channel)| Message::channel(channel, &self.followed))
     }
 
     /// The channel in such a message, if it is one of ours.
@@ -40,10 +49,14 @@ impl Channels {
         self.newest.iter().find_map(|(_, held)| held.decrypt(message))
     }
 
-    /// The grant that this word gives for our manifest's channel.
-    pub(super) fn ours_in(&self, word: &Word) -> Option<GrantMark> {
-        let (ours, _) = self.newest.first()?;
-        word.grants.iter().find(|it| it.channel == ours.channel).copied()
+    /// The mark of our manifest's channel.
+    pub(super) fn ours(&self) -> Option<&GrantMark> {
+        self.newest.first().map(|(mark, _)| mark)
+    }
+
+    /// Whether this is any grant of that channel.
+    pub(super) fn is_ours(&self, mark: &GrantMark) -> bool {
+        self.ours().is_some_and(|it| it.channel == mark.channel)
     }
 
     /// Whether this grant may be later than ours.
@@ -118,6 +131,17 @@ impl Shared {
         is_begun_anew || self.channels.take(channel)
     }
 
+    /// Takes all that our server follows, and forgets any others but our manifest's. Says whether there
+    /// is a later grant among them.
+    pub(super) fn follow_servers_channels(&mut self, followed: Vec<Channel>) -> bool {
+        let ours = self.manifest.channel();
+        let is_kept = |held: &Channel| followed.iter().chain(ours).any(|it| it.is_same_as(held));
+        self.channels.newest.retain(|(_, held)| is_kept(held));
+        let later = followed.iter().filter(|it| self.follow_servers_channel(it)).count();
+        self.channels.followed = followed;
+        later > 0
+    }
+
     /// The same for one that our server follows, or an origin has sent. Only those of our own product
     /// concern our players.
     pub(super) fn follow_servers_channel(&mut self, channel: &Channel) -> bool {
@@ -153,7 +177,7 @@ impl Shared {
         Word {
             speaks_for: if is_sure { speaks_for } else { 0 },
             is_replaced: self.channels.is_replaced || !is_live,
-            grants: newest.iter().take(GRANTS_MAX).map(|&(mark, _)| mark).collect(),
+            grants: self.channels.told().take(GRANTS_MAX).map(|&(mark, _)| mark).collect(),
         }
     }
 }

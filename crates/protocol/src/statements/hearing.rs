@@ -194,7 +194,12 @@ impl Statements {
         }
         if has_ended {
             let manifest = self.cx.manifest.clone();
-            self.cx.order(Order::Exchanged(Exchange { manifest, ..exchange.clone() }));
+            let may_be_stale = self.says.may_be_behind(&self.cx, hearing.since);
+            self.cx.order(Order::Exchanged(Exchange {
+                manifest,
+                may_be_stale,
+                ..exchange.clone()
+            }));
         }
         has_ended
     }
@@ -248,7 +253,7 @@ impl Statements {
         };
         let awaited = cx.other_origins().filter(is_awaited);
         let wanted = Vec::from_iter(awaited.map(|it| (Target::Named(it.clone()), DIAL_TIME)));
-        (says.yes >= Some(hearing.since) && says.ahead(cx, hearing.since).is_empty())
+        (says.yes >= Some(hearing.since) && !says.is_behind(cx, hearing.since))
             || cx.now - hearing.began_at >= DIAL_TIME
             || hearing.calls.step(cx, &wanted, dial_gap(cx), is_linked)
     }

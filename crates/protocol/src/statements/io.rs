@@ -106,6 +106,8 @@ pub enum Why {
 pub struct Exchange {
     /// With the best statement that anyone held, and the newest state of its channel that an origin did.
     pub manifest: Manifest,
+    /// An origin follows what may be a still later state of that channel, and could not give it.
+    pub may_be_stale: bool,
     /// The best withdrawal or list of servers that anyone showed which ours has replaced.
     pub replaced: Option<Statement>,
     /// Those who showed what they hold.
@@ -119,7 +121,7 @@ pub struct Exchange {
 impl Exchange {
     pub(super) fn new(manifest: Manifest) -> Self {
         let (answered, informed, other_version) = Default::default();
-        Self { manifest, replaced: None, answered, informed, other_version }
+        Self { manifest, may_be_stale: false, replaced: None, answered, informed, other_version }
     }
 
     /// Whether the peer has shown its statement, and confirmed any that we `brought`.

@@ -104,9 +104,12 @@ impl Statements {
                 }
             }
             // Not yet the origin's say: our own channel may be the next one.
-            Message::Channel(file) => {
-                let channel =
-                    self.links.origins.contains(&id).then(|| self.cx.channels.decrypt(file));
+            Message::Channel(mark, file) => {
+                let is_origins = self.links.origins.contains(&id);
+                if is_origins && self.cx.peer.is_none() {
+                    self.says.was_told(**mark);
+                }
+                let channel = is_origins.then(|| self.cx.channels.decrypt(file));
                 if channel.flatten().is_some_and(|it| self.cx.follow_servers_channel(&it)) {
                     self.links.tell_origins_of_channels(&mut self.cx);
                 }

@@ -277,7 +277,7 @@ impl Statements {
                 }
             }
             Heard::Channels(channels) => {
-                if channels.iter().filter(|it| self.cx.follow_servers_channel(it)).count() > 0 {
+                if self.cx.follow_servers_channels(channels) {
                     self.links.tell_origins_of_channels(&mut self.cx);
                 }
             }

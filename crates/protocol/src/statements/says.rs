@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use patchswarm_trust::{GrantMark, PeerId, Stamp};
+use patchswarm_trust::{GRANTS_MAX, GrantMark, PeerId, Stamp};
 
 use super::Shared;
 use super::answers::read_stamp;
@@ -21,8 +21,10 @@ pub(super) struct Says {
     pub(super) not_served: Option<Time>,
     /// The last stamp that called the release [replaced](patchswarm_trust::Word::is_replaced).
     pub(super) replaced: Option<Time>,
-    /// The grant of our channel in the last stamp of each origin, by its index.
-    grants: BTreeMap<u8, (Time, GrantMark)>,
+    /// The marks in the last stamp of each origin, by its index.
+    grants: BTreeMap<u8, (Time, Vec<GrantMark>)>,
+    /// Those on a caller's links, which last for one question. Not every link brings a stamp.
+    told: Vec<GrantMark>,
     /// The Unix time in the last stamp, and when that came.
     clock: Option<(u64, Time)>,
     /// The first and the last failure of our dials to each, since it last answered.
@@ -41,10 +43,8 @@ impl Says {
         let latest = if is_yes { &mut self.yes } else { &mut self.unsure };
         *latest = Some(drawn_at).max(*latest);
         self.replaced = self.replaced.max(stamp.word.is_replaced.then_some(drawn_at));
-        if let Some(mark) = cx.channels.ours_in(&stamp.word)
-            && self.grants.get(&stamp.chain.origin).is_none_or(|&(at, _)| at <= drawn_at)
-        {
-            self.grants.insert(stamp.chain.origin, (drawn_at, mark));
+        if self.grants.get(&stamp.chain.origin).is_none_or(|&(at, _)| at <= drawn_at) {
+            self.grants.insert(stamp.chain.origin, (drawn_at, stamp.word.grants.clone()));
         }
         for (index, origin) in cx.manifest.terms().origins.iter().enumerate() {
             if origins >> index & 1 == 1 {
@@ -61,24 +61,58 @@ impl Says {
         }
     }
 
-    /// The indexes of the origins whose stamps since then may rest on a later grant of our channel.
-    pub(super) fn ahead(&self, cx: &Shared, since: Time) -> Vec<u8> {
-        let is_ahead = |(at, mark): &(Time, _)| *at >= since && cx.channels.is_unknown(mark);
-        self.grants.iter().filter(|(_, it)| is_ahead(it)).map(|(&index, _)| index).collect()
+    pub(super) fn was_told(&mut self, mark: GrantMark) {
+        if self.told.len() < GRANTS_MAX && !self.told.contains(&mark) {
+            self.told.push(mark);
+        }
     }
 
-    /// Whether any stamp since then has told of our channel. Only an origin that follows it does.
-    pub(super) fn have_marked_the_channel(&self, since: Time) -> bool {
-        self.grants.values().any(|&(at, _)| at >= since)
+    /// Those of the channels that the origins have said since then that they follow.
+    pub(super) fn marks(&self, since: Time) -> impl Iterator<Item = &GrantMark> {
+        let stamped = self.grants.values().filter(move |(at, _)| *at >= since);
+        stamped.flat_map(|(_, marks)| marks).chain(&self.told)
     }
 
-    /// One that is [ahead](Self::ahead) has more to say: a link to it brings its channel.
+    /// Whether any origin has told of our channel since then. Only one that follows it does.
+    pub(super) fn have_marked_the_channel(&self, cx: &Shared, since: Time) -> bool {
+        self.marks(since).any(|it| cx.channels.is_ours(it))
+    }
+
+    /// Whether our channel may have gone on, under its id or another.
+    pub(super) fn is_behind(&self, cx: &Shared, since: Time) -> bool {
+        self.is_in_doubt(cx, since) || self.grants.keys().any(|it| self.is_ahead(cx, it, since))
+    }
+
+    /// The same, or an origin has told of an unknown grant on a link, and not sent it.
+    pub(super) fn may_be_behind(&self, cx: &Shared, since: Time) -> bool {
+        let is_later = |it: &GrantMark| {
+            cx.channels.is_ours(it)
+                && cx.channels.is_unknown(it)
+                && cx.channels.ours().is_some_and(|ours| it.serial > ours.serial)
+        };
+        self.is_behind(cx, since) || self.told.iter().any(is_later)
+    }
+
+    fn is_in_doubt(&self, cx: &Shared, since: Time) -> bool {
+        cx.channels.ours().is_some_and(|it| it.may_be_stale(self.marks(since)))
+    }
+
+    /// Whether that origin's stamp since then may rest on a later grant of our channel.
+    fn is_ahead(&self, cx: &Shared, origin: &u8, since: Time) -> bool {
+        let is_unknown = |it| cx.channels.is_ours(it) && cx.channels.is_unknown(it);
+        self.grants.get(origin).is_some_and(|(at, all)| *at >= since && all.iter().any(is_unknown))
+    }
+
+    /// One that is ahead has more to say: a link to it brings its channel. And while ours is in doubt, no
+    /// origin speaks for another, which may be the one that follows it.
     pub(super) fn has_spoken(&self, cx: &Shared, origin: &PeerId, since: Time) -> bool {
+        let has_more = |it: u8| {
+            self.is_ahead(cx, &it, since)
+                || self.is_in_doubt(cx, since)
+                    && self.grants.get(&it).is_none_or(|(at, _)| *at < since)
+        };
         self.by_origin.get(origin) >= Some(&since)
-            && cx
-                .manifest
-                .origin_index(origin)
-                .is_none_or(|it| !self.ahead(cx, since).contains(&it))
+            && !cx.manifest.origin_index(origin).is_some_and(has_more)
     }
 
     pub(super) fn note(&mut self, origin: PeerId, at: Time) {

@@ -70,9 +70,12 @@ pub fn alpn(manifest: &Manifest) -> Vec<u8> {
 pub struct Malformed;
 
 impl Message {
-    /// A [`Message::Channel`], unless this channel is too long for a frame. Players then wait for the web's copy.
-    pub fn channel(channel: &Channel) -> Option<Self> {
-        Some(Self::Channel(channel.encrypted())).filter(|it| it.encoded_len() <= CONTROL_FRAME_MAX)
+    /// A [`Message::Channel`] from a server that follows these. It has only the mark if the channel is
+    /// [disputed](Channel::is_disputed), or too long for a frame. Players then wait for the web's copy.
+    pub fn channel(channel: &Channel, followed: &[Channel]) -> Self {
+        let with = |file| Self::Channel(patchswarm_trust::GrantMark::of(channel).into(), file);
+        let whole = (!channel.is_disputed(followed)).then(|| with(channel.encrypted()));
+        whole.filter(|it| it.encoded_len() <= CONTROL_FRAME_MAX).unwrap_or_else(|| with(Vec::new()))
     }
 
     /// The lane that this travels on.

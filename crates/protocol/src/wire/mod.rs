@@ -170,8 +170,8 @@ pub enum Message {
     HurryProofs(Vec<PeerId>),
     /// To an origin, in place of a hello: the sender has given up. That origin tells the others.
     Failed(Box<Failure>),
-    /// From an origin: the file of a channel that it follows. It counts even before a hello.
-    Channel(Vec<u8>),
+    /// From an origin: the mark and the file of a channel that it follows. It counts even before a hello.
+    Channel(Box<patchswarm_trust::GrantMark>, Vec<u8>),
     /// From an origin, in place of a hello: it does not serve this patch, or not yet.
     NotServed,
     /// To an origin, from another or from the publisher: the release is not withdrawn.

@@ -16,8 +16,12 @@ impl Rig {
     /// For two rounds the origin says yes under `its` channel, while the web gives the one that is `held`.
     fn hear_yes_under(&mut self, its: &Channel, held: &Channel) {
         let word = Word { speaks_for: BOTH, is_replaced: false, grants: vec![GrantMark::of(its)] };
+        self.hear_word(&word, held);
+    }
+
+    fn hear_word(&mut self, word: &Word, held: &Channel) {
         for _ in 0..A_ROUND.as_millis() / 100 * 2 {
-            self.stamps_with(ORIGIN, &word).into_iter().for_each(|it| self.say(ORIGIN, it));
+            self.stamps_with(ORIGIN, word).into_iter().for_each(|it| self.say(ORIGIN, it));
             self.drive(Duration::from_millis(100), serving(file(held.to_bytes())));
         }
     }
@@ -37,7 +41,7 @@ fn a_stamp_under_an_unknown_grant_is_no_yes_until_that_grant_has_come() {
             rig.question(act);
             rig.hear_yes_under(&its, &held);
             assert_eq!((rig.cleared(), rig.why()), (None, Some(Why::StaleChannel)));
-            rig.say(ORIGIN, Message::channel(&its).unwrap());
+            rig.say(ORIGIN, Message::channel(&its, &[]));
             rig.hear_yes_under(&its, &held);
             assert_eq!(rig.is_superseded(), is_later);
             assert_eq!(rig.cleared(), (!is_later).then_some(true));
@@ -65,7 +69,7 @@ fn only_an_origin_may_bring_a_channel_or_say_no() {
     let (mut rig, held) = following(Role::Player, HOUR_MS);
     rig.question(Act::Commit);
     rig.link(HONEST);
-    rig.say(HONEST, Message::channel(&channel(6, &[OTHER], u64::MAX)).unwrap());
+    rig.say(HONEST, Message::channel(&channel(6, &[OTHER], u64::MAX), &[]));
     rig.say(HONEST, Message::NotServed);
     rig.drive(A_ROUND, serving(file(held.to_bytes())));
     assert_eq!(rig.cleared(), Some(true));
@@ -106,7 +110,7 @@ fn an_origin_tells_of_each_channel_of_the_game_that_its_server_follows() {
     let word = rig.word().unwrap();
     assert!(word.is_replaced && word.grants == [&later, &beta].map(GrantMark::of));
     let told = rig.take(ORIGIN, |it| match it {
-        Message::Channel(file) => held.decrypt(file).or_else(|| beta.decrypt(file)),
+        Message::Channel(_, file) => held.decrypt(file).or_else(|| beta.decrypt(file)),
         _ => None,
     });
     assert_eq!(told, [held, later, beta]);
@@ -115,7 +119,7 @@ fn an_origin_tells_of_each_channel_of_the_game_that_its_server_follows() {
 #[test]
 fn only_one_who_has_held_a_channel_can_read_its_message() {
     let (held, later) = (channel(5, &[OTHER], HOUR_MS), channel(6, &[OTHER], HOUR_MS));
-    let Some(Message::Channel(sent)) = Message::channel(&later) else { panic!("no message") };
+    let Message::Channel(_, sent) = Message::channel(&later, &[]) else { panic!("no message") };
     let place = later.live().place.as_bytes();
     assert!(sent.windows(place.len()).all(|it| it != place));
     let grant = ChannelGrant { id: Some([8; 32]), ..held.grant().clone() };
@@ -129,18 +133,32 @@ fn with_id(channel: &Channel, id: Option<[u8; 32]>) -> Channel {
 }
 
 #[test]
-#[should_panic(expected = "known issue: they pass for two channels")]
-fn two_grants_of_format_1_are_states_of_one_channel() {
-    let [stale, later] = [5, 6].map(|serial| with_id(&channel(serial, &[OTHER], HOUR_MS), None));
-    assert!(later.is_same_as(&stale), "known issue: they pass for two channels");
+fn a_later_namesake_holds_a_player_up_only_if_it_names_another_release_and_stands_alone() {
+    for (serial, is_same_release, follows_ours, is_cleared) in [
+        (6, false, false, false),
+        (4, false, false, true),
+        (6, true, false, true),
+        (6, false, true, true),
+    ] {
+        let (mut rig, held) = following(Role::Player, HOUR_MS);
+        let live = if is_same_release { held.live().patch } else { OTHER };
+        let namesake =
+            GrantMark { channel: [9; 8], ..GrantMark::of(&channel(serial, &[live], HOUR_MS)) };
+        let grants = [namesake].into_iter().chain(follows_ours.then(|| GrantMark::of(&held)));
+        let word = Word { speaks_for: BOTH, is_replaced: false, grants: grants.collect() };
+        rig.link(ORIGIN);
+        rig.question(Act::Commit);
+        rig.hear_word(&word, &held);
+        assert_eq!(rig.cleared(), is_cleared.then_some(true));
+        assert_eq!(rig.why(), (!is_cleared).then_some(Why::StaleChannel));
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: it keeps every id")]
 fn an_origin_forgets_a_channel_that_has_been_begun_anew() {
     let (mut rig, held) = following(Role::Origin, HOUR_MS);
     for id in 100..110 {
         rig.hear(Heard::Channels(vec![held.clone(), with_id(&held, Some([id; 32]))]));
     }
-    assert_eq!(rig.word().unwrap().grants.len(), 2, "known issue: it keeps every id");
+    assert_eq!(rig.word().unwrap().grants.len(), 2);
 }

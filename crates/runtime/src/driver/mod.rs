@@ -18,6 +18,7 @@ mod memos;
 mod mirror_probes;
 mod mirrors;
 mod outputs;
+mod own_address;
 mod proof_reads;
 mod proofs;
 mod saving;
@@ -87,6 +88,7 @@ pub(crate) struct Driver {
     host: Option<crate::Host>,
     stage: Stage,
     stalls: Stalls,
+    own_address: own_address::OwnAddress,
     speedometer: Speedometer,
     totals: Totals,
     /// A resumed download has yet to find all that it had.
@@ -158,6 +160,7 @@ impl Driver {
             role,
             budget,
             stage: Stage::default(),
+            own_address: Default::default(),
             stalls: Stalls::new(at.now.monotonic),
             speedometer: Speedometer::default(),
             totals: Totals::default(),
@@ -237,6 +240,7 @@ impl Driver {
             }
         }
         self.links.gather(&mut self.inputs);
+        self.inputs.iter().for_each(|it| self.own_address.note(it));
         self.inputs.extend(self.keeper.statements.take_news().map(Input::Statements));
         for _ in 0..BATCH_MAX {
             let Some(outcome) = self.workers.try_finished() else { break };
@@ -386,14 +390,18 @@ impl Driver {
         self.news.push(if self.is_recounting && !self.saving.awaits_clearance {
             Report::Checking { done_bytes: size.saturating_sub(unread), total_bytes: size }
         } else {
-            Report::Progress(Status { stalled: self.stalls.current(), ..status })
+            let port_links = self.links.network().port_links();
+            Report::Progress(Status { stalled: self.stalls.current(), port_links, ..status })
         });
         if let Some(census) = self.machine.node().census()
             && std::mem::replace(&mut self.census_at_ms, census.at_ms) != census.at_ms
         {
             self.news.push(Report::Census(census.clone()));
         }
-        let surroundings = self.machine.node().surroundings();
+        let surroundings = self.machine.node().surroundings().map(|it| Surroundings {
+            is_unreached: self.own_address.tick(self.links.manifest(), self.links.network(), now),
+            ..it
+        });
         if surroundings != self.surroundings {
             self.surroundings = surroundings.clone();
             self.news.extend(surroundings.map(Report::Surroundings));

@@ -134,7 +134,7 @@ impl Stalls {
 }
 
 /// The least of what is wrong at each of the origin's addresses.
-async fn examine(origin: Origin, network: Network) -> (Option<Stall>, String) {
+pub(super) async fn examine(origin: Origin, network: Network) -> (Option<Stall>, String) {
     let found = timeout(LOOK_UP_MAX, addresses_of(&origin, &network)).await;
     let mut probes = JoinSet::new();
     for address in found.into_iter().flatten().take(ADDRESSES_PROBED) {

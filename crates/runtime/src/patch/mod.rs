@@ -39,6 +39,7 @@ pub(crate) use scan::GiveUp;
 pub use selected::Selected;
 pub(crate) use source::Source;
 pub(crate) use storage::Storage;
+pub use storage::ensure_room;
 use write_back::WriteBack;
 
 /// The file or folder, and the store that works on it.

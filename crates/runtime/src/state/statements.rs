@@ -1,10 +1,13 @@
 //! The publisher's statements, as a state folder keeps them.
 
+use std::fs::{File, Metadata};
+use std::io::Write;
 use std::path::Path;
 
 use patchswarm_trust::{Manifest, PatchId, Statement};
 
 use super::State;
+use super::ownership::Fingerprint;
 use crate::files::{self, FileContext, Place, Readers};
 use crate::{Error, platform};
 
@@ -43,18 +46,38 @@ impl State {
         keep_statements_in(&self.folder, manifest.id(), &file)
     }
 
-    /// Whether this folder is known to have been here since somebody vouched for the patch.
+    /// Whether this folder is known to have been here since somebody vouched for the patch. The note tells
+    /// of its own birth, so a copy of it does not count: that may be from before a withdrawal.
     pub(crate) fn is_vouched(&self) -> bool {
-        self.vouch_note().is_file()
+        let note = self.vouch_note();
+        match files::read_own(&note) {
+            // An earlier program wrote it, or a crash came between the two writes.
+            Ok(Some(told)) if told.is_empty() => {
+                self.keep_vouch().ok();
+                true
+            }
+            Ok(Some(told)) => note.metadata().is_ok_and(|it| birth(&it) == told),
+            _ => false,
+        }
     }
 
     pub(crate) fn keep_vouch(&self) -> Result<(), Error> {
-        files::write_durably(self.vouch_note(), &[], Readers::Anyone)
+        let note = self.vouch_note();
+        files::write_durably(&note, &[], Readers::Anyone)?;
+        let fill = || {
+            let mut file = File::options().write(true).open(&*note)?;
+            file.write_all(&birth(&file.metadata()?)).and_then(|()| file.sync_all())
+        };
+        fill().to("write", &note)
     }
 
     fn vouch_note(&self) -> Place {
         self.folder.join(format!("{}.vouched", self.manifest.id()))
     }
+}
+
+fn birth(file: &Metadata) -> Vec<u8> {
+    serde_json::to_vec(&Fingerprint::of_birth(file)).expect("a hash is plain data")
 }
 
 /// Writes the `file` of this patch's statements where [`amended_manifest`] finds it.

@@ -1,16 +1,44 @@
 //! What tells a channel from others of its name, and keeps it from those who have never held it.
+//!
+//! A channel is one file's line of promotions, and its id says so. Two states with one id are ordered by
+//! their serials. Nothing signed says whether a **namesake**, which has only the same product and name, is
+//! another channel or has taken this one's place. So it is never taken for this one, but it can
+//! [put this one in doubt](crate::GrantMark::may_be_stale).
+
+use std::path::Path;
 
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
 use super::{Channel, granted};
 use crate::domain::Derive;
 
+/// The rest of a grant's id is a hash of where its file was written.
+const ID_LEN: usize = 24;
+
 impl Channel {
     /// Drawn for a channel's first grant, and handed on to each later one. A grant of version 1 goes by
     /// its own hash.
-    pub fn id(&self) -> [u8; 32] {
+    pub fn id(&self) -> [u8; ID_LEN] {
         let hash = || Derive::ChannelId.hash(&[granted(self.lineage(), self.grant()).as_bytes()]);
-        self.grant().id.unwrap_or_else(hash)
+        *self.grant().id.unwrap_or_else(hash).first_chunk().expect("it is shorter than a hash")
+    }
+
+    /// The id of a grant that takes the place of the `old` one at this canonical path. A file that was
+    /// written elsewhere may be a copy of a channel that goes on there, so it gets the `drawn` one.
+    pub fn next_id(old: Option<&Self>, path: &Path, drawn: [u8; ID_LEN]) -> [u8; 32] {
+        let here = |id: [u8; ID_LEN]| {
+            let mut whole = Derive::ChannelId.hash(&[&id, path.as_os_str().as_encoded_bytes()]);
+            whole[..ID_LEN].copy_from_slice(&id);
+            whole
+        };
+        let own = old.filter(|it| it.grant().id.is_none_or(|id| id == here(it.id())));
+        here(own.map_or(drawn, Self::id))
+    }
+
+    /// Whether another of the places that a server has `followed` gives this channel with another live
+    /// release. One of them may be behind, or the studio may mean them as two.
+    pub fn is_disputed<'a>(&self, followed: impl IntoIterator<Item = &'a Self>) -> bool {
+        followed.into_iter().any(|it| it.live().patch != self.live().patch && it.is_same_as(self))
     }
 
     /// Whether the two are states of one channel. It says nothing of their keys or their order.

@@ -29,13 +29,21 @@ pub struct Word {
     pub grants: Vec<GrantMark>,
 }
 
-/// Tells one grant of a channel from any other, but not which is later. A renewal leaves it as it is.
+/// Tells one grant of a channel from any other, and shows none of its places. A renewal leaves it as it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GrantMark {
-    /// A hash of the channel's product, name and id.
+    /// A hash of the channel's product.
+    pub product: [u8; 4],
+    /// A hash of its name.
+    pub name: [u8; 4],
+    /// A hash of its product, name and id.
     pub channel: [u8; 8],
     /// A hash of the grant and of its keys.
     pub grant: [u8; 16],
+    /// A hash of the live release's id.
+    pub live: [u8; 4],
+    /// The grant's serial.
+    pub serial: u64,
 }
 
 impl GrantMark {
@@ -43,9 +51,28 @@ impl GrantMark {
     pub fn of(channel: &Channel) -> Self {
         let grant = channel.grant();
         Self {
+            product: short_hash(&grant.product),
+            name: short_hash(&grant.name),
             channel: short_hash(&(&grant.product, &grant.name, channel.id())),
             grant: short_hash(&(channel.lineage(), grant)),
+            live: short_hash(&channel.live().patch),
+            serial: grant.serial,
         }
+    }
+
+    /// Whether it is of a channel with this name.
+    pub fn is_named(&self, name: &str) -> bool {
+        self.name == short_hash(&name)
+    }
+
+    /// Whether this grant may be a stale copy of a channel that has had another id since. None of those
+    /// that are `known` has its id, and a namesake has been promoted to another release after it.
+    pub fn may_be_stale<'a>(&self, known: impl IntoIterator<Item = &'a Self>) -> bool {
+        let named = Vec::from_iter(
+            known.into_iter().filter(|it| (it.product, it.name) == (self.product, self.name)),
+        );
+        named.iter().all(|it| it.channel != self.channel)
+            && named.iter().any(|it| it.serial > self.serial && it.live != self.live)
     }
 }
 
@@ -126,7 +153,17 @@ mod tests {
     #[test]
     fn a_word_is_read_back_whole_unless_it_has_too_many_grants() {
         for count in [0, 1, GRANTS_MAX, GRANTS_MAX + 1] {
-            let grants = vec![GrantMark { channel: [1; 8], grant: [2; 16] }; count];
+            let grants = vec![
+                GrantMark {
+                    product: [3; 4],
+                    name: [4; 4],
+                    channel: [1; 8],
+                    grant: [2; 16],
+                    live: [5; 4],
+                    serial: 6
+                };
+                count
+            ];
             let word = Word { speaks_for: u16::MAX, is_replaced: count == 1, grants };
             let read = postcard::from_bytes(&postcard::to_stdvec(&word).unwrap()).ok();
             assert_eq!(read, (count <= GRANTS_MAX).then_some(word));

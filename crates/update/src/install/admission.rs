@@ -31,7 +31,7 @@ impl Job<'_> {
             }
             self.check_order(wishes)?;
         }
-        Seen::note_beside(self.disk, self.release.manifest().channel(), &self.record.state)?;
+        Seen::note_beside(self.disk, self.release.manifest().via(), &self.record.state)?;
         self.keep_pin(wishes.is_pinned)?;
         self.keep_choice(wishes.parts.as_ref())
     }
@@ -83,26 +83,30 @@ impl Job<'_> {
             return Ok(None);
         }
         let seen = Seen::read(self.disk)?;
-        let mut homes = seen.homes_of(installed.release);
+        let (own, others): (Vec<_>, Vec<_>) = seen
+            .homes_of(installed.release)
+            .partition(|it| manifest.via().is_some_and(|via| it.is_of(via)));
+        let mut other_homes = Vec::from_iter(others.into_iter().map(|it| it.channel));
         // A key that has been handed over speaks for no other channel.
-        homes.retain(|home| {
-            channel.is_some_and(|it| it.grant().name == home.grant().name)
-                || !manifest.is_from(home.publisher())
-                || home.publisher() == manifest.signer()
-        });
+        other_homes
+            .retain(|it| !manifest.is_from(it.publisher()) || it.publisher() == manifest.signer());
         let builds = self.record.state.builds();
         let facts = Facts {
             installed: installed.release,
             installed_number: installed.number,
-            homes: &homes,
-            was_preloaded_past_it: channel.is_some_and(|it| seen.named(&it.grant().name).is_some())
+            is_home: !own.is_empty(),
+            other_homes: &other_homes,
+            was_preloaded_past_it: manifest.via().is_some_and(|it| seen.latest_of(it).is_some())
                 && Choice::read(self.disk)?.was_sealed(installed.release),
             offered_number: index.number,
             channel,
             is_a_successor: self.release.key().is_some()
                 || builds.iter().any(|it| index.has_a_delta_from(it)),
         };
-        Ok(facts.step_back(|| self.is_listed_as_withdrawn(installed.release)))
+        facts.step_back(
+            || self.is_listed_as_withdrawn(installed.release),
+            || wishes.latest.is_confirmed(),
+        )
     }
 
     /// Whether a withdrawal lies beside that release's manifest, where the channel has it.

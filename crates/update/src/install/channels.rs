@@ -1,44 +1,85 @@
 //! The channels that an install has followed, so that it accepts no older one, and no key that has
 //! been handed over.
 //!
-//! Like the pin, this is kept twice and apart from the record.
+//! Two copies are of one channel if they have one id, or have lain in one place: a studio may begin a channel
+//! anew there. Like the pin, this is kept twice and apart from the record.
 
 use std::path::Path;
 
-use patchswarm_runtime::{self as runtime, file_name_of};
-use patchswarm_trust::{Channel, ChannelError, Handover, Manifest, PatchId, PeerId};
+use patchswarm_runtime::{self as runtime, file_name_of, is_url};
+use patchswarm_trust::{Channel, ChannelError, Digest, Handover, Manifest, PatchId, PeerId, Via};
 use serde::{Deserialize, Serialize};
 
+use super::Wishes;
 use super::disk::Disk;
 use super::pin::Pin;
 use super::record::Record;
 use super::state::State;
+use super::web_place::lasting_hash;
 use crate::{Error, Release};
 
 const COPIES: [&str; 2] = ["channels", "channels.copy"];
-const FORMAT: u8 = 1;
+/// A launcher may give another URL at each start.
+const NAMESAKES_MAX: usize = 16;
+const FORMAT: u8 = 2;
+/// It has no places.
+const FIRST_FORMAT: u8 = 1;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Seen {
-    /// The latest file of each, and after it the last in which the installed release was live.
-    channels: Vec<Vec<u8>>,
+    /// The latest file of each, and after it the last in which the installed release was live. Each has the
+    /// hash of its path or URL, if that is known.
+    channels: Vec<(Vec<u8>, Option<Digest>)>,
     /// Each key that has handed over, and the one to which.
     handovers: Vec<(PeerId, PeerId)>,
 }
 
-impl Seen {
-    pub(crate) fn read(disk: &Disk) -> Result<Self, Error> {
-        disk.recall_either(COPIES, FORMAT)
+/// One of those files.
+pub(super) struct Kept {
+    pub(super) channel: Channel,
+    place: Option<Digest>,
+}
+
+impl Kept {
+    fn of(Via { channel, location, .. }: &Via) -> Self {
+        Self { channel: channel.clone(), place: Some(place_of(location)) }
     }
 
-    /// Refuses what is older than what has been seen. `named` is a key of the caller's own, against
+    /// Whether it is a copy of that channel.
+    pub(super) fn is_of(&self, via: &Via) -> bool {
+        self.is_same_as(&Self::of(via))
+    }
+
+    fn is_same_as(&self, other: &Self) -> bool {
+        self.channel.is_same_as(&other.channel)
+            || self.lay_at(&other.channel.grant().name, other.place)
+    }
+
+    fn lay_at(&self, name: &str, place: Option<Digest>) -> bool {
+        self.channel.grant().name == name
+            && self.place.zip(place).is_none_or(|(ours, it)| ours == it)
+    }
+}
+
+fn place_of(location: &Path) -> Digest {
+    let whole = std::path::absolute(location).ok().filter(|_| !is_url(location));
+    lasting_hash(&whole.as_deref().unwrap_or(location).to_string_lossy())
+}
+
+impl Seen {
+    pub(crate) fn read(disk: &Disk) -> Result<Self, Error> {
+        if disk.recall(COPIES[0])?.map_or_else(|| disk.recall(COPIES[1]), |it| Ok(Some(it)))?
+            != Some(FIRST_FORMAT)
+        {
+            return disk.recall_either(COPIES, FORMAT);
+        }
+        let (files, handovers): (Vec<_>, _) = disk.recall_either(COPIES, FIRST_FORMAT)?;
+        Ok(Self { channels: files.into_iter().map(|it| (it, None)).collect(), handovers })
+    }
+
+    /// Refuses what rests on a key that has been handed over. `named` is a key of the caller's own, against
     /// which it has checked the signer.
-    pub(crate) fn check(
-        &self,
-        release: &Release,
-        location: Option<&Path>,
-        named: Option<PeerId>,
-    ) -> Result<(), Error> {
+    pub(super) fn check_keys(&self, release: &Release, named: Option<PeerId>) -> Result<(), Error> {
         let (manifest, product) = (release.manifest(), &release.index().product);
         // A launcher goes on naming the first key, so naming one does not bring it back. But a thief may
         // have handed a key over too, and a launcher that names a later one says which handover is true.
@@ -52,70 +93,82 @@ impl Seen {
             let handover = Handover { product: product.clone(), old, new };
             handover.ends(product, &manifest.lineage()) && !leads_to_named(old)
         };
-        if let Some(&(old, new)) = self.handovers.iter().find(is_undone) {
-            return Err(Error::RetiredKey { old, new });
-        }
-        let Some(channel) = manifest.channel() else {
-            return match location.and_then(|it| self.named(&file_name_of(it))) {
-                Some(seen) => {
-                    let path = seen.grant().name.clone().into();
-                    Err(runtime::Error::Channel { path, reason: ChannelError::NotAChannel }.into())
-                }
-                None => Ok(()),
-            };
+        let undone = self.handovers.iter().find(is_undone);
+        undone.map_or(Ok(()), |&(old, new)| Err(Error::RetiredKey { old, new }))
+    }
+
+    /// Refuses that, and what is older than what has been seen.
+    pub(crate) fn check(
+        &self,
+        release: &Release,
+        peer: &runtime::Options,
+        wishes: &Wishes,
+    ) -> Result<(), Error> {
+        self.check_keys(release, peer.publisher)?;
+        let named = |name: &str| self.copies().find(|it| it.channel.grant().name == name);
+        let Some(via @ Via { channel, .. }) = release.manifest().via() else {
+            let name = peer.location.as_deref().map(file_name_of).filter(|it| named(it).is_some());
+            let reason = ChannelError::NotAChannel;
+            return name.map_or(Ok(()), |it| {
+                Err(runtime::Error::Channel { path: it.into(), reason }.into())
+            });
         };
-        let Some(seen) = self.named(&channel.grant().name) else { return Ok(()) };
-        let (offered, held) = (channel.grant(), seen.grant());
-        match channel.has_key(seen.publisher()) {
-            true if channel.follows(&seen) => Ok(()),
-            true if offered.product != held.product => Err(Error::OtherProduct {
-                installed: held.product.clone(),
-                offered: offered.product.clone(),
-            }),
-            true => Err(Error::OlderChannel { seen: held.serial, offered: offered.serial }),
-            false if named.is_some() => Ok(()),
-            false => {
-                Err(Error::OtherPublisher { signer: channel.publisher(), pinned: seen.publisher() })
+        let follows = |seen: Option<Kept>| {
+            seen.map_or(Ok(()), |it| ensure_follows(channel, &it.channel, peer.publisher.is_some()))
+        };
+        follows(self.latest_of(via))?;
+        match follows(named(&channel.grant().name)) {
+            // It is another channel than the later one in that other place, or else a stale copy of it.
+            Err(Error::OlderChannel { .. })
+                if wishes.allow_older && channel.grant().id.is_some()
+                    || wishes.latest.is_confirmed()? =>
+            {
+                Ok(())
             }
+            followed => followed,
         }
     }
 
     /// For a channel that has passed that check.
-    pub(crate) fn note(disk: &Disk, channel: &Channel) -> Result<(), Error> {
+    pub(crate) fn note(disk: &Disk, via: &Via) -> Result<(), Error> {
         let state = match Record::read(disk)? {
             Some(record) => record.state,
             None => State::Unrecorded(Pin::last_version(disk)?),
         };
-        Self::note_beside(disk, Some(channel), &state)
+        Self::note_beside(disk, Some(via), &state)
     }
 
     /// The same, for an install in this state. It forgets by which channels other releases came, and mends a
     /// copy that is damaged.
-    pub(super) fn note_beside(
-        disk: &Disk,
-        channel: Option<&Channel>,
-        state: &State,
-    ) -> Result<(), Error> {
+    pub(super) fn note_beside(disk: &Disk, via: Option<&Via>, state: &State) -> Result<(), Error> {
         let mut seen = Self::read(disk)?;
         let before = Vec::from_iter(seen.copies());
         // Each stage of an update comes with the copy by which the update began.
-        let is_news = |new: &&Channel| {
-            seen.named(&new.grant().name).is_none_or(|it| it != **new && !it.outranks(new))
-        };
-        let channel = channel.filter(is_news);
+        let news = via.map(|via| {
+            let later =
+                seen.latest_of(via).map(|it| it.channel).filter(|it| it.outranks(&via.channel));
+            Kept { channel: later.unwrap_or_else(|| via.channel.clone()), ..Kept::of(via) }
+        });
+        let channel = news.as_ref().map(|it| &it.channel);
+        let channel = channel.filter(|new| before.iter().all(|it| it.channel != **new));
         let held = [state.version(), state.reached()].map(|it| it.map(|it| it.release));
-        let mut kept = Vec::<&Channel>::new();
-        for copy in channel.into_iter().chain(&before) {
-            let live = copy.live().patch;
-            let mut later = kept.iter().filter(|it| it.grant().name == copy.grant().name);
-            if later.all(|it| it.live().patch != live && held.contains(&Some(live))) {
-                kept.push(copy);
-            }
+        let mut kept = Vec::<&Kept>::new();
+        for copy in news.iter().chain(&before) {
+            let (live, name) = (copy.channel.live().patch, &copy.channel.grant().name);
+            let mut later = kept.iter().filter(|it| it.is_same_as(copy));
+            let is_kept = match held.contains(&Some(live)) {
+                true => later.all(|it| it.channel.live().patch != live),
+                false => {
+                    later.next().is_none()
+                        && kept.iter().filter(|it| it.lay_at(name, None)).count() < NAMESAKES_MAX
+                }
+            };
+            kept.extend(is_kept.then_some(copy));
         }
         if kept.is_empty() {
             return Ok(());
         }
-        seen.channels = kept.iter().map(|it| it.to_bytes()).collect();
+        seen.channels = kept.iter().map(|it| (it.channel.to_bytes(), it.place)).collect();
         if let Some(channel) = channel {
             seen.handovers.retain(|&(old, new)| !channel.has_key(old) || channel.has_key(new));
             seen.handovers.extend(channel.handovers().map(|it| (it.old, it.new)));
@@ -123,7 +176,10 @@ impl Seen {
             seen.handovers.dedup();
         }
         let is_granted_anew = channel.is_some_and(|new| {
-            before.iter().all(|it| (it.grant(), it.lineage()) != (new.grant(), new.lineage()))
+            before
+                .iter()
+                .map(|it| &it.channel)
+                .all(|it| (it.grant(), it.lineage()) != (new.grant(), new.lineage()))
         });
         match disk.keep_twice(COPIES, &(FORMAT, seen)) {
             // A renewal must not fail a game that is up to date, or half updated.
@@ -133,17 +189,42 @@ impl Seen {
     }
 
     /// The latest copy of that channel.
-    pub(super) fn named(&self, name: &str) -> Option<Channel> {
-        self.copies().find(|it| it.grant().name == name)
+    pub(super) fn latest_of(&self, via: &Via) -> Option<Kept> {
+        self.copies().find(|it| it.is_of(via))
+    }
+
+    /// The latest that lay there, or else of that name.
+    pub(super) fn at(&self, location: &Path) -> Option<Channel> {
+        let find = |place| self.copies().find(|it| it.lay_at(&file_name_of(location), place));
+        find(Some(place_of(location))).or_else(|| find(None)).map(|it| it.channel)
     }
 
     /// The copies in which an installed release was live.
-    pub(super) fn homes_of(&self, release: PatchId) -> Vec<Channel> {
-        self.copies().filter(|it| it.live().patch == release).collect()
+    pub(super) fn homes_of(&self, release: PatchId) -> impl Iterator<Item = Kept> {
+        self.copies().filter(move |it| it.channel.live().patch == release)
     }
 
-    fn copies(&self) -> impl Iterator<Item = Channel> {
-        self.channels.iter().flat_map(|it| Channel::from_bytes(it))
+    fn copies(&self) -> impl Iterator<Item = Kept> {
+        let read = |(file, place): &(Vec<u8>, _)| {
+            Channel::from_bytes(file).map(|channel| Kept { channel, place: *place })
+        };
+        self.channels.iter().flat_map(read)
+    }
+}
+
+fn ensure_follows(channel: &Channel, seen: &Channel, is_pinned: bool) -> Result<(), Error> {
+    let (offered, held) = (channel.grant(), seen.grant());
+    match channel.has_key(seen.publisher()) {
+        true if channel.follows(seen) => Ok(()),
+        true if offered.product != held.product => Err(Error::OtherProduct {
+            installed: held.product.clone(),
+            offered: offered.product.clone(),
+        }),
+        true => Err(Error::OlderChannel { seen: held.serial, offered: offered.serial }),
+        false if is_pinned => Ok(()),
+        false => {
+            Err(Error::OtherPublisher { signer: channel.publisher(), pinned: seen.publisher() })
+        }
     }
 }
 

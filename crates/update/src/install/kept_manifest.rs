@@ -3,7 +3,7 @@
 
 use std::path::Path;
 
-use patchswarm_runtime::{Loaded, file_name_of};
+use patchswarm_runtime::Loaded;
 use patchswarm_trust::Via;
 
 use super::channels::Seen;
@@ -15,7 +15,7 @@ use crate::Error;
 pub(crate) fn kept_manifest(install: &Path, location: &Path) -> Result<Option<Loaded>, Error> {
     let Some(disk) = Disk::existing(install)? else { return Ok(None) };
     let record = Record::read(&disk)?;
-    let channel = Seen::read(&disk)?.named(&file_name_of(location));
+    let channel = Seen::read(&disk)?.at(location);
     Ok(record.as_ref().and_then(|record| {
         let target = &record.state.commit()?.to;
         let (place, _) = target.manifest.as_ref().filter(|(place, _)| place.is_at(location))?;

@@ -153,6 +153,7 @@ pub(crate) struct Wishes {
     /// The caller has checked the release's publisher against a key of its own.
     pub(crate) is_pinned: bool,
     pub(crate) allow_older: bool,
+    pub(crate) latest: crate::latest::Latest,
     /// The release may take the place of a game that it has little in common with.
     pub(crate) replace: bool,
     /// See [`crate::Options::quick`].

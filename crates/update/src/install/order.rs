@@ -1,6 +1,7 @@
 //! Whether a release would take a game back.
 //!
-//! Only what the publisher has signed counts. A renewal shows nothing about promotions, and neither does
+//! Only what the publisher has signed counts, and an origin's word that a copy is the latest.
+//! A renewal shows nothing about promotions, and neither does
 //! this computer's clock. Nor is a higher number or serial enough between two channels, since an old
 //! game's last hotfix may be made and promoted after the new game.
 
@@ -10,8 +11,10 @@ use patchswarm_trust::{Channel, PatchId};
 pub(super) struct Facts<'a> {
     pub(super) installed: PatchId,
     pub(super) installed_number: u64,
-    /// For each channel, the last copy that the install has seen with the installed release live.
-    pub(super) homes: &'a [Channel],
+    /// The install has seen the installed release live on the offering channel.
+    pub(super) is_home: bool,
+    /// For each other channel, the last copy in which it has.
+    pub(super) other_homes: &'a [Channel],
     /// The installed release was sealed, and the game has followed the offering channel before.
     pub(super) was_preloaded_past_it: bool,
     pub(super) offered_number: u64,
@@ -30,36 +33,37 @@ pub(super) enum StepBack {
 
 impl Facts<'_> {
     /// `None` if the step is forward, or the publisher has asked for it. Whether the installed release
-    /// `is_withdrawn` is asked only where that decides.
-    pub(super) fn step_back(&self, is_withdrawn: impl FnOnce() -> bool) -> Option<StepBack> {
+    /// `is_withdrawn`, and whether this copy of the channel `is_latest`, is asked only where that decides.
+    pub(super) fn step_back<E>(
+        &self,
+        is_withdrawn: impl FnOnce() -> bool,
+        is_latest: impl FnOnce() -> Result<bool, E>,
+    ) -> Result<Option<StepBack>, E> {
         let is_lower = self.offered_number < self.installed_number;
         let Some(grant) = self.channel.map(Channel::grant) else {
-            return is_lower.then_some(StepBack::LowerNumber);
+            return Ok(is_lower.then_some(StepBack::LowerNumber));
         };
-        let listed = grant.releases.iter().find(|it| it.patch == self.installed);
-        if self.homes.is_empty() {
-            // No channel has spoken for the installed release, so one that has had it has the last word.
-            return if listed.is_some() || grant.highest_number == self.installed_number {
-                None
-            } else if is_lower {
-                Some(StepBack::LowerNumber)
-            } else {
-                (self.was_preloaded_past_it && !self.is_a_successor)
-                    .then_some(StepBack::OtherChannel)
-            };
-        }
-        let others = || self.homes.iter().filter(|it| it.grant().name != grant.name);
-        let is_home = others().count() < self.homes.len();
+        let is_listed = grant.releases.iter().any(|it| it.patch == self.installed);
+        let has_had_it = is_listed || grant.highest_number == self.installed_number;
+        let (others, is_home) = (|| self.other_homes.iter(), self.is_home);
+        let has_no_home = !is_home && self.other_homes.is_empty();
         let is_meant = if is_lower {
-            // A release that is only rolled back may be promoted again, and this copy be from between.
             let is_last_word = others().all(|it| it.grant().serial < grant.serial);
-            is_last_word && (is_home || listed.is_some_and(|it| !it.is_served))
-                || listed.is_some() && is_withdrawn()
+            // A release that is only rolled back may be promoted again, and this copy be from between.
+            is_last_word && is_home
+                || is_listed && is_withdrawn()
+                || is_last_word && has_had_it && is_latest()?
+        } else if has_no_home {
+            has_had_it || self.is_a_successor || !self.was_preloaded_past_it
         } else {
             // A serial is the time of its promotion, and the game came before its channel expired.
             let is_promoted_since = others().all(|it| it.expires_ms() < grant.serial);
-            is_home || listed.is_some() || self.is_a_successor || is_promoted_since
+            is_home || is_listed || self.is_a_successor || is_promoted_since
         };
-        (!is_meant).then_some(StepBack::OtherChannel)
+        Ok(match is_meant {
+            true => None,
+            false if is_lower && has_no_home => Some(StepBack::LowerNumber),
+            false => Some(StepBack::OtherChannel),
+        })
     }
 }

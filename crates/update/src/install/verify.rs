@@ -42,6 +42,9 @@ pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
     release.ensure_open()?;
     let release = &release.with_parts(&choice.numbers(Some(&disk), release, None)?);
     let mut job = Job::new(&disk, release, &pace)?;
+    if job.record.state.version().is_none_or(|it| it.release != release.manifest().id()) {
+        super::Seen::read(&disk)?.check_keys(release, None)?;
+    }
     job.learn_of_later_releases()?;
     let _looking = disk.look_on(&pace);
     let survey = job.survey().map_err(Error::told_as_in_use)?;

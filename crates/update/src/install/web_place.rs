@@ -70,7 +70,7 @@ impl WebPlace {
 }
 
 /// A launcher may have a new token or password at each start.
-fn lasting_hash(location: &str) -> Digest {
+pub(super) fn lasting_hash(location: &str) -> Digest {
     let url = WebUrl::parse(location).map(|it| it.bare().to_string());
     Digest::of(url.as_deref().unwrap_or(location).as_bytes())
 }

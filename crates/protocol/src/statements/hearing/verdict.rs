@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use patchswarm_trust::GrantMark;
+
 use super::Hearing;
 use crate::statements::{Act, Meaning, Order, Place, SLEEP, Statements, Why};
 use crate::{Event, Output};
@@ -18,6 +20,8 @@ const COMPANY_LASTS: Duration = Duration::from_secs(60);
 pub struct Cleared {
     is_confirmed: bool,
     is_replaced: bool,
+    is_latest: bool,
+    followed: Vec<GrantMark>,
     wall_ms: u64,
 }
 
@@ -32,6 +36,16 @@ impl Cleared {
         self.is_replaced
     }
 
+    /// Whether an origin follows the channel by which the release came, and has no later grant of it.
+    pub fn is_latest(&self) -> bool {
+        self.is_latest
+    }
+
+    /// Whether an origin follows a channel with this name.
+    pub fn knows_a_channel(&self, name: &str) -> bool {
+        self.followed.iter().any(|it| it.is_named(name))
+    }
+
     /// Whether the machine may have slept since, by this Unix time. It must then ask again.
     pub fn is_stale(&self, wall_ms: u64) -> bool {
         Duration::from_millis(wall_ms.saturating_sub(self.wall_ms)) > SLEEP
@@ -40,7 +54,13 @@ impl Cleared {
     /// For tests that have nobody to ask.
     #[cfg(feature = "testing")]
     pub fn unasked() -> Self {
-        Self { is_confirmed: false, is_replaced: false, wall_ms: u64::MAX }
+        Self {
+            is_confirmed: false,
+            is_replaced: false,
+            is_latest: false,
+            followed: Vec::new(),
+            wall_ms: u64::MAX,
+        }
     }
 }
 
@@ -50,7 +70,7 @@ impl Statements {
         let meanings = self.places.meanings(&self.cx, hearing.began_at);
         let damaged = meanings.iter().find(|(_, it)| it.is_damaged()).map(|(place, _)| place);
         let forbidden = self.cx.channel_forbids(self.says.latest_wall_ms(&self.cx));
-        let is_behind = !self.says.ahead(&self.cx, hearing.since).is_empty();
+        let is_behind = self.says.is_behind(&self.cx, hearing.since);
         let needs_yes = match act {
             Act::Save => false,
             _ if forbidden.is_some() => true,
@@ -77,9 +97,14 @@ impl Statements {
                 let is_confirmed = lacks_yes.is_none();
                 cx.outputs.push_back(Output::Event(Event::Cleared { act, is_confirmed }));
                 let is_replaced = self.says.replaced >= Some(hearing.since);
+                let is_latest = forbidden.is_none()
+                    && self.says.have_marked_the_channel(cx, hearing.since)
+                    && !self.says.may_be_behind(cx, hearing.since);
                 cx.order(Order::Cleared(Cleared {
                     is_confirmed,
                     is_replaced,
+                    is_latest,
+                    followed: self.says.marks(hearing.since).copied().collect(),
                     wall_ms: cx.wall_ms,
                 }));
             }
@@ -99,7 +124,7 @@ impl Statements {
         };
         match () {
             // An origin that does not follow the channel cannot tell which release is live.
-            () if says.yes >= since => (!says.have_marked_the_channel(hearing.since)
+            () if says.yes >= since => (!says.have_marked_the_channel(&self.cx, hearing.since)
                 && meanings.iter().any(is_unread_channel))
             .then_some(Why::StaleChannel),
             () if says.unsure >= since => Some(Why::OriginUnsure),

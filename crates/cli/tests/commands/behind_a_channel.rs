@@ -1,0 +1,56 @@
+//! Players whose channel, ticket or key is behind the studio's.
+
+use crate::channels::{
+    LIVE, assert_gives, mirrored_studio, pin, promote, promotion, studio, update,
+};
+use crate::following::{expect, origin};
+use crate::updates::assert_holds;
+
+#[test]
+fn the_live_releases_ticket_is_enough_behind_a_stale_cache() {
+    let launch = studio("");
+    launch.succeed(&promotion(1, "www/live.channel"));
+    launch.copy("www", "cache");
+    launch.succeed(&promotion(2, "www/live.channel"));
+    let mut origin = origin(&launch, "www/live.channel", "");
+    expect(&mut origin, "started", &launch, 1);
+    let player = launch.succeed("identity --state game/.patchswarm/state");
+    let ticket =
+        launch.succeed(&format!("ticket www/live.channel {player} --key r1/admission.key"));
+    launch.write("ticket", ticket);
+    update(&launch, "cache/live.channel", "--ticket ticket").expect_success();
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn verify_refuses_a_key_that_the_install_knows_to_be_handed_over() {
+    let (launch, _) = mirrored_studio();
+    let thiefs = promote(&launch, 2, "");
+    launch.succeed("identity --state next");
+    let keys = "--publisher-key next/identity.key --previous-key r1/publisher.key";
+    launch.succeed(&format!("promote r1/public/release.manifest --channel {LIVE} {keys}"));
+    assert_gives(&launch, LIVE, "v1");
+    launch.succeed("verify r1/public/release.manifest --install game");
+    launch.write(LIVE, thiefs);
+    launch.write("game/version", [2]);
+    launch.fail(&format!("verify {LIVE} --install game {}", pin(&launch)), 3, "handed over");
+}
+
+#[test]
+fn an_installs_note_of_its_channels_is_read_in_its_first_format() {
+    let (launch, _) = mirrored_studio();
+    let [stale, seen] = [1, 2].map(|it| promote(&launch, it, ""));
+    assert_gives(&launch, LIVE, "v2");
+    let len = [seen.len() as u8 | 0x80, (seen.len() >> 7) as u8];
+    let note = [&[1, 1], &len, &seen[..], &[0]].concat();
+    for name in ["channels", "channels.copy"] {
+        let hash = patchswarm_trust::Digest::of(&note).0;
+        launch.write(&format!("game/.patchswarm/{name}"), [&hash[..], &note].concat());
+    }
+    promote(&launch, 1, "");
+    let rollback = launch.read(LIVE);
+    launch.write(LIVE, stale);
+    update(&launch, LIVE, "--allow-older").expect_failure(3, "a cache may be behind");
+    launch.write(LIVE, rollback);
+    assert_gives(&launch, LIVE, "v1");
+}

@@ -1,0 +1,55 @@
+//! Finds out whether the address that players are given leads to this origin. Its port may differ from ours
+//! because it is forwarded, or because a release has named another.
+
+use std::time::Duration;
+
+use patchswarm_net::Network;
+use patchswarm_protocol::{Input, Time};
+use patchswarm_trust::{Manifest, Origin, PeerId};
+use tokio::task::JoinSet;
+
+use super::joined;
+use super::stalls::examine;
+use crate::Stall;
+
+/// Each probe costs one handshake.
+const PROBE_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct OwnAddress {
+    /// Ours in the manifest, if it has another port than the one that we listen on.
+    listed: Option<Origin>,
+    /// Not every router lets a machine call itself, so a call from outside is proof too.
+    has_been_reached: bool,
+    has_probe_failed: bool,
+    probe: JoinSet<(Option<Stall>, String)>,
+    probe_at: Time,
+}
+
+impl OwnAddress {
+    pub(super) fn note(&mut self, input: &Input) {
+        self.has_been_reached |= matches!(input, Input::Linked { dialled: false, .. });
+    }
+
+    /// Says whether that address seems to lead elsewhere.
+    pub(super) fn tick(&mut self, manifest: &Manifest, network: &Network, now: Time) -> bool {
+        let (key, port) = (PeerId(network.id()), format!(":{}", network.local_addr().port()));
+        let mut origins = manifest.terms().origins.iter();
+        let listed = origins.find(|it| it.key == key && !it.address.ends_with(&port));
+        if listed != self.listed.as_ref() {
+            *self = Self { listed: listed.cloned(), ..Self::default() };
+        }
+        if let Some((fault, _)) = self.probe.try_join_next().map(joined) {
+            self.has_probe_failed = fault.is_some();
+            self.has_been_reached |= fault.is_none();
+        }
+        if let Some(origin) = listed.filter(|_| !self.has_been_reached)
+            && self.probe.is_empty()
+            && self.probe_at <= now
+        {
+            self.probe_at = now + PROBE_EVERY;
+            self.probe.spawn(examine(origin.clone(), network.clone()));
+        }
+        self.has_probe_failed && !self.has_been_reached
+    }
+}
