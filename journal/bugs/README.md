@@ -15,20 +15,16 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A manifest passes for a channel whose name has no suffix](a-manifest-passes-for-a-channel-with-no-suffix.md) | B70 | partly mended |
 | S1 | [A retired key still speaks for its releases](a-retired-key-still-speaks-for-its-releases.md) | B82 | partly mended |
 | S1 | [A retired publisher's key still makes an origin](a-retired-publisher-key-still-makes-an-origin.md) | new | partly mended |
-| S1 | [A stale channel of format 1 undoes a rollback](a-format-1-channel-undoes-a-rollback.md) | new | open |
-| S1 | [A stale channel takes back a game that came by a manifest](a-stale-channel-takes-back-what-a-manifest-installed.md) | new | open |
+| S1 | [A stale channel takes back a game that came by a manifest](a-stale-channel-takes-back-what-a-manifest-installed.md) | new | partly mended |
 | S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new | partly mended |
 | S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | partly mended |
-| S1 | [Any admission key lets an empty origin say yes](any-admission-key-lets-an-empty-origin-say-yes.md) | new | open |
 | S1 | [Renewing an old copy of a channel undoes a promotion](a-renewal-of-another-copy-undoes-a-promotion.md) | B75 | partly mended |
-| S1 | [The dashboard is fine while the origin is on the wrong port](the-dashboard-is-fine-while-the-origin-is-on-the-wrong-port.md) | new | partly mended |
 | S1 | [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) | B76 | open |
 | S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
 | S1 | [`promote` takes a release from a channel of the retired key](promote-takes-a-channel-of-the-retired-key.md) | new | partly mended |
 | S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | partly mended |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
 | S2 | [A dropped file that the game writes again is set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | open |
-| S2 | [A finished beta fills a restarted server's disk](a-finished-beta-fills-a-restarted-servers-disk.md) | new | open |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | open |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
@@ -38,14 +34,12 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | partly mended |
 | S2 | [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) | new | partly mended |
 | S2 | [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) | new | no fix is possible |
-| S2 | [A rollback with no withdrawal misses those who pre-loaded](a-rollback-misses-those-who-pre-loaded.md) | new | open |
 | S2 | [A volume that is unmounted is taken for a wrong copy](a-volume-that-is-unmounted-is-taken-for-a-wrong-copy.md) | new | partly mended |
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | open |
 | S2 | [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) | K19f | open |
 | S2 | [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) | new | no fix is possible |
 | S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7, B39 | open |
 | S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | open |
-| S2 | [Channels that are begun anew end an origin's yes](channels-begun-anew-end-an-origins-yes.md) | new | open |
 | S2 | [Liars keep a slow go-between too busy to pass a proof on](liars-keep-a-go-between-from-passing-a-proof.md) | new | open |
 | S2 | [On a machine with no processor time to spare, a newcomer learns of old culprits late](newcomers-start-late-on-a-full-machine.md) | R1, R2, H5 | no fix is possible |
 | S2 | [On an open patch, proofs filled disks without limit](proofs-filled-disks-on-an-open-patch.md) | K19i | partly mended |
@@ -128,6 +122,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A filter's 404 says yes to a release of an earlier format](a-filters-404-says-yes-to-an-earlier-format.md) | B61 | mended |
 | S1 | [A folder that the player made let a withdrawn release into an untouched game](a-folder-of-saves-let-a-withdrawn-release-in.md) | new | mended |
 | S1 | [A following origin with an old state folder says yes](a-following-origin-with-an-old-state-folder-says-yes.md) | new | mended |
+| S1 | [A full disk hides a withdrawal after a restart](a-full-disk-hides-a-withdrawal-after-a-restart.md) | new | mended |
 | S1 | [A game that had been restored from a backup lost a pak while it was called ready](a-restored-game-was-rewritten-while-called-ready.md) | new | mended |
 | S1 | [A handover during an update is forgotten](a-handover-during-an-update-is-forgotten.md) | new | mended |
 | S1 | [A hit that repeated an inner cache's age said yes](a-hit-with-an-inner-caches-age-says-yes.md) | new | mended |
@@ -167,6 +162,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A restart deletes the live release](a-restart-deletes-the-live-release.md) | new | mended |
 | S1 | [A restarted origin looks for withdrawals in the wrong place](a-restarted-origin-looks-for-withdrawals-in-the-wrong-place.md) | new | mended |
 | S1 | [A restarted origin that copies a fix hides a withdrawal](a-restarted-origin-that-copies-a-fix-hides-a-withdrawal.md) | new | mended |
+| S1 | [A restored origin keeps a vouch under `--also`](a-restored-origin-keeps-a-vouch-under-also.md) | new | mended |
 | S1 | [A resumed `get` whose download was whole saved a withdrawn patch](a-resumed-download-was-saved-unasked.md) | new | mended |
 | S1 | [A resumed download did not ask an origin that it heard had moved](a-resumed-download-did-not-follow-a-moved-origin.md) | new | mended |
 | S1 | [A rollback in the other order withdraws the good release](a-rollback-in-the-other-order-withdraws-the-good-release.md) | B122 | mended |
@@ -192,6 +188,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A slow mirror hid a withdrawal from an update](a-slow-mirror-hid-a-withdrawal.md) | new | mended |
 | S1 | [A source at `--listen [::]:PORT` was no longer reached over IPv4](a-source-at-every-ipv6-address-lost-ipv4.md) | new | mended |
 | S1 | [A stale channel installs a release that was rolled back](a-stale-channel-installs-a-release-that-was-rolled-back.md) | B68 | mended |
+| S1 | [A stale channel of format 1 undoes a rollback](a-format-1-channel-undoes-a-rollback.md) | new | mended |
 | S1 | [A stale channel takes a game back to the old game's last hotfix](a-stale-channel-rolls-back-to-a-later-hotfix.md) | new | mended |
 | S1 | [A stale channel takes back what another channel has installed](a-stale-channel-undoes-another.md) | new | mended |
 | S1 | [A stale manifest takes back a game that has no record](a-lost-record-lets-a-stale-manifest-roll-back.md) | new | mended |
@@ -227,6 +224,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [An edit that came while a repair was setting the old bytes aside was lost](an-edit-during-a-copy-was-lost.md) | new | mended |
 | S1 | [An edit that kept the file's time was overwritten unasked](an-edit-that-kept-the-time-was-lost.md) | K3 | mended |
 | S1 | [An editor's release that has a base deletes the game](an-editor-with-a-base-deletes-the-game.md) | new | mended |
+| S1 | [An install mixes up two channels of one name](an-install-mixes-up-two-channels-of-one-name.md) | new | mended |
 | S1 | [An old pak that was copied back was called right](an-old-pak-that-is-copied-back-is-called-right.md) | B72 | mended |
 | S1 | [An old upload undoes a withdrawal](an-old-upload-undoes-a-withdrawal.md) | B59 | mended |
 | S1 | [An older tool that is promoted to the game's channel deletes the game](an-older-tool-on-the-games-channel-deletes-the-game.md) | new | mended |
@@ -256,6 +254,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [Another spelling of a channel deletes the live release](another-spelling-of-a-channel-deletes-the-live-release.md) | new | mended |
 | S1 | [Another studio's game with the same file names replaces the first](another-game-with-the-same-names-replaces-the-first.md) | new | mended |
 | S1 | [Another user's file became the output, and another user's folder was stranded by a repair](another-users-partial-became-the-output.md) | new | mended |
+| S1 | [Any admission key lets an empty origin say yes](any-admission-key-lets-an-empty-origin-say-yes.md) | new | mended |
 | S1 | [Blank `parts` deleted every part, through the library](blank-parts-delete-every-part-through-the-library.md) | new | mended |
 | S1 | [Failed reads cut off a journal of proofs, or let a rotten key replace its spare](read-errors-spoiled-a-state-folder.md) | new | mended |
 | S1 | [In Node, a `publisher` that was inherited or a getter was silently no pin](node-dropped-an-inherited-pin.md) | new | mended |
@@ -283,6 +282,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [Secret keys could end up in what is published](secret-keys-were-published.md) | O9 | mended |
 | S1 | [Settings that are a link in the build are not kept](a-kept-link-is-set-aside.md) | new | mended |
 | S1 | [Strangers' forged statements hid a withdrawal from players](strangers-hid-a-withdrawal.md) | new | mended |
+| S1 | [The dashboard is fine while the origin is on the wrong port](the-dashboard-is-fine-while-the-origin-is-on-the-wrong-port.md) | new | mended |
 | S1 | [The dashboard is fine while the origin says no yes](the-dashboard-is-fine-while-the-origin-says-no-yes.md) | new | mended |
 | S1 | [The first folder's key withdraws the good release](the-first-folders-key-withdraws-the-good-release.md) | new | mended |
 | S1 | [The folder that `release` wrote goes on saying yes](the-folder-that-release-wrote-goes-on-saying-yes.md) | B62 | mended |
@@ -332,6 +332,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`update` forgot a withdrawal that it had found beside the manifest](update-forgot-a-withdrawal-from-a-file.md) | new | mended |
 | S1 | [`update` lost a write that came between its check and its rename](update-lost-a-write-before-its-rename.md) | K4, W4 | mended |
 | S1 | [`verify` forgets a withdrawal that the install knows](verify-forgets-a-withdrawal-that-the-install-knows.md) | new | mended |
+| S1 | [`verify` trusts a key that was handed over](verify-trusts-a-key-that-was-handed-over.md) | new | mended |
 | S1 | [`withdraw` misses copies that `promote` made](withdraw-misses-copies-that-promote-made.md) | new | mended |
 | S1 | [`withdraw` moved another release's withdrawal away](withdraw-moved-another-releases-withdrawal-away.md) | new | mended |
 | S1 | [`withdraw` skips a public folder that has no statement](withdraw-skips-an-earlier-formats-public-folder.md) | new | mended |
@@ -352,7 +353,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A deadline covered only the download](a-deadline-covered-only-the-download.md) | new | mended |
 | S2 | [A deadline left no time to sync many files](a-deadline-left-no-time-for-syncs.md) | new | mended |
 | S2 | [A deadline left no time to sync many folders](a-deadline-left-no-time-to-sync-folders.md) | new | mended |
+| S2 | [A dropped release still decides who fits the port](a-dropped-release-still-decides-who-fits-the-port.md) | new | mended |
 | S2 | [A file named `public` beside the publisher's key stopped `withdraw`](a-file-named-public-stopped-a-withdrawal.md) | new | mended |
+| S2 | [A finished beta fills a restarted server's disk](a-finished-beta-fills-a-restarted-servers-disk.md) | new | mended |
 | S2 | [A fix cannot be fetched after a rollback](a-fix-after-a-rollback-cannot-be-fetched.md) | new | mended |
 | S2 | [A fix of the old game is refused as another game](a-fix-of-the-old-game-is-refused.md) | new | mended |
 | S2 | [A folder did not finish from a mirror that limits connections](a-folder-passed-a-mirrors-connection-limit.md) | new | mended |
@@ -412,6 +415,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A public player's refusal kept a caller from a seeder's relay](a-players-refusal-outran-a-seeders-relay.md) | new | mended |
 | S2 | [A redirect lost the login for the proxy](a-redirect-lost-the-proxys-login.md) | new | mended |
 | S2 | [A relay noted every pair of clients that had exchanged a datagram](a-relay-noted-every-pair.md) | new | mended |
+| S2 | [A release that does not fit blocks the live one](a-release-that-does-not-fit-blocks-the-live-one.md) | new | mended |
 | S2 | [A release that retires the first origin cannot be installed](a-release-that-retires-an-origin-cannot-be-installed.md) | new | mended |
 | S2 | [A release under `--also` ran on a closed port](also-went-deaf.md) | new | mended |
 | S2 | [A remembered withdrawal keeps the port](a-remembered-withdrawal-keeps-the-port.md) | new | mended |
@@ -420,10 +424,12 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A rewrite in place began without the room to finish](a-rewrite-began-without-room-to-finish.md) | new | mended |
 | S2 | [A rewrite in place of a pak with holes filled the disk](a-pak-with-holes-filled-the-disk.md) | new | mended |
 | S2 | [A rollback goes back to a moved origin's old address](a-rollback-goes-back-to-a-moved-origins-old-address.md) | new | mended |
+| S2 | [A rollback with no withdrawal misses those who pre-loaded](a-rollback-misses-those-who-pre-loaded.md) | new | mended |
 | S2 | [A rotten origin took so long to mend itself that polluters went unnoticed](rotten-origin-mends-slowly.md) | C5 | mended |
 | S2 | [A rotten proof let its culprit in at once](a-rotten-proof-lets-a-culprit-in-at-once.md) | new | mended |
 | S2 | [A running player never looked beside its manifest again](a-running-player-never-looked-beside-its-manifest.md) | new | mended |
 | S2 | [A running server read the amendment beside its manifest, and threw it away](a-running-server-ignored-an-amendment-beside-it.md) | new | mended |
+| S2 | [A sealed live channel is called fine](a-sealed-live-channel-is-called-fine.md) | new | mended |
 | S2 | [A second site locks players out of the first](a-second-site-locks-players-out-of-the-first.md) | new | mended |
 | S2 | [A seeder diverts a player's calls at the origin](a-seeder-diverts-a-players-calls-at-the-origin.md) | new | mended |
 | S2 | [A seeder that was started as `withdraw` advised did not tell a moved origin](a-seeder-that-was-started-as-advised-missed-a-moved-origin.md) | new | mended |
@@ -444,6 +450,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A stranger's unfinished messages filled a source](unfinished-messages-filled-a-relay.md) | A2 | mended |
 | S2 | [A suspect with no hops left could be sent again without end](a-suspect-with-no-hops-was-free.md) | J8 | mended |
 | S2 | [A suspension was forgotten if the disk was full from the first start](a-suspension-is-forgotten-if-the-disk-was-full.md) | B106 | mended |
+| S2 | [A wiped store forgets the state folder's withdrawals](a-wiped-store-forgets-the-state-folders-withdrawals.md) | new | mended |
 | S2 | [A withdrawal erased the amended addresses](a-withdrawal-erased-the-addresses.md) | O6 | mended |
 | S2 | [A withdrawal on the web took the addresses of moved and added origins with it](a-withdrawal-on-the-web-lost-the-addresses.md) | new | mended |
 | S2 | [A withdrawn hotfix stranded a half updated game](a-withdrawn-hotfix-strands-a-half-updated-game.md) | new | mended |
@@ -475,6 +482,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Beside three origins that could not hear it, a witness asked no seeder](a-third-origin-kept-audits-from-the-seeders.md) | new | mended |
 | S2 | [Blocks that took over five seconds each were all thrown away, and slower senders were banned](slow-blocks-thrown-away.md) | L5 | mended |
 | S2 | [Callers could push out the honest holder before its turn, again and again](callers-push-out-a-waiting-holder.md) | new | mended |
+| S2 | [Channels that are begun anew end an origin's yes](channels-begun-anew-end-an-origins-yes.md) | new | mended |
 | S2 | [Dials to dead addresses filled a slow uplink](dead-dials-filled-a-slow-uplink.md) | new | mended |
 | S2 | [Earlier dials held up the search for a route](calm-dials-held-up-the-search-for-a-route.md) | B90 | mended |
 | S2 | [Eight colluders can hold the places for calls to stranded peers](colluders-hold-the-places-for-the-stranded.md) | new | mended |
@@ -572,6 +580,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A folder that was changed under the name of a download does not get its name back](a-changed-folder-did-not-get-its-name-back.md) | new | mended |
 | S3 | [A folder that was made again after a killed update stayed, or was in the way](a-remade-folder-was-not-surveyed.md) | new | mended |
 | S3 | [A folder's download failed under a low limit on open files](a-folder-took-every-descriptor.md) | new | mended |
+| S3 | [A follower on a state folder in use does not exit](a-follower-on-a-state-folder-in-use-does-not-exit.md) | new | mended |
 | S3 | [A following seeder runs without the list of seeders](a-following-seeder-runs-without-the-list-of-seeders.md) | new | mended |
 | S3 | [A following server ignores `pause` and `set_limits`](a-following-server-ignores-pause-and-set-limits.md) | new | mended |
 | S3 | [A game is called ready with the empty folders of an update that was cut short](finishing-first-calls-a-game-ready-with-stray-folders.md) | new | mended |
@@ -726,6 +735,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The judge of histories took an `update` that had no peer for on line](the-judge-counted-an-update-without-a-peer.md) | new | mended |
 | S3 | [The lab blamed a player for rot that it had put into the finished output](the-lab-blamed-a-player-for-rot-after-its-save.md) | new | mended |
 | S3 | [The lab's commentary said that expulsions took minutes, when the checker said seconds](the-labs-commentary-ignored-suspensions.md) | R4 | mended |
+| S3 | [The live release's ticket is refused behind a stale cache](the-live-releases-ticket-is-refused-behind-a-stale-cache.md) | new | mended |
 | S3 | [The next release gives an added origin another key](the-next-release-gives-an-added-origin-another-key.md) | new | mended |
 | S3 | [The programs aborted if the system refused them a thread](a-refused-thread-aborted.md) | new | mended |
 | S3 | [The removal of a mirror could not be run again while the origin was down](a-removal-could-not-be-run-again-with-the-origin-down.md) | new | mended |

@@ -8,7 +8,7 @@ Found as B119. Severity S3. Mended.
 
 **Cause.** It was left so, since a new game's pre-load looks the same.
 
-**Fix.** That is the problem `live_is_sealed`.
+**Fix.** That is the problem `live_is_sealed`, for which [the first channel is enough](a-sealed-live-channel-is-called-fine.md).
 
 **Test.** `it_is_a_problem_if_every_channels_release_is_sealed`.
 

@@ -169,12 +169,12 @@ impl Board {
         self.role != Role::Player && self.lacking.is_some_and(|(_, since)| now - since > time)
     }
 
-    /// Whether players are sent to another port than this origin's. With `--listen`, one may be forwarded.
+    /// Whether players are sent elsewhere than to this origin. With `--listen`, another port may be forwarded.
     pub(crate) fn is_on_the_wrong_port(&self) -> bool {
         let listed = self.own_place().and_then(|it| self.servers.origins.get(usize::from(it)));
         let listed = listed.and_then(|it| it.address.rsplit_once(':')?.1.parse::<u16>().ok());
-        (self.port.0 || self.is_unreached)
-            && listed.zip(self.port.1).is_some_and(|(listed, own)| listed != own)
+        self.is_unreached
+            || self.port.0 && listed.zip(self.port.1).is_some_and(|(listed, own)| listed != own)
     }
 
     /// Seconds since an origin last disclosed a key, or since any other peer last got one.

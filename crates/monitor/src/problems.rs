@@ -128,8 +128,8 @@ fn of_live_releases(launch: &Launch, now: Instant) -> Vec<(Kind, String)> {
             found.push((Kind::LiveNotServed, text));
         }
     }
-    if are_sealed.contains(&true) && !are_sealed.contains(&false) {
-        let text = "Every channel's release is sealed, so nobody can install the game.";
+    if are_sealed.first() == Some(&true) {
+        let text = "The first channel's release is sealed, so nobody can install it.";
         found.push((Kind::LiveIsSealed, text.into()));
     }
     found
@@ -152,7 +152,7 @@ fn of_servers(launch: &Launch, board: &Board, now: Instant) -> Vec<(Kind, String
             "no_yes" => {
                 (Kind::NoYes, "no yes, for a bad statement or channel, or until `vouch`".into())
             }
-            "wrong_port" => (Kind::WrongPort, "players call another port, so restart it".into()),
+            "wrong_port" => (Kind::WrongPort, "players call another host or port".into()),
             _ => (Kind::ThisOrigin, name.replace('_', " ")),
         };
         found.push((kind, format!("{} on this origin: {what}.", board.title())));

@@ -52,7 +52,7 @@ pub struct Surroundings {
     pub failures: BTreeMap<u8, u32>,
     /// Whether its stamps confirm no release.
     pub withholds_yes: bool,
-    /// Whether players are sent to another port, which does not seem to lead here. Only a driver can tell.
+    /// Whether players are sent to an address that does not seem to lead here. Only a driver can tell.
     pub is_unreached: bool,
 }
 

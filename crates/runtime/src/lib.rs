@@ -101,8 +101,8 @@ pub use report::{Ending, Report, Status, Tell, serialize_path};
 pub use seeder_list::{read_seeder_list, seeder_list_location};
 pub use stall::Stall;
 pub use state::{
-    amended_manifest, move_records, peer_key, proofs, remember_ticket, remember_withdrawal,
-    retire_state, settle_identity, share_identity,
+    amended_manifest, claim_state, move_records, peer_key, proofs, remember_ticket,
+    remember_withdrawal, retire_state, settle_identity, share_identity,
 };
 pub use statements::{
     Asker, NOTE, read_statements, read_with_servers, servers_location, statement_location,
@@ -118,7 +118,13 @@ pub fn unix_ms() -> u64 {
 /// Saves a player about 5 MiB, by having its few threads allocate from one heap. This holds for
 /// the whole process, so it is the program's choice; call it before starting any thread.
 pub fn share_one_heap() {
-    platform::share_one_heap();
+    platform::limit_heaps(1);
+}
+
+/// The same for a server whose releases come and go. Their threads would wander over eight heaps for each
+/// core, and leave a peak in every one.
+pub fn share_a_few_heaps() {
+    platform::limit_heaps(4);
 }
 
 /// Saves processor time, by having the allocator keep freed blocks for the next ones. Like

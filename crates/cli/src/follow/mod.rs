@@ -73,16 +73,23 @@ pub(crate) fn run(
     args.peer.log.install();
     let role = if origin.is_some() { Role::Origin } else { Role::Seeder };
     crate::serve::tune_process(role);
+    patchswarm_runtime::share_a_few_heaps();
     args.peer.ticket.as_deref().map(files::read_ticket).transpose()?;
     let former_states = Vec::from_iter(origin.map(OriginArgs::state_beside_key));
     let origin = origin.map(OriginArgs::key_and_relay_limit).transpose()?;
     let root = args.store.as_deref().expect("--follow needs it");
     let state = args.peer.state.clone().unwrap_or_else(|| root.join("state"));
+    let store = Store::open(root, &args.follow, args.peer.publisher)?;
+    let _claim = match patchswarm_runtime::claim_state(&state) {
+        Err(error @ Error::StateInUse(_)) => return Err(error.into()),
+        // Each release reports any other fault, and tries again.
+        claimed => claimed.ok(),
+    };
     let follower = Follower {
         args,
         origin,
         voice,
-        store: Store::open(root, &args.follow, args.peer.publisher)?,
+        store,
         archive: Archive::with_store(&state, root),
         state,
         former_states,

@@ -30,7 +30,7 @@ fn verify_refuses_a_key_that_the_install_knows_to_be_handed_over() {
     let keys = "--publisher-key next/identity.key --previous-key r1/publisher.key";
     launch.succeed(&format!("promote r1/public/release.manifest --channel {LIVE} {keys}"));
     assert_gives(&launch, LIVE, "v1");
-    launch.succeed("verify r1/public/release.manifest --install game");
+    launch.succeed(&format!("verify r1/public/release.manifest --install game {}", pin(&launch)));
     launch.write(LIVE, thiefs);
     launch.write("game/version", [2]);
     launch.fail(&format!("verify {LIVE} --install game {}", pin(&launch)), 3, "handed over");

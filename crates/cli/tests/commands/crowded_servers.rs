@@ -61,3 +61,33 @@ fn a_release_that_does_not_fit_leaves_room_for_a_hotfix() {
     promote(&launch, 5, "");
     assert_is_served(&mut server, &launch, 5);
 }
+
+#[test]
+fn a_second_follower_on_one_state_folder_exits() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    let start =
+        |store| launch.start(&format!("seed --follow {LIVE} --store {store} --state state"));
+    let mut first = start("one");
+    first.expect("started");
+    let mut second = start("two");
+    assert_eq!(second.wait_until(|it| it["event"] == "ended"), None);
+    assert_eq!(second.end().0, Some(6));
+}
+
+/// Each of glibc's further heaps begins at a multiple of 64 MiB, and keeps what it once needed.
+#[test]
+fn releases_that_come_and_go_leave_no_heaps_behind() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    let mut server = origin(&launch, LIVE, "");
+    for number in 1..=3 {
+        promote(&launch, number, "--earlier 0");
+        expect(&mut server, "progress", &launch, number);
+    }
+    let maps = fs::read_to_string(format!("/proc/{}/maps", server.id())).unwrap();
+    let unnamed = maps.lines().filter(|it| it.trim_end().ends_with("rw-p 00000000 00:00 0"));
+    let starts = unnamed.flat_map(|it| u64::from_str_radix(it.split('-').next().unwrap(), 16));
+    let heaps = starts.filter(|it| it % (64 << 20) == 0).count();
+    assert!(heaps <= 6, "{heaps} heaps");
+}

@@ -39,6 +39,7 @@ fn origin(launch: &Launch, public: &str) -> Process {
 fn update(launch: &Launch, install: &str) -> u64 {
     let mut origin = origin(launch, "served");
     origin.expect("started");
+    launch.succeed("vouch served/release.manifest --publisher-key r1/publisher.key");
     let mut update = launch.start(&format!("update {MANIFEST} --install {install}"));
     let planned = update.expect("planned");
     update.expect_success();

@@ -50,3 +50,15 @@ fn the_warning_ends_once_the_port_is_forwarded() {
     }
     site.wait_until(|it| !warns(it));
 }
+
+#[test]
+fn an_origin_says_that_the_live_release_names_its_former_host() {
+    let launch = studio("--open");
+    launch.succeed(&format!(
+        "release v3 --keys r1 --open --out r4 --origin 127.0.0.2:{}",
+        launch.port
+    ));
+    promote(&launch, 4, "");
+    let mut server = origin(&launch, LIVE, "");
+    Site::of(&mut server).wait_until(warns);
+}

@@ -28,7 +28,7 @@ pub(crate) fn origin_apart(launch: &Launch, index: u8, port: u16) -> Process {
     for name in ["release.manifest", "objects"] {
         launch.copy(&format!("pub2/public/{name}"), &format!("{folder}/{name}"));
     }
-    for name in ["admission.key".into(), format!("origin-{index}.key")] {
+    for name in ["publisher.key".into(), format!("origin-{index}.key")] {
         launch.copy(&format!("pub2/{name}"), &format!("server-{index}/{name}"));
     }
     let line = format!(

@@ -148,6 +148,7 @@ fn a_withdrawal_ends_the_wait_and_a_sealed_fix_uses_what_was_fetched() {
     launch.copy("r3/public", "served");
     let (_origin, fix) = (origin(&launch, "served", ""), "served/release.manifest");
     assert!(status(&launch, fix)["download_bytes"].as_u64() < Some(100));
+    launch.succeed(&format!("vouch {fix} --publisher-key r1/publisher.key"));
     launch.succeed(&format!("unlock {fix} --key r3/unlock.key --publisher-key r1/publisher.key"));
     assert_gives(&launch, fix, "v2");
     release(&launch, "v2", "--open --out r4 --keys r3 --base r3/public");

@@ -71,7 +71,8 @@ fn a_seeder_that_cannot_serve_the_live_release_fails_its_check() {
 fn an_origin_that_withholds_its_yes_says_so_until_that_ends() {
     let launch = studio("--open");
     let line = "origin r1/public/release.manifest r1/public --key r1/origin-0.key";
-    let mut server = launch.start(&format!("{line} --http 127.0.0.1:0"));
+    let options = format!("--json --http 127.0.0.1:0 --listen 127.0.0.1:{}", launch.port);
+    let mut server = Process::spawn(launch.command(&format!("{line} {options}")));
     let (site, statement) = (Site::of(&mut server), "r1/public/release.manifest.statement");
     let sound = launch.read(statement);
     launch.write(statement, "");
@@ -125,6 +126,18 @@ fn it_is_a_problem_if_every_channels_release_is_sealed() {
     site.wait_until(|it| has_problem(it, "live_is_sealed"));
     promote(&launch, 1, "");
     site.wait_until(|it| it.json("/api/overview")["verdict"] == "fine");
+}
+
+#[test]
+fn an_open_beta_does_not_make_up_for_a_sealed_live_release() {
+    let launch = studio("--open");
+    add_release(&launch, 4, "--open --keys r1 --sealed");
+    promote(&launch, 4, "");
+    launch.succeed(&crate::channels::promotion(1, "beta.channel"));
+    let mut server = origin(&launch, &format!("{LIVE} beta.channel"), "");
+    let site = Site::of(&mut server);
+    [1, 4].into_iter().for_each(|number| expect(&mut server, "progress", &launch, number));
+    assert!(has_problem(&site, "live_is_sealed"));
 }
 
 #[test]

@@ -10,6 +10,8 @@ use crate::channels::{add_release, assert_gives, origin};
 use crate::following::expect;
 use crate::harness::{Launch, MIB, Process};
 
+const VOUCH: &str = "vouch r2/public/release.manifest --publisher-key r1/publisher.key";
+
 /// A base in `base` and its hotfix in `fix`, an object that both use, and a sound seeder of both.
 fn hotfixed() -> (Launch, String, Process) {
     let launch = Launch::new(4 * MIB, "");
@@ -50,6 +52,7 @@ fn a_hotfix_and_its_base_both_start_and_mend_an_object_that_they_share() {
         let aside = files_in(launch.path(&format!("{folder}/objects.set-aside")));
         assert!(aside.iter().any(|it| fs::read(it).unwrap() == rotten));
     }
+    launch.succeed(VOUCH);
     assert_gives(&launch, "r2/public/release.manifest", "v2");
     server.terminate().expect_success();
 }
@@ -74,6 +77,7 @@ fn a_running_server_takes_no_change_in_a_shared_folder_for_an_edit() {
     seeder.terminate().end();
     launch.copy("base/objects", "fix/objects");
     let mut server = origin(&launch, "fix", "");
+    launch.succeed(VOUCH);
     damage(&launch.path(&format!("fix/{shared}")));
     let mut player = launch.start("update r2/public/release.manifest --install game");
     server.expect("damaged");

@@ -88,6 +88,7 @@ fn an_origin_whose_key_lies_in_the_studios_folder_finds_a_withdrawal_there() {
 #[test]
 fn no_folder_stands_for_a_vouch_but_the_one_that_release_wrote_for_that_release() {
     let launch = imaged("");
+    fs::create_dir(launch.path("accounts")).unwrap();
     for key in ["admission.key", "origin-0.key"] {
         launch.copy(&format!("pub2/{key}"), &format!("accounts/{key}"));
     }

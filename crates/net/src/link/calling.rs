@@ -20,6 +20,7 @@ struct Listening<'a>(&'a Host, u64);
 /// Goes as far as the callee's answer. The callee has no link until it is sent the last flight.
 ///
 /// With a `second` name, the call is taken only by the swarm itself, and not by whoever answers for others.
+/// Such a call opens no link, so an origin may make it to itself.
 pub(crate) async fn call(
     host: &Host,
     (swarm, second): (usize, Option<&[u8]>),
@@ -29,7 +30,7 @@ pub(crate) async fn call(
     let alpn = host
         .reporter
         .alpn_of(swarm)
-        .filter(|_| peer != host.identity.key())
+        .filter(|_| peer != host.identity.key() || second.is_some())
         .ok_or(Failure::Stranger)?;
     let (number, line, (sender, mut answers)) =
         (rand::random(), host.line_of(path), mpsc::channel(WAITING_MAX));

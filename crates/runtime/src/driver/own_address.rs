@@ -1,5 +1,5 @@
-//! Finds out whether the address that players are given leads to this origin. Its port may differ from ours
-//! because it is forwarded, or because a release has named another.
+//! Finds out whether the address that players are given leads to this origin. A release may name a former
+//! host or port, and nothing here shows what is forwarded to us.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ const PROBE_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct OwnAddress {
-    /// Ours in the manifest, if it has another port than the one that we listen on.
+    /// Ours in the manifest.
     listed: Option<Origin>,
     /// Not every router lets a machine call itself, so a call from outside is proof too.
     has_been_reached: bool,
@@ -33,9 +33,7 @@ impl OwnAddress {
 
     /// Says whether that address seems to lead elsewhere.
     pub(super) fn tick(&mut self, manifest: &Manifest, network: &Network, now: Time) -> bool {
-        let (key, port) = (PeerId(network.id()), format!(":{}", network.local_addr().port()));
-        let mut origins = manifest.terms().origins.iter();
-        let listed = origins.find(|it| it.key == key && !it.address.ends_with(&port));
+        let listed = manifest.terms().origins.iter().find(|it| it.key == PeerId(network.id()));
         if listed != self.listed.as_ref() {
             *self = Self { listed: listed.cloned(), ..Self::default() };
         }

@@ -30,7 +30,7 @@ use crate::files::{self, FileContext, Lock, Place, Readers};
 use crate::{Error, platform};
 pub(crate) use evidence::{Evidence, Kept};
 pub(crate) use journal::Journal;
-pub use moving::{move_records, retire_state};
+pub use moving::{claim_state, move_records, retire_state};
 pub(crate) use noting::{Known, known_in};
 pub(crate) use ownership::{Claim, Fingerprint, Ownership};
 pub(crate) use resume::Resume;

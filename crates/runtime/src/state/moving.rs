@@ -21,6 +21,13 @@ pub fn move_records(from: &Path, to: &Path, manifest: &Manifest) -> Result<(), E
     move_files(&from.join("evidence"), &to.join("evidence"), manifest.id())
 }
 
+/// Keeps a second server from the state folder of one whose releases come and go, each with a folder of its own
+/// in it. Fails if any peer uses the folder itself.
+pub fn claim_state(top: &Path) -> Result<files::Lock, Error> {
+    let (_lock, folder) = lock(top.into())?;
+    files::Lock::take(folder.join("following"))?.ok_or_else(|| Error::StateInUse(top.into()))
+}
+
 /// For the state folder of a release that is no longer served. The release may come back, so its
 /// statements, culprits and proofs stay. The folder goes if it has none.
 pub fn retire_state(state: &Path) -> Result<(), Error> {

@@ -72,9 +72,9 @@ impl Job<'_> {
         let lists = |it: &Channel, id| it.grant().releases.iter().any(|it| it.patch == id);
         let has_a_product = !index.product.is_empty();
         // A lower number alone may be that of a tool which is promoted to the wrong channel.
-        let homes = Seen::read(self.disk)?.homes_of(installed.release);
+        let homes = Vec::from_iter(Seen::read(self.disk)?.homes_of(installed.release));
         let came_before = index.number < installed.number
-            && (has_a_product || homes.iter().any(|it| lists(it, manifest.id())));
+            && (has_a_product || homes.iter().any(|it| lists(&it.channel, manifest.id())));
         Ok((has_a_product || lists(channel, installed.release))
             && (came_before || held.has_replaced(&offered)))
     }
