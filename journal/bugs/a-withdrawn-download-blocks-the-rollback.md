@@ -8,7 +8,7 @@ Found as new. Severity S3. Mended.
 
 **Cause.** Those objects were reserved, and no run had met the withdrawal.
 
-**Fix.** An update that is short of disk looks whether its channel shows a reserved release as withdrawn, ends that reservation, and tries again. Sealed pre-loads are exempt.
+**Fix.** An update that is short of disk looks whether its channel shows a reserved release as withdrawn, ends that reservation, and tries again.
 
 **Test.** `a_withdrawn_download_makes_way_for_the_rollback_on_a_short_disk`.
 

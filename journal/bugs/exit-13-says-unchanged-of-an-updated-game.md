@@ -1,18 +1,15 @@
 # Exit code 13 called an updated game unchanged
 
-Found as new. Severity S3. Partly mended.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent test of clients and launchers.
 
-**How it showed.** The origin went down between two parts. The message said that the game was unchanged, though its first parts had the new version.
+**How it showed.** The origin went down between two parts. The code and the message said that the game was unchanged, though its first parts had the new version.
 
-**Cause.** Each part waits for a yes of its own, and a later part's error had the first one's words.
+**Cause.** Each part waits for a yes of its own, and a later part's error was the same as the first one's.
 
-**Fix.** That error now says which version can be played, and that parts are missing. The table of exit codes says so too. Only the words have changed, so the script that found this still reports it.
+**Fix.** That error has the new exit code 14, and says which version can be played.
 
-**Test.** `an_unconfirmed_later_part_does_not_call_the_game_unchanged`.
+**Test.** `the_exit_code_tells_that_the_first_part_was_installed` and `an_unconfirmed_later_part_does_not_call_the_game_unchanged`. The script that found this insists on code 13 in its set-up, and so no longer reaches its verdict.
 
-**Cost.** The code is still 13, since to run the command again is still right.
-
-**Still open.** If nobody confirms a later part of a release, `update` exits with 13, just as when it has changed nothing, though the first parts already have the new version. Only the message and the `playable` event tell the two apart, and the C header still says that this code means an unchanged game.
-The expected failure is `the_exit_code_tells_that_the_first_part_was_installed`.
+**Cost.** A launcher that retries on 13 must retry on 14 too.

@@ -37,8 +37,10 @@ typedef enum PatchswarmCode {
   PATCHSWARM_CODE_WITHDRAWN = 11,
   // A bug in patchswarm. Only the C interface reports this; the program aborts instead.
   PATCHSWARM_CODE_BUG = 12,
-  // An update was given no yes in its time. The download is kept, and only parts that had a yes are installed.
+  // An update was given no yes in its time. The download is kept, and the game is unchanged.
   PATCHSWARM_CODE_UNCONFIRMED = 13,
+  // The new version can be played, but its later parts were given no yes. Their download is kept.
+  PATCHSWARM_CODE_PARTS_UNCONFIRMED = 14,
 } PatchswarmCode;
 
 // The kinds of event.

@@ -82,7 +82,9 @@ fn update_options(
             }
             Err(error) if !fetch_only => {
                 let tell = |report| owner.tell(Told::of_update(&report));
-                return Err(update::finish_after(error, path, &early, tell).into());
+                return Err(
+                    update::finish_after(error, path, request.disk_max, &early, tell).into()
+                );
             }
             loaded => loaded?,
         };

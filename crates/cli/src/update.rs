@@ -153,13 +153,14 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
         }
         error => error.into(),
     };
+    let finish = |failure| finish_despite(failure, args, &steering.controls(), voice);
     let loaded = load(args, &steering.controls(), voice).map_err(told)?;
     let part = Part::Player { output: install.clone(), linger, repair: true };
-    let peer =
-        args.peer.options_for(&args.manifest, loaded, part, Options::default_state(install))?;
+    let peer = args.peer.options_for(&args.manifest, loaded, part, Options::default_state(install));
+    let peer = peer.map_err(|it| finish(Failure::from(it)))?;
     let (monitor, patch) = (Monitor::new(peer.part.role()), peer.manifest.id());
     monitor.watch(&peer);
-    let site = args.peer.http.serve(&monitor, None, 0)?;
+    let site = args.peer.http.serve(&monitor, None, 0).map_err(finish)?;
     let mut screen = Screen::new(&peer, voice);
     let ask_for = args.ask_for.unwrap_or(if args.peer.commands { Duration::MAX } else { ASK_FOR });
     let (install, unconfirmed, fetch_only) = (install.clone(), args.unconfirmed, args.fetch_only);
@@ -208,7 +209,6 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     Ok(())
 }
 
-/// If the manifest cannot be loaded, an update still finishes a half updated game.
 fn load(
     args: &UpdateArgs,
     controls: &runtime::Controls,
@@ -216,9 +216,20 @@ fn load(
 ) -> Result<runtime::Loaded, Error> {
     let UpdateArgs { manifest, install, peer, .. } = args;
     let tell = |report| peer.show_early(&report);
-    let show = |report| _ = describe(&report, install).inspect(|line| voice.show(&report, line));
     load_manifest_unless_stopped(manifest, peer.publisher, install, controls, &tell)
-        .map_err(|it| if args.fetch_only { it } else { finish_after(it, install, controls, show) })
+        .map_err(|it| finish_despite(it, args, controls, voice))
+}
+
+/// An update that cannot start still finishes a half updated game.
+fn finish_despite<E: From<Error>>(
+    error: E,
+    args: &UpdateArgs,
+    controls: &runtime::Controls,
+    voice: Voice,
+) -> E {
+    let UpdateArgs { install, max_disk, fetch_only, .. } = args;
+    let show = |report| _ = describe(&report, install).inspect(|line| voice.show(&report, line));
+    if *fetch_only { error } else { finish_after(error, install, *max_disk, controls, show) }
 }
 
 /// Gives the update each ticket that is written to this file, until the process ends.

@@ -26,7 +26,7 @@ const LIFETIME_PARTS: u64 = 4;
 const FETCH_MAX: Duration = Duration::from_secs(60);
 
 /// The exit codes that a failed player may give: each with a name for programs, and one for people.
-const CAUSES: [(Code, &str, &str); 8] = [
+const CAUSES: [(Code, &str, &str); 9] = [
     (Code::System, "system", "a file could not be read or written"),
     (Code::Manifest, "release", "the release does not suit the game"),
     (Code::Credentials, "credentials", "a key or a ticket is damaged"),
@@ -35,6 +35,7 @@ const CAUSES: [(Code, &str, &str); 8] = [
     (Code::Network, "network", "an address could not be used"),
     (Code::NoSpace, "no_space", "not enough disk"),
     (Code::Unconfirmed, "unconfirmed", "nobody confirmed the release"),
+    (Code::PartsUnconfirmed, "parts_unconfirmed", "nobody confirmed a later part"),
 ];
 
 /// The most urgent come first.

@@ -126,6 +126,11 @@ pub enum Error {
     RetiredKey { old: PeerId, new: PeerId },
     #[error("the channel has gone on to another release; update again")]
     Superseded(Channel),
+    #[error(
+        "version {0} can be played, but the channel has gone on to another release before its later \
+         parts came; update again once the game is closed"
+    )]
+    SupersededInPlay(String),
 
     #[error("another patchswarm is updating {0}; wait for it, or stop it")]
     InstallInUse(PathBuf),
@@ -237,10 +242,8 @@ impl Error {
             | Self::OtherChannel { .. }
             | Self::RetiredKey { .. }
             | Self::Older { .. } => Code::Manifest,
-            Self::ChannelExpired
-            | Self::PartsUnconfirmed(_)
-            | Self::Superseded(_)
-            | Self::Sealed(_) => Code::Unconfirmed,
+            Self::ChannelExpired | Self::Superseded(_) | Self::Sealed(_) => Code::Unconfirmed,
+            Self::PartsUnconfirmed(_) | Self::SupersededInPlay(_) => Code::PartsUnconfirmed,
             Self::InTheWay(_)
             | Self::BehindLink { .. }
             | Self::HalfUpdated(_)

@@ -51,6 +51,7 @@ mod location;
 mod make;
 mod mistake;
 mod parts;
+mod patterns;
 mod platform;
 mod preload;
 mod release;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use patchswarm_runtime::{self as runtime, unix_ms};
 use patchswarm_trust::{Channel, Manifest};
 
-use crate::install::{Choice, Disk, Job, Pace, Supply, Wishes};
+use crate::install::{Choice, Disk, Job, Pace, Supply, Wishes, settle_fetch};
 use crate::swarm::Swarm;
 use crate::{Error, Release, Report, switching};
 
@@ -20,7 +20,8 @@ pub(crate) fn preload(
     swarm: &mut Swarm,
     pace: &Pace,
 ) -> Result<(), Error> {
-    let parts = Choice::read(disk)?.parts(Some(disk), release, wishes.parts.as_ref())?;
+    let parts =
+        Choice::read(disk)?.parts(Some(disk), release, wishes.parts.as_ref(), &pace.controls)?;
     swarm.awaits_key = patience.is_some();
     Job::new(disk, release, pace)?.start_preload(&parts, wishes, swarm)?;
     swarm.awaits_key = false;
@@ -28,6 +29,7 @@ pub(crate) fn preload(
     while release.is_sealed() {
         pace.go_on()?;
         if swarm.news(true)?.is_saved {
+            settle_fetch(disk, release.manifest())?;
             if patience.is_none() {
                 return Ok(());
             }

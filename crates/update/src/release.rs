@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use patchswarm_trust::{Manifest, UnlockKey};
+use patchswarm_runtime::{Controls, load_channel};
+use patchswarm_trust::{Manifest, PatchId, UnlockKey};
 
 use crate::format::{Build, Index, Outline, Payload, Sealed, ensure};
 use crate::{Error, Parts};
@@ -79,6 +80,14 @@ impl Release {
     /// Whether players cannot read it yet, even if we can.
     pub(crate) fn is_secret(&self) -> bool {
         self.is_sealed() || self.key.is_some_and(|key| self.manifest.notice() != Some(key))
+    }
+
+    /// The manifest of another release that its channel lists, with the statements that lie beside that.
+    pub(crate) fn listed_beside(&self, other: PatchId, controls: &Controls) -> Option<Manifest> {
+        let via = self.manifest.via()?;
+        let listed = via.channel.grant().releases.iter().find(|it| it.patch == other)?;
+        let channel = load_channel(&via.location, Some(via.channel.publisher()), controls);
+        channel.and_then(|it| it.load(listed, controls)).ok()
     }
 
     pub(crate) fn outline(&self) -> Option<&Outline> {

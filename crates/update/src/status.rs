@@ -77,7 +77,7 @@ fn weigh(options: &Options, controls: &Controls) -> Result<Status, Error> {
     if let Some(disk) = &disk {
         Seen::read(disk)?.check(&release, peer, &wishes)?;
     }
-    let chosen = choice.parts(disk.as_ref(), &release, parts.as_ref())?;
+    let chosen = choice.parts(disk.as_ref(), &release, parts.as_ref(), controls)?;
     let (release, whole) = (release.with_parts(&chosen), release.whole());
     let up_to_date = build.as_ref() == Some(&release.index().build)
         && found.as_ref().is_some_and(|it| it.ready && it.release == manifest.id());

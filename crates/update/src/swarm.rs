@@ -351,6 +351,10 @@ impl Supply for Swarm<'_> {
         self.ask(Act::Commit, self.ask_for)
     }
 
+    fn prompt_clearance(&mut self) -> Result<Cleared, Error> {
+        self.ask(Act::Commit, Duration::ZERO)
+    }
+
     fn ensure_current(&mut self) -> Result<(), Error> {
         if self.has_asked { Ok(()) } else { self.ask(Act::Keep, Duration::ZERO).map(drop) }
     }

@@ -218,11 +218,16 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
             }
             Err(error) => (error, &options.peer.manifest),
         };
+        let playable = pace.playable.get();
         let next = match (&error, manifest.via()) {
+            // The launcher may have started the game, whose files the next release would change.
+            (Error::Superseded(_), _) if playable.is_some() => {
+                return Err(Error::SupersededInPlay(playable.cloned().unwrap_or_default()));
+            }
             (Error::Superseded(seen), Some(via)) => {
                 switching::await_release(via, seen, options.ask_for, pace)
             }
-            _ if error.code() == runtime::Code::Withdrawn => {
+            _ if error.code() == runtime::Code::Withdrawn && playable.is_none() => {
                 switching::successor(manifest, pace).ok_or(error)
             }
             _ => {
@@ -278,21 +283,22 @@ fn update_or_finish(options: &Options, pace: &Pace) -> Result<Served, Error> {
     }
     match updated {
         Err(error) if !options.fetch_only && !error.is_interruption() => {
-            Err(finish_despite(error, &options.install, pace))
+            Err(finish_despite(error, &options.install, options.disk_max, pace))
         }
         updated => updated,
     }
 }
 
-/// For an update whose manifest could not be loaded. If the game is a mix of two versions, this finishes it
-/// from what is on the disk. It returns the same `error`, or else why the game could not be finished.
-/// Before that, `tell` gets each [`Report::SetAside`] and [`Report::Left`].
-pub fn finish_after(
-    error: Error,
+/// For an update that could not start, as without its manifest. If the game is a mix of two versions, this finishes it
+/// from what is on the disk, within [`disk_max`](Options::disk_max). It returns the same `error`, or else why
+/// the game could not be finished. Before that, `tell` gets each [`Report::SetAside`] and [`Report::Left`].
+pub fn finish_after<E: From<Error>>(
+    error: E,
     install: &Path,
+    disk_max: Option<u64>,
     controls: &Controls,
     tell: impl FnMut(Report),
-) -> Error {
+) -> E {
     if controls.is_stopped() {
         return error;
     }
@@ -302,24 +308,33 @@ pub fn finish_after(
             sender.send(report).ok();
         }
     };
-    let error = finish_despite(error, install, &Pace::new(controls.clone(), Arc::new(keep)));
+    let error =
+        finish_despite(error, install, disk_max, &Pace::new(controls.clone(), Arc::new(keep)));
     reports.try_iter().for_each(tell);
     error
 }
 
-fn finish_despite(error: Error, install: &Path, pace: &Pace) -> Error {
+fn finish_despite<E: From<Error>>(
+    error: E,
+    install: &Path,
+    disk_max: Option<u64>,
+    pace: &Pace,
+) -> E {
     let is_half_updated = |it: Installed| it.condition == Condition::HalfUpdated;
     if !installed(install).ok().flatten().is_some_and(is_half_updated) {
         return error;
     }
-    lock(install).and_then(|(_lock, disk)| finish_mixed(&disk, pace, None)).err().unwrap_or(error)
+    lock(install)
+        .and_then(|(_lock, disk)| finish_mixed(&disk, pace, None, disk_max.unwrap_or(u64::MAX)))
+        .err()
+        .map_or(error, E::from)
 }
 
 /// Ends a begun update that needs the network, since the wait for a key may take days.
 fn finish_first(kept: Options, pace: &Pace) -> Result<(), Error> {
     let tell = pace.tell.clone();
     let all_but_the_save = move |report| match report {
-        Report::Saved { .. } => {}
+        Report::Saved { .. } | Report::Playable { .. } => {}
         _ => tell(report),
     };
     let reporter = pace.reporter.clone();
@@ -360,10 +375,12 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     // with the channel that names its successor.
     let updated = match updated {
         Err(error) if error.code() != runtime::Code::Withdrawn => Err(error),
+        updated if pace.playable.get().is_some() => updated,
         _ => swarm.ensure_live().and(updated),
     };
     let mut served = Ok(());
     if updated.is_ok() {
+        tell_of_a_withdrawal(&swarm, pace);
         let (version, (swarm_bytes, mirror_bytes)) =
             (release.index().version.clone(), swarm.received());
         (pace.tell)(match options.fetch_only {
@@ -404,6 +421,16 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     })
 }
 
+/// A game that was half updated is finished in spite of one, and its launcher must know.
+fn tell_of_a_withdrawal(swarm: &Swarm, pace: &Pace) {
+    if let Ok(Some(reason)) = swarm.withdrawal()
+        && pace.withdrawn.get().is_none()
+    {
+        tracing::warn!(reason, "the game is whole, but its publisher has withdrawn this version");
+        (pace.tell)(Report::Peer(runtime::Report::Withdrawn { reason }.into()));
+    }
+}
+
 fn work(
     disk: &Disk,
     release: &mut Release,
@@ -413,7 +440,7 @@ fn work(
 ) -> Result<(), Error> {
     if release.is_sealed() {
         if !options.fetch_only {
-            finish_mixed(disk, pace, None)?;
+            finish_mixed(disk, pace, None, wishes.disk_max)?;
         }
         let patience = (!options.fetch_only).then_some(options.wait_for_key);
         preload(disk, release, (wishes, patience), swarm, pace)?;
@@ -421,7 +448,12 @@ fn work(
     match options.fetch_only {
         true if release.is_sealed() => Ok(()),
         true => {
-            let parts = Choice::read(disk)?.parts(Some(disk), release, wishes.parts.as_ref())?;
+            let parts = Choice::read(disk)?.parts(
+                Some(disk),
+                release,
+                wishes.parts.as_ref(),
+                &pace.controls,
+            )?;
             Job::new(disk, &release.with_parts(&parts), pace)?.fetch(wishes, swarm)
         }
         false => crate::install::run(disk, release, pace, wishes, swarm),

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::channels::origin;
+use crate::channels::{LIVE, assert_gives, origin, promote, update};
 use crate::harness::{Launch, MIB, SLOWLY};
 use crate::updates::release;
 
@@ -38,8 +38,28 @@ fn an_unconfirmed_later_part_does_not_call_the_game_unchanged() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a changed game has the exit code of an unchanged one")]
 fn the_exit_code_tells_that_the_first_part_was_installed() {
     let (code, _) = update_that_loses_its_origin();
-    assert_ne!(code, Some(13), "known issue: a changed game has the exit code of an unchanged one");
+    assert_eq!(code, Some(14));
+}
+
+#[test]
+fn a_promotion_does_not_change_a_game_that_was_called_playable() {
+    let launch = Launch::new(12 * MIB, "");
+    for (number, keys) in [(1, ""), (2, "--keys r1")] {
+        fs::create_dir(launch.path(&format!("v{number}"))).unwrap();
+        launch.write(&format!("v{number}/program"), [number]);
+        launch.write(&format!("v{number}/textures"), &launch.bytes);
+        let options =
+            format!("--open --out r{number} {keys} --part base=program --part hd=textures");
+        release(&launch, &format!("v{number}"), &options);
+    }
+    promote(&launch, 1, "");
+    let _origin = origin(&launch, "r2/public", "--also r1/public --state origin");
+    let mut player = update(&launch, LIVE, "--down-mbit 0.5");
+    player.expect("playable");
+    promote(&launch, 2, "");
+    player.expect_failure(14, "once the game is closed");
+    assert_eq!(launch.read("game/program"), [1]);
+    assert_gives(&launch, LIVE, "v2");
 }

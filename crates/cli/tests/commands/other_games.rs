@@ -198,15 +198,18 @@ fn a_player_leaves_a_large_beta_for_a_live_game_that_has_moved_on() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the beta's part")]
 fn a_part_that_was_fetched_of_a_beta_does_not_keep_the_live_game_out() {
     let launch = Launch::new(1_000, "");
     let files = [("sky.exe", 1), ("en.pak", 2), ("de.pak", 3)];
     let live = publish(&launch, 1, &files[..2], "--part en=en.pak");
     let beta = publish(&launch, 2, &files, "--keys r1 --part en=en.pak --part de=de.pak");
     launch.start(&format!("update {beta} --install game --fetch-only --parts de")).expect_success();
-    let (code, _) = launch.start(&format!("update {live} --install game")).end();
-    assert_ne!(code, Some(2), "known issue: the beta's part is asked of the live game");
+    launch.start(&format!("update {live} --install game")).expect_success();
+    assert_holds(&launch, "game", "v1");
+    let hotfix =
+        publish(&launch, 3, &[("sky.exe", 4), ("en.pak", 2)], "--keys r1 --part en=en.pak");
+    launch.start(&format!("update {hotfix} --install game")).expect_success();
+    assert_holds(&launch, "game", "v3");
 }
 
 #[test]

@@ -3,8 +3,6 @@
 //! Without a pin anyone can sign anything, so the other rules catch only mistakes: the wrong
 //! folder, a failed build, an add-on, or a manifest from a cache that is behind.
 
-use patchswarm_runtime::load_channel;
-
 use super::channels::Seen;
 use super::choice::Choice;
 use super::order::{Facts, StepBack};
@@ -111,13 +109,9 @@ impl Job<'_> {
 
     /// Whether a withdrawal lies beside that release's manifest, where the channel has it.
     pub(super) fn is_listed_as_withdrawn(&self, release: patchswarm_trust::PatchId) -> bool {
-        let load = || {
-            let (via, controls) = (self.release.manifest().via()?, &self.pace.controls);
-            let listed = via.channel.grant().releases.iter().find(|it| it.patch == release)?;
-            let channel = load_channel(&via.location, Some(via.channel.publisher()), controls);
-            channel.and_then(|it| it.load(listed, controls)).ok()
-        };
-        load().is_some_and(|it| it.withdrawal().is_some())
+        self.release
+            .listed_beside(release, &self.pace.controls)
+            .is_some_and(|it| it.withdrawal().is_some())
     }
 
     /// Whether a game of no known version has a file of which this manifest knows no such form, so that it may

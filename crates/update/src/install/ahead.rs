@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use patchswarm_runtime::files::{FileContext, Place};
+use patchswarm_trust::{Manifest, Object};
 
 use super::disk::Disk;
 use super::download::{Download, Supply};
@@ -11,6 +12,7 @@ use super::finding::Finding;
 use super::known::Presume;
 use super::measuring::Fitted;
 use super::pace::{Pace, Phase, Report};
+use super::reading::{children, is_present};
 use super::reserved::Reserved;
 use super::{Job, Wishes, faults};
 use crate::format::{OWN_FOLDER, Outline};
@@ -38,25 +40,38 @@ pub(crate) fn cost(
         Ok::<_, Error>(Disk::of(root.join(OWN_FOLDER), root))
     };
     let disk = Disk::existing(install)?.map_or_else(absent, Ok)?;
+    let disk = disk.with_the_stage_of(release.manifest().id())?;
     let job = Job { applies: !release.is_sealed(), ..Job::new(&disk, release, pace)? };
-    job.would_admit(wishes)?;
+    let _looking = disk.look_on(pace);
+    job.would_admit_once_finished(wishes)?;
     if let Some(outline) = release.outline() {
         let Preload { bytes, changed_bytes, .. } = job.plan_preload(outline, parts)?;
         return Ok((bytes, bytes + changed_bytes));
     }
-    let _looking = disk.look_on(pace);
     let Fitted { plan, disk_bytes, .. } = job.fit_if_possible(&job.survey_for_a_plan()?)?;
     Ok((plan.download_bytes, disk_bytes))
+}
+
+/// For a fetch that is done. Deletes what an earlier one has brought for other parts of its release.
+pub(crate) fn settle_fetch(disk: &Disk, manifest: &Manifest) -> Result<(), Error> {
+    Download::after_reserving(disk, [], || Reserved::settle(disk, manifest))
 }
 
 impl Job<'_> {
     /// Returns once all that an update would fetch is verified and synced. The game is only read.
     pub(crate) fn fetch(&mut self, wishes: &Wishes, supply: &mut dyn Supply) -> Result<(), Error> {
         // Finishing it may need the download that is here.
-        if self.record.state.commit().is_some() {
+        if self.record.state.half_done().is_some() {
             return Err(Error::HalfUpdated(self.disk.root().into()));
         }
         self.admit_to_fetch(wishes, supply)?;
+        self.take_the_stage()?;
+        // Another release's staged files would take disk until the update, which may not have it. Its objects do as well.
+        if self.disk.stages_owner()?.is_none()
+            && Download::begun(self.disk, self.release.manifest())?.is_none()
+        {
+            self.disk.remove_own(&self.disk.stage())?;
+        }
         let presume = if wishes.quick && !faults::are_noted(self.disk)? {
             Presume::All
         } else {
@@ -66,14 +81,19 @@ impl Job<'_> {
             let mut survey = self.survey_after(None, presume)?;
             // The update plans from the record, and must know of any rot that this download is to mend.
             self.take_stock(&survey)?;
-            survey.count_on_no_kept_file();
+            survey
+                .count_on_no_kept_file(self.record.state.playable().iter().flat_map(|it| &it.kept));
             self.keep_to_a_route_that_fits(&survey)?;
-            let fitted = self.make_room(&mut survey)?;
+            let fitted = match self.make_room(&mut survey) {
+                Err(error) if self.gives_up_withdrawn_for(&error) => continue,
+                fitted => fitted?,
+            };
             self.tell_plan(&fitted);
             let parts = self.release.whole().parts_in(&self.release.index().build);
             self.reserve(&fitted.download, &parts, wishes)?;
             if fitted.plan.generations.is_empty() || self.fetch_all(&fitted, supply)? {
-                return self.sync_stage();
+                self.sync_stage()?;
+                return settle_fetch(self.disk, self.release.manifest());
             }
         }
     }
@@ -111,9 +131,45 @@ impl Job<'_> {
         wishes: &Wishes,
     ) -> Result<(), Error> {
         let releases = (self.release, self.record.state.version().map(|it| it.release));
-        Download::after_reserving(self.disk, || {
-            Reserved::add(self.disk, releases, &download.objects, (parts, wishes.parts.as_ref()))
-        })
+        // A reservation needs an object, even if the stage has taken the place of all.
+        let objects = match download.objects.is_empty() && !children(&self.disk.stage())?.is_empty()
+        {
+            true => &Vec::from_iter(self.release.manifest().object(0)),
+            false => &download.objects,
+        };
+        let is_finished = |objects: &[Object]| {
+            objects.iter().all(|&it| is_present(&Download::path_of(self.disk, it)).unwrap_or(true))
+        };
+        Download::after_reserving(self.disk, [], || {
+            Reserved::add(self.disk, releases, is_finished, objects, (parts, wishes.parts.as_ref()))
+        })?;
+        self.disk.make_own_folder(&self.disk.own(super::download::FOLDER))
+    }
+
+    /// The pre-load that this one replaces is deleted only once this one is known to fit.
+    fn reserve_preload(
+        &self,
+        download: &Download,
+        parts: &BTreeSet<u8>,
+        wishes: &Wishes,
+    ) -> Result<(), Error> {
+        // An unfinished object has its room already.
+        let to_come = download.size().saturating_sub(download.bytes_of_its_own(self.disk)?);
+        let check_room = || {
+            let mut replaced = Reserved::read(self.disk)?.replaced_by(self.release);
+            download.objects.iter().for_each(|it| _ = replaced.remove(it));
+            let freed = Download::bytes_of(self.disk, replaced.into_iter())?;
+            self.check_room_for(to_come.saturating_sub(freed), download.size())
+        };
+        match check_room() {
+            Err(error) if self.gives_up_withdrawn_for(&error) => check_room(),
+            checked => checked,
+        }?;
+        self.reserve(download, parts, wishes)?;
+        match self.check_room_for(to_come, download.size()) {
+            Err(Error::NoSpace { .. }) => settle_fetch(self.disk, self.release.manifest()),
+            checked => checked,
+        }
     }
 
     /// Begins to fetch these parts, if the release is sealed. The game is not even read.
@@ -124,16 +180,13 @@ impl Job<'_> {
         supply: &mut dyn Supply,
     ) -> Result<(), Error> {
         let Some(outline) = self.release.outline() else { return Ok(()) };
-        if let Some(commit) = self.record.state.commit() {
+        if let Some(commit) = self.record.state.half_done() {
             let (begun, sealed) = (commit.to.version.name.clone(), outline.version.clone());
             return Err(Error::SealedMidway { begun, sealed });
         }
         self.admit_to_fetch(wishes, supply)?;
         let Preload { download, bytes, changed_bytes } = self.plan_preload(outline, parts)?;
-        self.reserve(&download, parts, wishes)?;
-        // An unfinished object has its room already.
-        let to_come = download.size().saturating_sub(download.bytes_of_its_own(self.disk)?);
-        self.check_room_for(to_come, download.size())?;
+        self.reserve_preload(&download, parts, wishes)?;
         let from = self.record.state.version().filter(|_| download.payload > 0);
         (self.pace.tell)(Report::Planned {
             from: from.map(|it| it.name.clone()),

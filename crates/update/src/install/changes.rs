@@ -17,6 +17,7 @@ use super::litter::is_litter;
 use super::reading;
 use super::state::{Start, State};
 use super::survey::Survey;
+use super::written::WrittenByTheGame;
 use crate::Error;
 use crate::format::{Build, Entry, Kind};
 
@@ -107,7 +108,7 @@ impl<'a> Job<'a> {
     ) -> Result<(), Error> {
         let (build, leftovers) = (&self.release.index().build, &self.record.leftovers);
         let linked: Vec<_> = earlier.iter().copied().chain(leftovers).collect();
-        let mut trust = None;
+        let (mut trust, written) = (None, WrittenByTheGame::of(self.release));
         // A game that is like no version which the release describes may be an older one, whose dropped files have
         // forms that nobody remembers. Beside any other, only the nearest version's paths are the game's.
         let is_unknown_version =
@@ -134,9 +135,7 @@ impl<'a> Job<'a> {
             let mut way = path.match_indices('/').map(|(at, _)| &path[..at]);
             let is_in_the_way = way.any(|folder| changes.vacated.contains(folder));
             let is_exact = fate == Fate::Delete && !is_folder;
-            // The game may well make an empty file itself.
-            let is_copied_back =
-                || found.as_file().is_some_and(|it| it.len > 0) && self.was_released(path, survey);
+            let is_copied_back = || self.was_released(path, survey) && !written.may_be(path, found);
             if is_exact && !linked.iter().any(|build| survey.entry_at(path, build).is_some()) {
                 match *trust.insert(trust.map_or_else(|| self.trust(survey), Ok)?) {
                     Trust::Full if !is_in_the_way && !was_installed && !is_copied_back() => {

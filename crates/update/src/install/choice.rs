@@ -4,16 +4,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use patchswarm_trust::{Manifest, PatchId, UnlockKey};
+use patchswarm_runtime::Controls;
+use patchswarm_trust::{Digest, Manifest, PatchId, UnlockKey};
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
 use super::notes::Note;
 use super::record::Record;
-use super::reserved::Reserved;
+use super::reserved::{Asked, Reserved};
 use super::state::{Held, Start, State};
 use super::{Job, reading};
-use crate::format::OWN_FOLDER;
+use crate::format::{OWN_FOLDER, Prints};
 use crate::{Error, Parts, Release};
 
 const COPIES: [&str; 2] = ["choice", "choice.copy"];
@@ -37,7 +38,57 @@ struct Noted {
     wanted: Vec<String>,
 }
 
+/// What a new choice has replaced. That counts again if the update is refused or cancelled before it changes the game.
+#[derive(Serialize, Deserialize)]
+struct Earlier {
+    /// The installed release, and the print of the files that the game has of it.
+    game: (PatchId, Digest),
+    choice: Choice,
+    fetches: Asked,
+}
+
+impl Earlier {
+    const NOTE: &str = "earlier-choice";
+
+    fn game(disk: &Disk) -> Result<Option<(PatchId, Digest)>, Error> {
+        let Some(Record { state: State::Holds(held), .. }) = Record::read(disk)? else {
+            return Ok(None);
+        };
+        Ok(Some((held.version.release, Prints::of(&held.build).contents)))
+    }
+
+    fn read(disk: &Disk) -> Result<Option<Self>, Error> {
+        let Some(earlier) = disk.recall::<Self>(Self::NOTE)? else { return Ok(None) };
+        Ok((Self::game(disk)? == Some(earlier.game)).then_some(earlier))
+    }
+
+    fn keep(disk: &Disk, choice: &Choice) -> Result<(), Error> {
+        match (Self::read(disk)?, Self::game(disk)?) {
+            (None, Some(game)) => {
+                let (choice, fetches) = (choice.clone(), Reserved::read(disk)?.asked());
+                disk.keep(Self::NOTE, &Self { game, choice, fetches })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 impl Choice {
+    /// For an update that was refused or cancelled.
+    pub(crate) fn take_back(disk: &Disk) -> Result<(), Error> {
+        if let Some(Earlier { choice, fetches, .. }) = Earlier::read(disk)? {
+            disk.keep_twice(COPIES, &(FORMAT, choice))?;
+            Reserved::ask_again(disk, &fetches)?;
+        }
+        Self::confirm(disk)
+    }
+
+    /// The game has the chosen parts.
+    pub(super) fn confirm(disk: &Disk) -> Result<(), Error> {
+        let is_noted = reading::is_present(&disk.own(Earlier::NOTE))?;
+        if is_noted { disk.forget(Earlier::NOTE) } else { Ok(()) }
+    }
+
     pub(crate) fn read(disk: &Disk) -> Result<Self, Error> {
         Ok(match disk.read_twice(COPIES, FORMAT)? {
             Note::Present(choice) => choice,
@@ -58,9 +109,11 @@ impl Choice {
         disk: Option<&Disk>,
         release: &Release,
         asked: Option<&Parts>,
+        controls: &Controls,
     ) -> Result<BTreeSet<u8>, Error> {
-        let fetched = disk.map(Reserved::read).transpose()?.and_then(|it| it.parts_for(release));
-        self.numbers(disk, release, asked.or(fetched.as_ref()))
+        let mut reserved = disk.map(Reserved::read).transpose()?.unwrap_or_default();
+        reserved.learn_what_is_followed_by(release, controls);
+        self.numbers(disk, release, asked.or(reserved.parts_for(release).as_ref()))
     }
 
     /// The parts that are `asked` for, or else the remembered ones. A remembered name may be missing, as
@@ -76,7 +129,7 @@ impl Choice {
         if let Some(disk) = disk.filter(|_| self.is_lost && has_parts && asked.is_none()) {
             return Err(Error::ChoiceDamaged(disk.root().into()));
         }
-        let chosen = asked.unwrap_or(&self.parts);
+        let chosen = asked.unwrap_or(self.remembered_for(release));
         let mut numbers = release.numbers(chosen);
         let loses_all = numbers.is_empty() && has_parts && !is_a_step_back(disk, release)?;
         let missing = || chosen.names().iter().filter(|name| release.number(name).is_none());
@@ -93,6 +146,12 @@ impl Choice {
             }
         }
         Ok(numbers)
+    }
+
+    /// A choice that only a fetch has made says nothing of a release which has none of its parts.
+    fn remembered_for(&self, release: &Release) -> &Parts {
+        let is_foreign = !self.parts.names().is_empty() && release.numbers(&self.parts).is_empty();
+        if self.releases.is_empty() && is_foreign { &Parts::All } else { &self.parts }
     }
 
     pub(super) fn was_sealed(&self, release: PatchId) -> bool {
@@ -119,9 +178,17 @@ impl Job<'_> {
                 _ => Ok(()),
             };
         }
+        Reserved::change(self.disk, |it| {
+            it.learn_what_is_followed_by(release, &self.pace.controls)
+        })?;
         let fetched = Reserved::read(self.disk)?.parts_for(release);
+        if !before.is_lost
+            && asked.is_some_and(|it| *it != before.parts && Some(it) != fetched.as_ref())
+        {
+            Earlier::keep(self.disk, &before)?;
+        }
         let mut choice = Choice {
-            parts: asked.or(fetched.as_ref()).unwrap_or(&before.parts).clone(),
+            parts: asked.or(fetched.as_ref()).unwrap_or(before.remembered_for(release)).clone(),
             is_lost: false,
             ..before.clone()
         };

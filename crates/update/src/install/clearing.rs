@@ -2,7 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use patchswarm_runtime::Code;
+
+use super::download::Download;
 use super::measuring::Fitted;
+use super::reserved::Reserved;
 use super::room::agreeing;
 use super::search::{Find, spare_path};
 use super::survey::Survey;
@@ -26,6 +30,16 @@ impl Job<'_> {
         finds.retain(|find| !self.is_spare(find));
         self.clear_stage(survey, &mut finds)?;
         self.fit(survey, &finds)
+    }
+
+    /// If this error is for want of disk, deletes what was fetched for withdrawn releases, and is of no use to this
+    /// one. Says whether there were any.
+    pub(super) fn gives_up_withdrawn_for(&self, error: &Error) -> bool {
+        let end = || Reserved::end_withdrawn(self.disk, |it| self.is_listed_as_withdrawn(it));
+        error.code() == Code::NoSpace
+            && !matches!(error, Error::NoSpace { is_own_limit: true, .. })
+            && Download::after_reserving(self.disk, self.release.manifest().objects(), end)
+                .unwrap_or(false)
     }
 
     fn fit_if_room(&self, survey: &Survey, finds: &[Find]) -> Result<Option<Fitted>, Error> {

@@ -19,7 +19,7 @@ use super::reserved::Reserved;
 use super::step::{Body, Step, zeroed};
 use crate::Error;
 
-const FOLDER: &str = "download";
+pub(super) const FOLDER: &str = "download";
 const NOTE: &str = "download/selection";
 /// Earlier releases of patchswarm kept the generations end to end in this file.
 pub(super) const PACKED: &str = "download/payload";
@@ -69,6 +69,11 @@ pub(crate) trait Supply {
 
     /// Waits for a yes: that the release is not withdrawn at this moment. Fails if it is.
     fn clearance(&mut self) -> Result<Cleared, Error>;
+
+    /// The same, but it gives up once nobody has answered in the usual time.
+    fn prompt_clearance(&mut self) -> Result<Cleared, Error> {
+        self.clearance()
+    }
 
     /// For a game that seems up to date. Fails if an origin in reach knows better, and needs none.
     fn ensure_current(&mut self) -> Result<(), Error> {
@@ -148,7 +153,7 @@ impl Download {
     }
 
     pub(super) fn bytes_of_its_own(&self, disk: &Disk) -> Result<u64, Error> {
-        names(disk, self.objects.iter().copied()).iter().map(|path| reading::bytes_held(path)).sum()
+        Self::bytes_of(disk, self.objects.iter().copied())
     }
 
     /// Whether each object lies under its own name.
@@ -224,24 +229,35 @@ impl Download {
         if Self::begun(disk, manifest)?.as_ref() == Some(self) {
             return Ok(());
         }
-        self.surplus(disk)?.iter().try_for_each(|path| disk.remove_own(path))?;
+        // A short disk has been [drained](super::short_disk) of all that may go.
+        if self.held_max.is_none() {
+            self.surplus(disk)?.iter().try_for_each(|path| disk.remove_own(path))?;
+        }
         disk.make_own_folder(&disk.own(FOLDER))?;
         // The next run must not fetch again what this one has applied and deleted.
         if self.held_max.is_some() { disk.forget(NOTE) } else { disk.keep(NOTE, self) }
     }
 
-    /// Deletes what is no longer a pre-load's once `reserve` has run. An update's download stays.
-    pub(super) fn after_reserving(
+    /// Deletes what is no longer reserved once `reserve` has run, but for the `spared`. An update's download stays.
+    pub(super) fn after_reserving<T>(
         disk: &Disk,
-        reserve: impl FnOnce() -> Result<(), Error>,
-    ) -> Result<(), Error> {
+        spared: impl IntoIterator<Item = Object>,
+        reserve: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let earlier = &files_held(disk)? & &reserved(disk)?;
-        reserve()?;
-        let ended = &earlier - &reserved(disk)?;
+        let outcome = reserve()?;
+        let ended = &(&earlier - &reserved(disk)?) - &names(disk, spared.into_iter());
         if !ended.is_empty() {
             delete(disk, ended)?;
         }
-        disk.make_own_folder(&disk.own(FOLDER))
+        Ok(outcome)
+    }
+
+    pub(super) fn bytes_of(
+        disk: &Disk,
+        objects: impl Iterator<Item = Object>,
+    ) -> Result<u64, Error> {
+        names(disk, objects).iter().map(|path| reading::bytes_held(path)).sum()
     }
 
     /// Deletes these of a release's objects, even if they are reserved. Says whether any was here.
@@ -272,17 +288,12 @@ impl Download {
         delete(disk, self.surplus(disk)?)
     }
 
-    fn surplus(&self, disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {
-        Ok(&unreserved(disk)? - &names(disk, self.objects.iter().copied()))
+    pub(super) fn bytes_of_all_else(&self, disk: &Disk) -> Result<u64, Error> {
+        self.surplus(disk)?.iter().map(|path| reading::bytes_held(path)).sum()
     }
 
-    /// Deletes the stage, unless a short disk may have turned what was fetched for another release than
-    /// this one into staged files.
-    pub(super) fn clear_stage_after(disk: &Disk, manifest: &Manifest) -> Result<(), Error> {
-        let (reserved, held) = (Reserved::read(disk)?, files_held(disk)?);
-        let has_all =
-            reserved.objects_beside(manifest).all(|it| held.contains(&Self::path_of(disk, it)));
-        if has_all { disk.remove_own(&disk.stage()) } else { Ok(()) }
+    fn surplus(&self, disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {
+        Ok(&unreserved(disk)? - &names(disk, self.objects.iter().copied()))
     }
 
     pub(super) fn discard(disk: &Disk) -> Result<(), Error> {

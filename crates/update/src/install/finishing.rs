@@ -11,7 +11,7 @@ use patchswarm_trust::{Manifest, PatchId};
 
 use super::download::{Cleared, Download, News, Supply};
 use super::record::Record;
-use super::state::Start;
+use super::state::{Commit, Held, Start, State};
 use super::{Choice, Disk, Job, Pace, Report, Wishes};
 use crate::{Error, Release};
 
@@ -21,6 +21,7 @@ pub(crate) fn finish_mixed(
     disk: &Disk,
     pace: &Pace,
     excepted: Option<PatchId>,
+    disk_max: u64,
 ) -> Result<(), Error> {
     // A launcher would take that plan for the plan of the release that it has asked for.
     let pace = &pace.telling_only(|report| !matches!(report, Report::Planned { .. }));
@@ -28,7 +29,7 @@ pub(crate) fn finish_mixed(
     // Taking back a commit that had changed nothing may uncover an earlier one.
     while let Some(release) = begun(disk)?.filter(|it| !passed.contains(&it.manifest().id())) {
         passed.push(release.manifest().id());
-        match Job::new(disk, &release, pace)?.finish() {
+        match (Job { disk_max, ..Job::new(disk, &release, pace)? }).finish() {
             Err(error) if may_pass(&error) => return Err(error.told_as_in_use()),
             Err(error) if error.code() != Code::Withdrawn => {
                 tracing::debug!(%error, "the half updated game was not finished from the disk");
@@ -54,7 +55,8 @@ fn begun(disk: &Disk) -> Result<Option<Release>, Error> {
 /// Whether a later try may succeed, so that what is staged is worth keeping.
 fn may_pass(error: &Error) -> bool {
     match error {
-        Error::NoSpace { .. } | Error::NoInodes { .. } => false,
+        Error::NoSpace { is_own_limit, .. } => *is_own_limit,
+        Error::NoInodes { .. } => false,
         Error::ReadOnly(_) | Error::Unreadable(_) => false,
         _ => error.is_interruption(),
     }
@@ -66,6 +68,24 @@ impl Job<'_> {
         matches!(from, Some(Start::Held(it)) if it.version.release == self.release.manifest().id())
     }
 
+    /// An update judges the release by the game as it is once a mix has been finished.
+    pub(super) fn would_admit_once_finished(&self, wishes: &Wishes) -> Result<(), Error> {
+        let mix = self.record.state.commit().filter(|it| !it.only_adds() && !self.is_committing());
+        let Some(Commit { to, .. }) = mix.filter(|it| it.to.manifest.is_some()) else {
+            return self.would_admit(wishes);
+        };
+        if !self.is_mixed(&self.survey_for(&to.build)?)? {
+            return self.would_admit(wishes);
+        }
+        let (version, build, (times, kept)) =
+            (to.version.clone(), to.build.clone(), Default::default());
+        let mut finished =
+            Job { applies: self.applies, ..Job::new(self.disk, self.release, self.pace)? };
+        finished.record.state = State::Holds(Held { version, build, times, kept });
+        let replace = wishes.replace || self.is_where_the_mix_began();
+        finished.would_admit(&Wishes { replace, ..wishes.clone() })
+    }
+
     fn finish(&mut self) -> Result<(), Error> {
         self.only_finishes = true;
         self.disk.check_own_folders()?;
@@ -73,8 +93,7 @@ impl Job<'_> {
         // The release was admitted when it began.
         self.read_pin(true)?;
         let supply = &mut OnlyTheDisk { disk: self.disk, manifest: self.release.manifest() };
-        self.recover(supply)?;
-        match self.converge(&Wishes::default(), supply) {
+        match self.recover(supply).and_then(|()| self.converge(&Wishes::default(), supply)) {
             // An earlier version is whole, and goes on record again.
             Err(error) if error.code() == Code::Withdrawn && self.is_committing() => {
                 self.turn_back()

@@ -9,7 +9,7 @@ use super::plan::Plan;
 use super::step::Step;
 
 /// With fewer objects on their way, the line would wait for the disk and the disk for the line.
-const WINDOW_MIN: u64 = 4;
+pub(super) const WINDOW_MIN: u64 = 4;
 
 /// How many steps are still to read each generation.
 pub(super) struct Readers<'a> {

@@ -49,6 +49,7 @@ mod onlookers;
 mod order;
 mod pace;
 mod packed;
+mod parking;
 mod pin;
 mod plan;
 mod prints;
@@ -78,10 +79,11 @@ mod verified;
 mod verify;
 mod way_back;
 mod web_place;
+mod written;
 
 use std::collections::BTreeSet;
 
-pub(crate) use ahead::cost;
+pub(crate) use ahead::{cost, settle_fetch};
 pub(crate) use channels::{Seen, ensure_unexpired};
 pub(crate) use choice::Choice;
 pub(crate) use condition::recorded;
@@ -227,13 +229,8 @@ impl<'a> Job<'a> {
             self.heed_withdrawal(&Finding::Untouched, supply)?;
         }
         Download::drop_unfinished(self.disk, self.release.manifest(), self.pace)?;
-        self.fetch_ahead(supply)?;
         let has_faults = faults::are_noted(self.disk)?;
-        let mut presume = match wishes.quick {
-            _ if has_faults => Presume::Nothing,
-            true => Presume::All,
-            false => Presume::AllForAPlan,
-        };
+        let mut presume = self.begin(wishes, has_faults, supply)?;
         let (mut plans, mut is_first_plan, mut last) = (0, true, None);
         loop {
             found::settle_staged(self.disk)?;
@@ -257,7 +254,7 @@ impl<'a> Job<'a> {
                 if let Some(behind_links) = self.commit(verified, (&finding, presume), supply)? {
                     // Not left for after the lingering. If it fails, `clear_away` tries again.
                     if !self.has_later_parts {
-                        Download::clear_stage_after(self.disk, self.release.manifest()).ok();
+                        self.disk.clear_stages(Some(self.release.manifest().id())).ok();
                     }
                     self.disk.remove(&self.disk.own(deleted::NOTE)).ok();
                     has_faults.then(|| faults::forget(self.disk)).transpose()?;
@@ -295,6 +292,25 @@ impl<'a> Job<'a> {
             }
             (plans, is_first_plan) = (plans + usize::from(counts), false);
         }
+    }
+
+    /// Starts the download on a guess, if that is safe. Returns what the first survey may presume.
+    fn begin(
+        &mut self,
+        wishes: &Wishes,
+        has_faults: bool,
+        supply: &mut dyn Supply,
+    ) -> Result<Presume, Error> {
+        let hashes_first = self.hashes_first(wishes)?;
+        if !hashes_first {
+            self.fetch_ahead(supply)?;
+        }
+        Ok(match wishes.quick {
+            _ if has_faults => Presume::Nothing,
+            true => Presume::All,
+            false if hashes_first => Presume::OldFiles,
+            false => Presume::AllForAPlan,
+        })
     }
 
     /// Whether it is this release that is on record as committing.
@@ -437,18 +453,24 @@ pub(crate) fn clear_cancelled(disk: &Disk, release: &Manifest) -> Result<bool, E
 
 /// Lets the next update of another release delete what was fetched ahead for this withdrawn one.
 pub(crate) fn unreserve(disk: &Disk, withdrawn: &Manifest) -> Result<(), Error> {
-    reserved::Reserved::end_withdrawn(disk, |it| it == withdrawn.id()).map(drop)
+    reserved::Reserved::note_withdrawal(disk, withdrawn.id())
 }
 
 fn clear(disk: &Disk, release: Option<&Manifest>, is_cancelled: bool) -> Result<bool, Error> {
     let is_playable = Record::read(disk)?.is_none_or(|record| record.state.commit().is_none());
     if is_playable {
+        // First, since a full disk has no room for the notes.
+        if let Some(cancelled) = release.filter(|_| is_cancelled) {
+            let own = reserved::Reserved::read(disk)?.only_for_the_last_fetch_of(cancelled);
+            let generations = (0..).zip(cancelled.objects()).filter(|(_, it)| own.contains(it));
+            Download::free(disk, cancelled, generations.map(|it| it.0))?;
+        }
         release.map(|it| reserved::Reserved::end_with(disk, it, is_cancelled)).transpose()?;
         Download::discard(disk)?;
-        match release.filter(|_| !is_cancelled) {
-            Some(installed) => Download::clear_stage_after(disk, installed)?,
-            None => disk.remove_own(&disk.stage())?,
+        if is_cancelled || release.is_none() {
+            Choice::take_back(disk)?;
         }
+        disk.clear_stages(release.map(Manifest::id))?;
         rewrite::Rewrite::clear_away(disk)?;
     }
     Ok(is_playable)

@@ -82,6 +82,8 @@ pub(crate) struct Pace {
     /// The reason that one of the update's peers was given. On a full disk, the state folder does
     /// not have it.
     pub(crate) withdrawn: Arc<OnceLock<String>>,
+    /// The version that the owner has been told it may start.
+    pub(crate) playable: Arc<OnceLock<String>>,
     /// Held by whoever reports progress: the peer for as long as it runs, or else the heartbeat.
     pub(crate) reporter: Arc<Mutex<()>>,
     heeds_withdrawals: Arc<AtomicBool>,
@@ -99,8 +101,8 @@ pub(super) struct Meter<'a> {
 
 impl Pace {
     pub(crate) fn new(controls: Controls, tell: Arc<dyn Fn(Report) + Send + Sync>) -> Self {
-        let (withdrawn, reporter, heeds_withdrawals, long_waits) = Default::default();
-        Self { controls, tell, withdrawn, reporter, heeds_withdrawals, long_waits }
+        let (withdrawn, playable, reporter, heeds_withdrawals, long_waits) = Default::default();
+        Self { controls, tell, withdrawn, playable, reporter, heeds_withdrawals, long_waits }
     }
 
     /// For work that nobody watches or stops.

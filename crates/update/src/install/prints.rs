@@ -9,7 +9,6 @@ use patchswarm_trust::{Digest, ENTRIES_MAX, PatchId};
 use serde::{Deserialize, Serialize};
 
 use super::Job;
-use super::state::State;
 use crate::format::{Holding, OWN_FOLDER, Outline, Prints, Segment};
 use crate::{Error, Parts};
 
@@ -58,7 +57,7 @@ impl Job<'_> {
     }
 
     pub(super) fn as_outlined(&self, outline: &Outline) -> Result<Holding, Error> {
-        let State::Holds(held) = &self.record.state else {
+        let Some(held) = self.record.state.playable() else {
             return Ok(Holding {
                 names: Vec::from_iter(self.shape_of_the_folder()),
                 ..Holding::default()

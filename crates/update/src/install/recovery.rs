@@ -1,5 +1,6 @@
 //! Clears up after a run that was cut short, before this one looks at the game.
 
+use patchswarm_runtime::Code;
 use patchswarm_runtime::files::{self, FileContext};
 
 use super::download::Supply;
@@ -34,7 +35,7 @@ impl Job<'_> {
             }
             self.put_back_staged()?;
         }
-        Ok(())
+        self.take_the_stage()
     }
 
     pub(super) fn has_rewrite(&self) -> Result<bool, Error> {
@@ -58,7 +59,15 @@ impl Job<'_> {
                 Some(_) => Finding::Untouched,
                 None => self.judge(&self.survey()?)?,
             };
-            self.leave_to_change(&finding, supply)?;
+            if !matches!(finding, Finding::Mixed) {
+                match self.pace.wait_for(|| supply.prompt_clearance()) {
+                    // The game must not be on record as half updated during a long wait.
+                    Err(error) if error.code() == Code::Unconfirmed => {
+                        return rewrite.give_up(self.disk);
+                    }
+                    cleared => _ = cleared?,
+                }
+            }
         }
         self.check_paths_unused(rewrite.paths())?;
         rewrite.finish(self.disk, &Trusted::new(), self.pace).map(drop)

@@ -3,10 +3,10 @@
 //! Its objects lie in the download's folder, and outlast updates to other releases, since the old game goes on
 //! getting its checks and hotfixes until the day. Its choice of parts counts only for that release.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
-use patchswarm_runtime::unix_ms;
+use patchswarm_runtime::{Controls, unix_ms};
 use patchswarm_trust::{Digest, Manifest, Object, PatchId};
 use serde::{Deserialize, Serialize};
 
@@ -23,8 +23,14 @@ const FORMAT: u8 = 1;
 /// Earlier programs noted one sealed pre-load here: its time and its objects, but not its release.
 const NAMELESS: &str = "preload";
 
+/// Names the sealed pre-load, once a run has met its withdrawal.
+const WITHDRAWN_PRELOAD: &str = "withdrawn-preload";
+
 /// The release may never go live, and its objects must not take the disk for good.
 const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// The parts that were named for each fetch.
+pub(super) type Asked = BTreeMap<PatchId, Parts>;
 
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Reserved {
@@ -89,9 +95,10 @@ impl Reserved {
         self.objects().is_some_and(|mut it| it.next().is_none())
     }
 
-    /// The objects of all other releases.
-    pub(super) fn objects_beside(&self, manifest: &Manifest) -> impl Iterator<Item = Object> {
-        self.all.iter().filter(|it| !it.is_of(manifest)).flat_map(|it| it.objects.iter().copied())
+    /// Whether anything may be reserved for such a release.
+    pub(super) fn keeps(&self, is_it: impl Fn(PatchId) -> bool) -> bool {
+        self.unknown_since_ms.is_some()
+            || self.all.iter().any(|it| !it.objects.is_empty() && it.release.is_some_and(&is_it))
     }
 
     /// The parts that were named for fetching this release, or one that it mends or replaces.
@@ -105,20 +112,18 @@ impl Reserved {
             .filter(|it| it.names().iter().all(|name| release.number(name).is_some()))
     }
 
-    /// Reserves these objects. That ends what was fetched for the same release, for one that it follows and
-    /// that is not `installed`, and if it is sealed for any other sealed one.
+    /// Reserves these objects. That ends what was fetched for a release that this one has succeeded in its channel,
+    /// and if it is sealed for any other sealed one. The release's own fetch of other objects stays
+    /// [for now](Self::settle), if it `is_finished`.
     pub(super) fn add(
         disk: &Disk,
         (release, installed): (&Release, Option<PatchId>),
+        is_finished: impl Fn(&[Object]) -> bool,
         objects: &[Object],
         (parts, asked): (&BTreeSet<u8>, Option<&Parts>),
     ) -> Result<(), Error> {
-        let (manifest, index) = (release.manifest(), release.whole());
-        let open = (!release.is_sealed()).then(|| Open {
-            number: index.number,
-            channel: channel_of(manifest).cloned(),
-            build: Prints::of(&index.build).contents,
-        });
+        let (manifest, open) =
+            (release.manifest(), (!release.is_sealed()).then(|| Open::of(release)));
         Self::change(disk, |reserved| {
             let fetched = Fetched {
                 release: Some(manifest.id()),
@@ -129,16 +134,84 @@ impl Reserved {
                 asked: asked.cloned().or_else(|| reserved.parts_for(release)),
                 awaited: parts.clone(),
             };
-            reserved.all.retain(|it| {
-                !(it.is_of(manifest)
-                    || it.is_replaced_by(release)
-                    || (it.release != installed && it.is_followed_by(release)))
+            reserved.all.retain(|it| match it.is_of(manifest) {
+                true => {
+                    it.objects != objects
+                        && !it.objects.is_empty()
+                        && !objects.is_empty()
+                        && is_finished(&it.objects)
+                }
+                false => {
+                    !it.is_replaced_by(release)
+                        && (it.release == installed || !it.is_succeeded_by(release))
+                }
             });
             if !objects.is_empty() || fetched.asked.is_some() {
                 reserved.all.push(fetched);
                 reserved.unknown_since_ms = None;
             }
         })
+    }
+
+    /// For a fetch that is done, and so takes the place of the release's earlier one.
+    pub(super) fn settle(disk: &Disk, manifest: &Manifest) -> Result<(), Error> {
+        Self::change(disk, |reserved| {
+            let own = Vec::from_iter(reserved.all.extract_if(.., |it| it.is_of(manifest)));
+            reserved.all.extend(own.into_iter().next_back());
+        })
+    }
+
+    /// The objects that a finished pre-load of this release would leave unreserved, unless it needs them.
+    pub(super) fn replaced_by(&self, release: &Release) -> HashSet<Object> {
+        self.only_for(|it| it.is_replaced_by(release))
+    }
+
+    pub(super) fn only_for_the_last_fetch_of(&self, manifest: &Manifest) -> HashSet<Object> {
+        let last = self.all.iter().rfind(|it| it.is_of(manifest));
+        self.only_for(|it| last == Some(it))
+    }
+
+    fn only_for(&self, ends: impl Fn(&Fetched) -> bool) -> HashSet<Object> {
+        let (ending, staying): (Vec<_>, Vec<_>) = self.all.iter().partition(|it| ends(it));
+        let objects = |all: Vec<&Fetched>| {
+            HashSet::from_iter(all.iter().flat_map(|it| it.objects.iter().copied()))
+        };
+        &objects(ending) - &objects(staying)
+    }
+
+    pub(super) fn asked(&self) -> Asked {
+        self.all.iter().filter_map(|it| it.release.zip(it.asked.clone())).collect()
+    }
+
+    pub(super) fn ask_again(disk: &Disk, asked: &Asked) -> Result<(), Error> {
+        Self::change(disk, |reserved| {
+            for it in reserved.all.iter_mut().filter(|it| it.asked.is_none()) {
+                it.asked = it.release.and_then(|id| asked.get(&id)).cloned();
+            }
+        })
+    }
+
+    /// A pre-load is noted while it is sealed, so only its objects tell which releases follow it. Once the channel
+    /// has gone on to this release, the pre-load's own manifest may tell more.
+    pub(super) fn learn_what_is_followed_by(&mut self, release: &Release, controls: &Controls) {
+        let is_unclear = |it: &&mut Fetched| {
+            it.open.is_none()
+                && !release.is_sealed()
+                && !it.is_of(release.manifest())
+                && !it.is_followed_by(release)
+        };
+        for sealed in self.all.iter_mut().filter(is_unclear) {
+            let listed = sealed.release.and_then(|it| release.listed_beside(it, controls));
+            let Some(unlocked) = listed.and_then(|it| Release::new(it).ok()) else { continue };
+            // After a rollback, the channel goes on with hotfixes of the old game.
+            let open = Fetched {
+                open: Some(Open { channel: None, ..Open::of(&unlocked) }),
+                ..sealed.clone()
+            };
+            if open.is_followed_by(release) {
+                *sealed = open;
+            }
+        }
     }
 
     /// For a release that is about to be installed with these parts. What was fetched for one that it follows
@@ -159,15 +232,29 @@ impl Reserved {
         })
     }
 
-    /// What was fetched for a withdrawn release becomes an ordinary download, and only its choice of parts
-    /// is kept. A sealed one stays, since the fix that replaces it needs most of it. Says whether any did.
+    /// A sealed pre-load stays until the disk is short, since the fix that replaces it needs most of it.
+    pub(super) fn note_withdrawal(disk: &Disk, release: PatchId) -> Result<(), Error> {
+        let is_preloaded = |it: &Fetched| it.open.is_none() && it.release == Some(release);
+        match Self::read(disk)?.all.iter().any(is_preloaded) {
+            true => disk.keep(WITHDRAWN_PRELOAD, &release),
+            false => Self::end(disk, |it| it == release).map(drop),
+        }
+    }
+
+    /// What was fetched for a withdrawn release becomes an ordinary download. Says whether any did.
     pub(super) fn end_withdrawn(
         disk: &Disk,
         is_withdrawn: impl Fn(PatchId) -> bool,
     ) -> Result<bool, Error> {
+        let noted = disk.recall(WITHDRAWN_PRELOAD)?;
+        Self::end(disk, |it| noted == Some(it) || is_withdrawn(it))
+    }
+
+    /// Keeps only their choice of parts.
+    fn end(disk: &Disk, is_withdrawn: impl Fn(PatchId) -> bool) -> Result<bool, Error> {
         let mut has_ended = false;
         Self::change(disk, |reserved| {
-            for it in reserved.all.iter_mut().filter(|it| it.open.is_some()) {
+            for it in &mut reserved.all {
                 if !it.objects.is_empty() && it.release.is_some_and(&is_withdrawn) {
                     it.objects.clear();
                     has_ended = true;
@@ -186,14 +273,20 @@ impl Reserved {
         // This computer's clock may be wrong by years, either way.
         let now_ms = unix_ms().min(signed_ms(manifest).unwrap_or(u64::MAX));
         let is_old = |since_ms| Duration::from_millis(now_ms.saturating_sub(since_ms)) > KEPT_FOR;
-        let is_done = |it: &Fetched| it.is_of(manifest) && (is_cancelled || it.awaited.is_empty());
+        let is_done = |it: &Fetched| !is_cancelled && it.is_of(manifest) && it.awaited.is_empty();
         Self::change(disk, |reserved| {
+            // An earlier fetch of the release is a finished one.
+            if is_cancelled
+                && let Some(last) = reserved.all.iter().rposition(|it| it.is_of(manifest))
+            {
+                reserved.all.remove(last);
+            }
             reserved.all.retain(|it| !is_done(it) && !is_old(it.since_ms));
             reserved.unknown_since_ms.take_if(|it| is_old(*it));
         })
     }
 
-    fn change(disk: &Disk, change: impl FnOnce(&mut Self)) -> Result<(), Error> {
+    pub(super) fn change(disk: &Disk, change: impl FnOnce(&mut Self)) -> Result<(), Error> {
         let before = Self::read(disk)?;
         let mut after = before.clone();
         change(&mut after);
@@ -212,6 +305,13 @@ impl Reserved {
     }
 }
 
+impl Open {
+    fn of(release: &Release) -> Self {
+        let (index, channel) = (release.whole(), channel_of(release.manifest()).cloned());
+        Self { number: index.number, channel, build: Prints::of(&index.build).contents }
+    }
+}
+
 impl Fetched {
     fn is_of(&self, manifest: &Manifest) -> bool {
         let lists_all = || listed(&self.objects, manifest) == self.objects.len();
@@ -223,20 +323,29 @@ impl Fetched {
         self.open.is_none() && release.is_sealed()
     }
 
-    /// Whether this other release builds on it, or has come after it in its channel. A hotfix of the old game
+    /// Whether this release has come after it in its channel.
+    fn is_succeeded_by(&self, release: &Release) -> bool {
+        self.open.as_ref().is_some_and(|it| {
+            release.whole().number > it.number
+                && it.channel.is_some()
+                && it.channel.as_ref() == channel_of(release.manifest())
+        })
+    }
+
+    /// Whether this other release builds on it, or has succeeded it. A hotfix of the old game
     /// has a higher number too, and shares the old game's objects, so neither of those tells.
     fn is_followed_by(&self, release: &Release) -> bool {
         let (manifest, index) = (release.manifest(), release.whole());
-        let comes_after = |it: &Open| {
+        let has_a_delta = |it: &Open| {
             index.number > it.number
-                && ((it.channel.is_some() && it.channel.as_ref() == channel_of(manifest))
-                    || index.builds().any(|old| Prints::of(old).contents == it.build))
+                && index.builds().any(|old| Prints::of(old).contents == it.build)
         };
         let is_older = self.open.as_ref().is_some_and(|it| index.number < it.number);
         !self.is_of(manifest)
             && !is_older
             && (2 * listed(&self.new_objects, manifest) > self.new_objects.len()
-                || self.open.as_ref().is_some_and(comes_after))
+                || self.is_succeeded_by(release)
+                || self.open.as_ref().is_some_and(has_a_delta))
     }
 }
 

@@ -6,12 +6,13 @@ use patchswarm_runtime::files::FileContext;
 
 use super::download::Download;
 use super::found::FoundFile;
+use super::freeing::WINDOW_MIN;
 use super::measuring::Fitted;
 use super::notes::note_len;
 use super::search::Find;
 use super::state::State;
 use super::survey::Survey;
-use super::{Job, reading};
+use super::{Job, Wishes, reading};
 use crate::Error;
 use crate::format::{Build, Entry};
 use crate::platform::{Grain, Sight};
@@ -173,6 +174,16 @@ impl Job<'_> {
 
     pub(super) fn free_bytes(&self) -> Result<u64, Error> {
         Ok(self.room()?.saturating_sub(self.bytes_of_notes()).min(self.disk_max))
+    }
+
+    /// Rot needs room of its own. So it must be known before the download, unless the whole game could be made afresh.
+    pub(super) fn hashes_first(&self, wishes: &Wishes) -> Result<bool, Error> {
+        let build = &self.release.index().build;
+        let copy = build.size() + build.entries().len() as u64 * self.file_overhead();
+        let layout = self.release.manifest().layout();
+        let download =
+            if layout.has_objects() { copy.min(WINDOW_MIN * layout.stride()) } else { copy };
+        Ok(!wishes.quick && copy + download > self.free_bytes()?)
     }
 
     fn room(&self) -> Result<u64, Error> {

@@ -66,8 +66,9 @@ impl Job<'_> {
             );
             left -= len(generation);
         }
-        let disk_bytes =
-            (most + held_bytes).saturating_sub(self.all_of(plan).bytes_here(self.disk)?);
+        let here = self.all_of(plan).bytes_of_its_own(self.disk)?
+            + self.spared_by(plan).bytes_of_all_else(self.disk)?;
+        let disk_bytes = (most + held_bytes).saturating_sub(here);
         Ok(Some(Least {
             drained,
             held_bytes,
@@ -97,8 +98,9 @@ impl Job<'_> {
         let (disk, manifest, plan) = (self.disk, self.release.manifest(), &fitted.plan);
         supply.end();
         self.guess = None;
+        disk.note_stages_owner(manifest.id())?;
         disk.make_own_folder(&Download::folder(disk))?;
-        self.all_of(plan).delete_all_else(disk)?;
+        self.spared_by(plan).delete_all_else(disk)?;
         // The peer would not count unfinished objects, and would begin others beside them.
         let held = Download::generations_held(disk, manifest, self.pace)?;
         Download::free(
@@ -160,7 +162,23 @@ impl Job<'_> {
     /// For when the stage stands in for objects that are not kept.
     pub(super) fn sync_stage(&self) -> Result<(), Error> {
         let staged = reading::children(&self.disk.stage())?.into_iter();
+        if staged.len() > 0 {
+            self.disk.note_stages_owner(self.release.manifest().id())?;
+        }
         self.disk.sync_all(&staged.chain([self.disk.stage(), self.disk.own("")]).collect())
+    }
+
+    /// The weighing of all the parts has counted on the objects of the later ones.
+    fn spared_by(&self, plan: &Plan) -> Download {
+        let manifest = self.release.manifest();
+        match self.has_later_parts {
+            true => Download::new(
+                manifest,
+                plan.payload,
+                (0..manifest.layout().generations()).collect(),
+            ),
+            false => self.all_of(plan),
+        }
     }
 
     fn all_of(&self, plan: &Plan) -> Download {

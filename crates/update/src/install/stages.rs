@@ -12,7 +12,6 @@ use super::disk::Disk;
 use super::download::Supply;
 use super::pace::{Pace, Report};
 use super::reading::{is_present, metadata};
-use super::reserved::Reserved;
 use super::{Job, Wishes, finish_mixed};
 use crate::format::Kind;
 use crate::{Error, Release};
@@ -28,13 +27,21 @@ pub(crate) fn run(
     // Finishing must not close the way back to the release that the mix has started from.
     let replace = wishes.replace || Job::new(disk, release, pace)?.is_where_the_mix_began();
     let wishes = &Wishes { replace, ..wishes.clone() };
-    finish_mixed(disk, pace, Some(release.manifest().id()))?;
-    let chosen = Choice::read(disk)?.parts(Some(disk), release, wishes.parts.as_ref())?;
+    finish_mixed(disk, pace, Some(release.manifest().id()), wishes.disk_max)?;
+    let chosen =
+        Choice::read(disk)?.parts(Some(disk), release, wishes.parts.as_ref(), &pace.controls)?;
     let mut stages = Stages { disk, release, pace, wishes, chosen, supply, game_bytes: None };
-    match release.whole().parts.is_empty() {
+    let ended = match release.whole().parts.is_empty() {
         true => stages.with_room(&BTreeSet::new(), |mut job, supply| job.run(wishes, supply)),
         false => stages.run(),
-    }
+    };
+    let noted = match ended.as_ref().map_err(Error::code) {
+        Ok(()) => Choice::confirm(disk),
+        Err(Code::NoSpace | Code::Withdrawn) if wishes.parts.is_some() => Choice::take_back(disk),
+        Err(_) => Ok(()),
+    };
+    noted.inspect_err(|error| tracing::warn!(%error, "the new choice of parts stays")).ok();
+    ended
 }
 
 struct Stages<'a> {
@@ -63,6 +70,7 @@ impl Stages<'_> {
         if begun.as_ref() != Some(&parts) {
             self.stage(&parts, false)?;
         }
+        pace.playable.get_or_init(|| whole.version.clone());
         (pace.tell)(Report::Playable {
             version: whole.version.clone(),
             parts: whole.names_of(&parts),
@@ -111,8 +119,7 @@ impl Stages<'_> {
             Err(error) if error.code() == Code::NoSpace => {
                 let all = self.release.with_parts(&self.chosen);
                 let job = Job::new(disk, &all, pace)?;
-                let has_ended = Reserved::end_withdrawn(disk, |it| job.is_listed_as_withdrawn(it))
-                    .unwrap_or(false);
+                let has_ended = job.gives_up_withdrawn_for(&error);
                 match job.free_applied(self.supply).map(|has_freed| has_freed || has_ended) {
                     Ok(true) => work(Job::new(disk, &some, pace)?, self.supply),
                     _ => Err(error),
@@ -165,7 +172,9 @@ impl Job<'_> {
         }
         self.disk.sync_aside()?;
         self.recover(supply)?;
-        self.make_room(&mut self.survey_for_a_plan()?).map(drop)
+        let mut survey =
+            if self.hashes_first(wishes)? { self.survey()? } else { self.survey_for_a_plan()? };
+        self.make_room(&mut survey).map(drop)
     }
 
     /// Of the files and links of any version.

@@ -146,6 +146,16 @@ impl State {
         if let Self::Committing(commit) = self { Some(commit) } else { None }
     }
 
+    /// The release that the game may be played with, though a later part is being added.
+    pub(super) fn playable(&self) -> Option<&Held> {
+        if let Self::Holds(held) = self { Some(held) } else { self.commit()?.extended() }
+    }
+
+    /// A commit that keeps the game from being played.
+    pub(super) fn half_done(&self) -> Option<&Commit> {
+        self.commit().filter(|it| it.extended().is_none())
+    }
+
     pub(super) fn intent(&self) -> Option<&Intent> {
         match &self.commit()?.progress {
             Progress::Announced(intent) => Some(intent),

@@ -155,6 +155,14 @@ impl Job<'_> {
         Ok(self.whole_build(survey)?.cloned().map_or(Finding::Mixed, Finding::Whole))
     }
 
+    /// Whether [`judge`](Self::judge) would find a mix. This writes nothing.
+    pub(super) fn is_mixed(&self, survey: &Survey) -> Result<bool, Error> {
+        let state = &self.record.state;
+        let Some(commit) = state.commit().filter(|it| !it.only_adds()) else { return Ok(false) };
+        let sign = state.intent().map(|it| self.first_sign(commit, it, survey)).transpose()?;
+        Ok(sign != Some(None) && !self.is_deleted(survey)? && self.whole_build(survey)?.is_none())
+    }
+
     /// A path that the update has changed.
     fn first_sign<'i>(
         &self,

@@ -44,18 +44,23 @@ impl Job<'_> {
 
     pub(super) fn turn_back_if_untouched(&mut self) -> Result<Option<(Finding, Survey)>, Error> {
         let Some(commit) = self.record.state.commit() else { return Ok(None) };
-        let survey = Survey::take(
-            self.disk,
-            (&commit.to.build, &self.known_builds()),
-            &self.release.index().kept,
-            |_| (),
-            self.pace,
-        )?;
+        let survey = self.survey_for(&commit.to.build)?;
         let finding = self.judge(&survey)?;
         if matches!(finding, Finding::Untouched) {
             self.take_back(&survey)?;
         }
         Ok(Some((finding, survey)))
+    }
+
+    /// Of a commit's build, which may be another release's.
+    pub(super) fn survey_for(&self, build: &Build) -> Result<Survey, Error> {
+        Survey::take(
+            self.disk,
+            (build, &self.known_builds()),
+            &self.release.index().kept,
+            |_| (),
+            self.pace,
+        )
     }
 
     /// For an untouched game. Says whether a folder was made again.

@@ -9,10 +9,10 @@ use std::collections::{HashMap, HashSet};
 use patchswarm_trust::folded;
 
 use super::Recipe;
-use super::patterns::Patterns;
 use super::tree::Tree;
 use super::wishes::{to_sign, typed_or};
 use crate::format::{Build, Entry, Index, Kind};
+use crate::patterns::Patterns;
 use crate::{Error, Mistake};
 
 /// What an earlier release says of each path. The paths are [`folded`], since a mark outlasts a new spelling.

@@ -6,8 +6,8 @@ use std::ops::Range;
 use patchswarm_trust::folded;
 
 use super::Recipe;
-use super::patterns::Patterns;
 use crate::format::{Build, Chunk, Cuts, Entry, Index, PATTERNS_MAX, Piece, with_starts};
+use crate::patterns::Patterns;
 use crate::{Error, Mistake, Parts};
 
 pub(super) struct Partition {

@@ -7,9 +7,9 @@ use std::collections::HashSet;
 use std::path::Path;
 use std::time::Duration;
 
-use super::patterns::Patterns;
 use super::tree::Tree;
 use crate::format::{Build, Kind};
+use crate::patterns::Patterns;
 
 /// What games call the files that they write for a player, in lower case.
 const NAMES: [&str; 4] = [

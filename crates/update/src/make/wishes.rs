@@ -10,8 +10,9 @@ use patchswarm_trust::folded;
 
 use super::Recipe;
 use super::listing::Unhashed;
-use super::patterns::{NearMiss, Patterns};
+use super::near_miss::NearMiss;
 use crate::format::{Entry, Index, Kind, OWN_FOLDER, PATTERNS_MAX, Wishes};
+use crate::patterns::Patterns;
 use crate::{Error, Mistake};
 
 /// The patterns that hold for one release.

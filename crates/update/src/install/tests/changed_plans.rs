@@ -72,7 +72,9 @@ fn is_enough_after(is_hotfix: bool) -> bool {
     assert!(matches!(player.update(&beta), Err(Error::Stopped)));
     let live = if is_hotfix { on(&first, &tree([("game", file(4, 9))])) } else { first };
     player.update(&live).unwrap();
-    player.update(&beta).is_ok_and(|it| it.bytes < 9 * PIECE)
+    let (wishes, pace) = ((&[].into(), &player.wishes), Pace::unwatched());
+    let (told, _) = crate::install::cost(&beta.release, wishes, player.root(), &pace).unwrap();
+    told < 9 * PIECE as u64 && player.update(&beta).is_ok_and(|it| it.bytes < 9 * PIECE)
 }
 
 #[test]
@@ -80,23 +82,59 @@ fn a_check_of_the_live_game_keeps_a_download_that_has_become_staged_files() {
     assert!(is_enough_after(false));
 }
 
-/// See journal/bugs/a-check-deletes-a-drained-download.md.
 #[test]
-#[should_panic(expected = "known issue: the download is fetched again")]
 fn a_hotfix_keeps_a_download_that_has_become_staged_files() {
-    assert!(is_enough_after(true), "known issue: the download is fetched again");
+    assert!(is_enough_after(true), "the download is fetched again");
+}
+
+/// Whether a file stays that the second release has dropped, and that then comes back with the same bytes.
+fn stays_if_written_again(path: &str, keep: &[&str]) -> bool {
+    let (defaults, new) = (tree([(path, file(1, 9))]), tree([("game", file(2, 9))]));
+    let keep = |it: &mut Recipe| it.keep = keep.iter().map(|&it| it.into()).collect();
+    let (first, mut player) = (release_as(&defaults, &[], 1, keep), Player::with(&Tree::new()));
+    let second = on(&first, &new);
+    player.update(&first).unwrap();
+    player.update(&second).unwrap();
+    lay_out(player.root(), &defaults);
+    let is_sound = verify(&second.release, player.root()).unwrap().is_empty();
+    player.update(&second).unwrap();
+    assert_eq!(is_sound, player.path(path).exists());
+    is_sound
+}
+
+#[test]
+fn a_dropped_file_stays_if_the_game_writes_it_again() {
+    for path in ["settings", "bin/Video.INI", "options.json"] {
+        assert!(stays_if_written_again(path, &[]), "{path}");
+    }
+    assert!(stays_if_written_again("keys.bin", &["*.bin"]));
+    assert!(!stays_if_written_again("config/options.pak", &[]));
 }
 
 /// See journal/bugs/a-file-that-the-game-writes-is-set-aside-for-ever.md.
 #[test]
 #[should_panic(expected = "known issue: the game's own file is set aside")]
-fn a_dropped_file_stays_if_the_game_writes_it_again() {
-    let (defaults, new) = (tree([("settings", file(1, 9))]), tree([("game", file(2, 9))]));
-    let (first, mut player) = (release(&defaults, &[]), Player::with(&Tree::new()));
-    let second = on(&first, &new);
-    player.update(&first).unwrap();
-    player.update(&second).unwrap();
-    lay_out(player.root(), &defaults);
-    player.update(&second).unwrap();
-    assert!(player.set_aside().is_empty(), "known issue: the game's own file is set aside");
+fn a_dropped_file_of_any_name_stays_if_the_game_writes_it_again() {
+    assert!(
+        stays_if_written_again("keys.bin", &[]),
+        "known issue: the game's own file is set aside"
+    );
+}
+
+#[test]
+fn a_withdrawn_preload_makes_way_only_on_a_short_disk() {
+    for (only_fetches, is_short) in [(false, true), (true, true), (false, false)] {
+        let with = |seed, pieces| tree([("game", file(1, 9)), ("pak", file(seed, pieces * PIECE))]);
+        let (first, mut player) = (release(&with(2, 1), &[]), Player::with(&Tree::new()));
+        let sealed = adjusted_on(&first, &with(3, 1100), |_| true, seal);
+        player.update(&first).unwrap();
+        player.fetch(None, &sealed.locked()).unwrap();
+        let disk = Disk::new(player.root()).unwrap();
+        crate::install::unreserve(&disk, sealed.release.manifest()).unwrap();
+        player.leave_free(if is_short { 100 * PIECE } else { 1 << 30 });
+        player.only_fetches = only_fetches;
+        player.update(&on(&first, &with(4, 90))).unwrap();
+        player.leave_free(1 << 30);
+        assert_eq!(player.fetch(None, &sealed.locked()).unwrap().bytes > 9 * PIECE, is_short);
+    }
 }

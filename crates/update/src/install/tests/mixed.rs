@@ -89,3 +89,22 @@ fn a_game_stays_playable_while_a_later_part_is_moved_in() {
     fs::remove_file(player.path("data")).unwrap();
     assert_eq!(player.condition(), Some(Condition::HalfUpdated));
 }
+
+#[test]
+fn finishing_a_mix_keeps_to_the_players_limit() {
+    let with = |seed| {
+        tree([("a", file(seed, 9)), ("b", Node::File(noise(9, 50 * PIECE).repeat(seed as usize)))])
+    };
+    let (first, mut player) = (release(&with(1), &[]), Player::with(&Tree::new()));
+    let second = on(&first, &with(4));
+    let third = Made { is_withdrawn: true, ..on(&second, &with(2)) };
+    player.update(&first).unwrap();
+    player.kill_at("b");
+    player.update(&second).unwrap_err();
+    fs::remove_dir_all(player.path(".patchswarm/stage")).unwrap();
+    player.wishes.disk_max = 20 * PIECE as u64;
+    assert!(matches!(player.refusal(&third), Error::NoSpace { is_own_limit: true, .. }));
+    player.wishes.disk_max = 300 * PIECE as u64;
+    player.update(&third).unwrap_err();
+    player.assert_holds(&[&with(4)]);
+}

@@ -130,9 +130,7 @@ fn a_restart_keeps_what_was_made_of_a_later_part() {
     player.assert_holds(&[&game]);
 }
 
-/// See journal/bugs/rot-is-weighed-only-after-the-download.md.
 #[test]
-#[should_panic(expected = "known issue: the refusal comes after a download")]
 fn a_repair_that_cannot_fit_is_refused_before_any_download() {
     let with = |seed| tree([("game", file(seed, 9)), ("pak", file(1, 100 * PIECE))]);
     let (first, mut player) = (release(&with(2), &[]), Player::with(&Tree::new()));
@@ -141,5 +139,5 @@ fn a_repair_that_cannot_fit_is_refused_before_any_download() {
     player.wishes.disk_max = 50 * PIECE as u64;
     assert!(matches!(player.refusal(&on(&first, &with(3))), Error::NoSpace { .. }));
     let fetched = bytes_taken(&player.path(".patchswarm/stage"));
-    assert!(fetched == 0, "known issue: the refusal comes after a download");
+    assert!(fetched == 0, "the refusal comes after a download");
 }

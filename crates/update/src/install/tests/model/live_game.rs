@@ -10,6 +10,9 @@ use crate::install::tests::sealed::seal;
 
 const CHOICES: [&str; 4] = ["main", "main,fr", "main,de", "main,fr,de"];
 
+/// Every disk within so many pieces of the least is tried.
+const NEAR: usize = 4;
+
 struct Story {
     dice: Dice,
     /// The last is sealed.
@@ -18,8 +21,10 @@ struct Story {
     /// What the game has saved, by its name in the profile's folder.
     saves: BTreeMap<&'static str, Node>,
     mods: Vec<Node>,
-    /// The versions and parts that were reported as fetched for the game as it is.
+    /// The latest fetches, which an update is likely to be for.
     fetched: BTreeMap<usize, &'static str>,
+    /// All versions and parts that were reported as fetched for the game as it is.
+    enough: BTreeMap<usize, &'static str>,
     /// No manifest knows a later release's files, so a game with no record is not taken below this version.
     floor: usize,
     history: Vec<String>,
@@ -83,10 +88,10 @@ impl Story {
             };
             versions.push((build, made));
         }
-        let (mut player, (saves, mods, fetched, floor, history)) =
+        let (mut player, (saves, mods, fetched, enough, floor, history)) =
             (Player::with(&Tree::new()), Default::default());
         player.wishes.allow_older = true;
-        Self { dice, versions, player, saves, mods, fetched, floor, history }
+        Self { dice, versions, player, saves, mods, fetched, enough, floor, history }
     }
 
     fn tell(&mut self) -> Result<(), String> {
@@ -135,6 +140,7 @@ impl Story {
             fs::write(self.player.path("data"), &bytes).unwrap();
             self.mods.push(Node::File(bytes));
             self.fetched.clear();
+            self.enough.clear();
         } else {
             fs::write(self.player.path(self.profile(version)).join(name), &bytes).unwrap();
             self.saves.insert(name, Node::File(bytes));
@@ -149,6 +155,7 @@ impl Story {
         }
         self.floor = version;
         self.fetched.retain(|&it, _| it >= version);
+        self.enough.retain(|&it, _| it >= version);
     }
 
     fn fetch(&mut self, (version, parts): (usize, &'static str)) -> Result<(), String> {
@@ -160,9 +167,11 @@ impl Story {
             Err(error) => return Err(format!("a fetch failed: {error}")),
             Ok(_) => self.fetched.retain(|&it, _| it > version),
         }
+        self.enough.remove(&version);
         // A sealed release cannot be compared with a mod.
         if version < 3 || self.held().is_some() {
             self.fetched.insert(version, parts);
+            self.enough.insert(version, parts);
         }
         Ok(())
     }
@@ -187,14 +196,17 @@ impl Story {
         self.player.wishes.quick = self.dice.random();
         let is_limited = self.dice.random_bool(0.3);
         self.player.wishes.disk_max = if is_limited { 100 * PIECE as u64 } else { u64::MAX };
+        let before = read_tree(self.player.root());
         let result = self.run(None, (version, parts));
         (self.player.wishes.quick, self.player.wishes.disk_max) = (false, u64::MAX);
         self.history.push(format!(
             "to {version} {parts}, limited {is_limited}: {:?}",
             result.as_ref().map(|it| it.bytes).map_err(Error::to_string)
         ));
-        let was_fetched = self.fetched.get(&version) == Some(&parts);
+        let was_fetched = self.enough.get(&version) == Some(&parts);
         self.fetched.retain(|&it, _| is_a_check && it > version);
+        let is_unchanged = read_tree(self.player.root()) == before;
+        self.enough.retain(|&it, _| is_unchanged && it > version);
         match result {
             Ok(run) => {
                 require!(!was_fetched || run.bytes == 0, "fetched again: {} bytes", run.bytes);
@@ -245,7 +257,7 @@ impl Story {
         self.check(&copy)
     }
 
-    /// Finds the least room that does, to a piece, and then tries a few larger disks.
+    /// Finds the least room that does, to a piece, and then tries every disk near that, and a few larger ones.
     fn try_small_disks(&mut self, wanted: (usize, &'static str)) -> Result<(), String> {
         if self.player.condition() == Some(Condition::HalfUpdated) {
             return Ok(());
@@ -255,6 +267,10 @@ impl Story {
         while enough - short > 1 {
             let middle = usize::midpoint(short, enough);
             *(if self.fits(wanted, middle)? { &mut enough } else { &mut short }) = middle;
+        }
+        for pieces in enough.saturating_sub(NEAR).max(1)..=enough + NEAR {
+            let fits = self.fits(wanted, pieces)?;
+            require!(fits == (pieces >= enough), "more room fails: {pieces} against {enough}");
         }
         for most in [3, 10, 30, 100, 300] {
             let pieces = enough + self.dice.random_range(1..most);
@@ -272,7 +288,7 @@ impl Story {
                     run.plans().is_empty() || most.load(Ordering::SeqCst) <= size,
                     "the disk ran full: {pieces}"
                 );
-                let was_fetched = self.fetched.get(&wanted.0) == Some(&wanted.1);
+                let was_fetched = self.enough.get(&wanted.0) == Some(&wanted.1);
                 require!(!was_fetched || run.bytes == 0, "fetched again on a small disk: {pieces}");
                 require!(self.held_by(&copy) == Some(wanted), "done, but not that tree: {pieces}");
                 self.check(&copy).map(|()| true)
@@ -332,23 +348,7 @@ fn a_live_game_loses_nothing_is_never_stranded_and_is_ready_only_if_right() {
 
 #[test]
 fn stories_that_once_failed_hold() {
-    [1036, 1128, 1223, 1335, 1742, 20_068]
+    [1036, 1128, 1223, 1335, 1742, 20_068, 21_283, 22_014, 23_121, 24_459]
         .into_iter()
         .for_each(|seed| Story::new(seed).tell().unwrap());
-}
-
-/// See journal/bugs/a-fetch-counts-on-another-releases-stage.md.
-#[test]
-#[should_panic(expected = "known issue: fetched again on a small disk")]
-fn a_fetch_after_a_killed_update_to_another_release_is_enough() {
-    Story::new(23_121).tell().unwrap_or_else(|failure| panic!("known issue: {failure}"));
-}
-
-/// See journal/bugs/parts-change-the-game-before-the-disk-is-weighed.md.
-#[test]
-#[should_panic(expected = "known issue: no room, but changed")]
-fn parts_are_weighed_rightly_beside_the_downloads_of_several_releases() {
-    for seed in [21_283, 22_014, 24_459] {
-        Story::new(seed).tell().unwrap_or_else(|failure| panic!("known issue: {failure}"));
-    }
 }

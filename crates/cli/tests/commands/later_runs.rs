@@ -1,0 +1,123 @@
+//! What a run makes of the half updated game, or of the pre-load, that an earlier one has left.
+
+use std::fs;
+
+use crate::channels::{LIVE, origin, promote, update};
+use crate::harness::Launch;
+use crate::update_faults::{can_run, under};
+use crate::updates::{MANIFEST, assert_holds, release, released};
+
+/// Releases `v{number}`, in which no file is like another version's.
+fn add(launch: &Launch, number: u8, options: &str) {
+    fs::create_dir(launch.path(&format!("v{number}"))).unwrap();
+    launch.write(&format!("v{number}/data"), &launch.bytes[..100_000]);
+    for (place, name) in ["en", "game", "hd"].iter().enumerate() {
+        let start = 100_000 + (3 * usize::from(number) + place) * 5_000;
+        launch.write(&format!("v{number}/{name}"), &launch.bytes[start..][..5_000]);
+    }
+    release(
+        launch,
+        &format!("v{number}"),
+        &format!("--open --out r{number} --number {number} {options}"),
+    );
+}
+
+/// `game` is half way from `v1` to `v2`, which only `beta.channel` has.
+fn half_updated() -> Option<Launch> {
+    let launch = can_run("strace true").then(|| Launch::new(300_000, ""))?;
+    add(&launch, 1, "");
+    add(&launch, 2, "--keys r1 --from v1");
+    promote(&launch, 1, "");
+    launch.succeed(&crate::channels::promotion(2, "beta.channel"));
+    let _origin = origin(&launch, "r2/public", "--also r1/public --state origin");
+    update(&launch, LIVE, "").expect_success();
+    let fault = "strace -f -o trace -P hd -e renameat2 -e inject=renameat2:error=EIO";
+    let line = launch.command("update beta.channel --install game --listen 127.0.0.1:0");
+    assert_eq!(under(&Vec::from_iter(fault.split(' ')), &line).end().0, Some(1));
+    launch.fail("installed --install game", 5, "half updated");
+    Some(launch)
+}
+
+#[test]
+fn an_empty_ticket_does_not_keep_a_game_half_updated() {
+    let Some(launch) = half_updated() else { return };
+    launch.write("ticket", "");
+    assert_eq!(update(&launch, "beta.channel", "--ticket ticket").end().0, Some(4));
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn a_withdrawal_is_told_of_once_its_half_updated_game_is_finished() {
+    let Some(launch) = half_updated() else { return };
+    crate::channels::withdraw(&launch, 2);
+    let mut player = update(&launch, "beta.channel", "");
+    player.expect("withdrawn");
+    player.expect_success();
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn status_judges_a_step_back_by_the_release_that_will_be_finished() {
+    let Some(launch) = half_updated() else { return };
+    add(&launch, 3, "--keys r1 --from v1");
+    promote(&launch, 3, "");
+    launch.fail(&format!("status {LIVE} --install game"), 3, "--allow-older");
+    update(&launch, LIVE, "").expect_failure(3, "--allow-older");
+}
+
+#[test]
+fn a_rewrite_that_has_changed_nothing_is_taken_back_while_the_player_is_offline() {
+    for has_manifest in [true, false].into_iter().filter(|_| can_run("strace true")) {
+        let launch = released("--open");
+        let origin = crate::updates::origin(&launch, "");
+        let line = format!("update {MANIFEST} --install game --max-disk 5MiB");
+        let fault = "strace -f -o trace -P unjudged -e mkdirat -e inject=mkdirat:signal=KILL";
+        let first = launch.command(&format!("{line} --listen 127.0.0.1:0"));
+        under(&Vec::from_iter(fault.split(' ')), &first).end();
+        assert!(launch.has("game/.patchswarm/rewrite/journal"));
+        drop(origin);
+        if has_manifest {
+            let mut player = launch.start(&line);
+            player.expect("planned");
+            player.expect("unconfirmed");
+        } else {
+            fs::remove_file(launch.path(MANIFEST)).unwrap();
+            launch.start(&line).end();
+        }
+        launch.fail("installed --install game", 5, "no game on record");
+    }
+}
+
+/// Whether a fix that shares no object with a pre-load takes its parts, and ends it.
+fn takes_over_from_the_preload(fix: &str) -> bool {
+    let launch = Launch::new(300_000, "");
+    add(&launch, 1, "--part en=en --part hd=hd");
+    add(&launch, 2, "--keys r1 --from v1 --sealed");
+    promote(&launch, 1, "");
+    let first = origin(&launch, "r2/public", "--also r1/public --state origin");
+    update(&launch, LIVE, "--parts en").expect_success();
+    promote(&launch, 2, "");
+    update(&launch, LIVE, "--fetch-only --parts en,hd").expect_success();
+    launch.succeed(&format!("unlock {LIVE} --key r2/unlock.key --publisher-key r1/publisher.key"));
+    drop(first);
+    add(&launch, 3, "--keys r2 --from v1 --from v2 --part en=en --part hd=hd");
+    promote(&launch, 3, "");
+    let _origin = origin(&launch, "r3/public", "--state origin");
+    update(&launch, fix, "").expect_success();
+    launch.has("game/hd") && !launch.has("game/.patchswarm/download")
+}
+
+#[test]
+fn a_fix_with_no_base_takes_over_from_a_preload() {
+    assert!(takes_over_from_the_preload(LIVE));
+}
+
+/// See journal/bugs/a-pre-load-outlives-the-fix-of-its-release.md.
+#[test]
+#[should_panic(expected = "known issue: the pre-load stays")]
+fn a_fix_with_no_base_takes_over_from_a_preload_without_a_channel() {
+    assert!(
+        takes_over_from_the_preload("r3/public/release.manifest"),
+        "known issue: the pre-load stays"
+    );
+}
