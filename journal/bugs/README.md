@@ -24,7 +24,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`promote` takes a release from a channel of the retired key](promote-takes-a-channel-of-the-retired-key.md) | new | partly mended |
 | S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | partly mended |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
-| S2 | [A dropped file that the game writes again is set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | open |
+| S2 | [A dropped file that the game wrote again was set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | partly mended |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | open |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
@@ -58,17 +58,15 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [With no origin in reach, an update never installs](an-update-waits-for-an-origin.md) | B107 | no fix is possible |
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16, B43 | open |
 | S2 | [`get` called a release saved in an old game's folder](get-calls-a-release-saved-in-an-old-game.md) | new | partly mended |
-| S3 | [A check of the live game deleted a download that had become staged files](a-check-deletes-a-drained-download.md) | new | partly mended |
 | S3 | [A day-one patch gives every player a sealed release's new part](a-day-one-patch-loses-a-sealed-releases-part.md) | new | partly mended |
 | S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
-| S3 | [A fetch counts on staged files that a later run may delete](a-fetch-counts-on-another-releases-stage.md) | new | open |
 | S3 | [A following server's memory grows with promotions](a-following-servers-memory-grows-with-promotions.md) | new | partly mended |
 | S3 | [A lingering `get` kept a game from locking its own file](a-lingering-get-kept-the-game-from-its-file.md) | new | partly mended |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | B44 | open |
 | S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | partly mended |
-| S3 | [A part that was fetched of a beta keeps the live game out](a-fetched-betas-part-blocks-the-live-game.md) | new | open |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | open |
+| S3 | [A pre-load outlived the fix of its release](a-pre-load-outlives-the-fix-of-its-release.md) | new | partly mended |
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
 | S3 | [A state folder knows only its last download](a-state-folder-knows-only-its-last-download.md) | new | open |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
@@ -86,13 +84,10 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Attackers that make a limited line seem full leave the player almost nothing](teasers-starve-a-limited-player.md) | new | partly mended |
 | S3 | [Attackers that really download can take much more than their share of the seeders' uplink](attackers-that-download-take-a-third.md) | K19 (j) | partly mended |
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | B94 | partly mended |
-| S3 | [Exit code 13 called an updated game unchanged](exit-13-says-unchanged-of-an-updated-game.md) | new | partly mended |
 | S3 | [HTTPS to an IPv6 address fails through a proxy](an-ipv6-address-fails-through-a-proxy.md) | new | open |
 | S3 | [Jitter is taken for a full line](jitter-is-taken-for-a-full-line.md) | new | partly mended |
 | S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5, B52 | open |
 | S3 | [Links that hold just under the memory mark may slow a seeder](links-just-under-the-memory-mark-may-slow-a-seeder.md) | B84 | open |
-| S3 | [Parts changed the game before the disk was weighed](parts-change-the-game-before-the-disk-is-weighed.md) | new | partly mended |
-| S3 | [Rot is weighed only after the download](rot-is-weighed-only-after-the-download.md) | B114 | open |
 | S3 | [The C library clamps rates that the command refuses](the-library-clamps-rates-that-the-command-refuses.md) | new | open |
 | S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | open |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
@@ -149,6 +144,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A pre-load lets a stale channel take a game back](a-pre-load-lets-a-stale-channel-roll-back.md) | new | mended |
 | S1 | [A pre-load's choice of parts deleted parts of the live game](a-pre-loads-parts-delete-the-old-games-parts.md) | new | mended |
 | S1 | [A pre-load's parts outranked the player's later choice](a-fetch-outranks-the-players-later-choice.md) | new | mended |
+| S1 | [A promotion changed the game after `playable`](a-promotion-changes-the-game-after-playable.md) | new | mended |
 | S1 | [A quick mirror installed a release whose withdrawal lay on that mirror](a-mirror-outran-the-withdrawal.md) | O10 | mended |
 | S1 | [A quick update called an edited file ready](quick-calls-an-edited-file-ready.md) | new | mended |
 | S1 | [A read error made a half updated game ready as the old version](a-read-error-made-a-mixed-game-ready.md) | new | mended |
@@ -409,11 +405,14 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A polluter went free if the seeder that had its bad block was restarted](a-fetching-seeder-forgot-its-polluter.md) | new | mended |
 | S2 | [A power cut during a seeder's repair left it needing `--repair`](a-power-cut-emptied-a-repairs-record.md) | new | mended |
 | S2 | [A power cut lost one pak while the next was tried for a mapping](a-power-cut-lost-the-first-of-two-paks.md) | new | mended |
+| S2 | [A pre-load deleted a fetched hotfix](a-pre-load-deletes-a-fetched-hotfix.md) | new | mended |
 | S2 | [A pre-load left no room to install it](a-pre-load-leaves-no-room-to-install-it.md) | new | mended |
 | S2 | [A proof that came late was fetched by every player, from the same busy origin](one-late-proof-was-fetched-by-everyone.md) | new | mended |
 | S2 | [A proof was asked of everyone but the neighbour that had told of it](a-proof-was-asked-of-all-but-the-informant.md) | B91 | mended |
 | S2 | [A public player's refusal kept a caller from a seeder's relay](a-players-refusal-outran-a-seeders-relay.md) | new | mended |
 | S2 | [A redirect lost the login for the proxy](a-redirect-lost-the-proxys-login.md) | new | mended |
+| S2 | [A refused or cancelled fetch of other parts deleted a finished pre-load](a-refused-or-cancelled-part-deletes-a-finished-pre-load.md) | new | mended |
+| S2 | [A refused part blocked every later update](a-refused-part-blocks-every-later-update.md) | new | mended |
 | S2 | [A relay noted every pair of clients that had exchanged a datagram](a-relay-noted-every-pair.md) | new | mended |
 | S2 | [A release that does not fit blocks the live one](a-release-that-does-not-fit-blocks-the-live-one.md) | new | mended |
 | S2 | [A release that retires the first origin cannot be installed](a-release-that-retires-an-origin-cannot-be-installed.md) | new | mended |
@@ -473,6 +472,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An origin's full disk stopped updates from the mirror](an-origins-full-disk-stops-updates-from-the-mirror.md) | new | mended |
 | S2 | [An unlock by the manifest is lost with the origin's disk](an-unlock-by-the-manifest-is-lost-with-the-origins-disk.md) | B109 | mended |
 | S2 | [An unsigned manifest or statement made a pinned player take 1.6 GB](unsigned-bytes-filled-memory.md) | O8 | mended |
+| S2 | [An untouched game stayed half updated while the player was offline](an-untouched-game-stays-half-updated-offline.md) | new | mended |
 | S2 | [An update left with the only proof against a polluter](an-update-leaves-with-the-only-proof.md) | new | mended |
 | S2 | [An update left without judging a bad block](an-update-leaves-without-judging-a-bad-block.md) | B96 | mended |
 | S2 | [An upgraded seeder did not go on with a repair](an-upgrade-ended-a-killed-repair.md) | new | mended |
@@ -551,6 +551,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [With every release withdrawn, an origin went back to its old port](all-withdrawn-went-back-to-the-old-port.md) | new | mended |
 | S2 | [With little room, an update of many files was silent and deaf for minutes](many-paks-were-taken-in-silence.md) | new | mended |
 | S2 | [With no keys, two polluters could keep a failed generation to themselves for ever](polluters-take-turns-at-a-refetch.md) | J3, L6 | mended |
+| S2 | [With no ticket, a half updated game was not finished](no-ticket-strands-a-half-updated-game.md) | new | mended |
 | S2 | [`cancel` said that it had deleted a pre-load that it kept](cancel-says-deleted-and-keeps-the-pre-load.md) | new | mended |
 | S2 | [`get --repair` took a game apart for a patch that was withdrawn](a-repair-took-a-game-apart-for-a-withdrawn-patch.md) | new | mended |
 | S2 | [`get` took the player's link for rot, and deleted it](get-took-a-link-for-rot.md) | F18 | mended |
@@ -558,11 +559,13 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [`unlock` succeeds though the web folder was not written](unlock-succeeds-though-the-web-folder-was-not-written.md) | new | mended |
 | S2 | [`withdraw` did not call an origin that had not moved yet](withdraw-missed-an-origin-that-had-not-moved-yet.md) | new | mended |
 | S3 | [A Node worker that was terminated left its job running](a-terminated-worker-kept-its-job.md) | new | mended |
+| S3 | [A cancel freed nothing on a full disk](cancel-frees-nothing-on-a-full-disk.md) | new | mended |
 | S3 | [A cancel while the manifest was still being fetched deleted nothing](cancel-during-the-manifests-fetch.md) | new | mended |
 | S3 | [A changed setting spoiled a pre-load](a-changed-setting-spoils-a-pre-load.md) | new | mended |
 | S3 | [A channel behind signed links installed nothing](a-channel-behind-signed-links-installs-nothing.md) | new | mended |
 | S3 | [A channel cannot be a base](a-channel-cannot-be-a-base.md) | new | mended |
 | S3 | [A channel that was never read stops all deleting](a-channel-that-was-never-read-stops-all-deleting.md) | new | mended |
+| S3 | [A check of the live game deleted a download that had become staged files](a-check-deletes-a-drained-download.md) | new | mended |
 | S3 | [A check of the live game deleted an early download](a-check-of-the-live-game-deletes-an-early-download.md) | new | mended |
 | S3 | [A connection that drained with no reason given would have aborted the peer](a-drained-connection-might-abort.md) | new | mended |
 | S3 | [A culprit that had been let in again got two more intervals when it injected again](a-culprit-let-in-again-was-convicted-late.md) | J14 | mended |
@@ -573,6 +576,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A download with a relative path failed when its launcher changed directory](a-job-followed-its-launchers-directory.md) | new | mended |
 | S3 | [A false seeder could leave a peer with any number of connections to relays](a-false-seeder-left-connections-behind.md) | new | mended |
 | S3 | [A fault test needed the MAC to win a race](a-fault-test-needed-the-mac-to-win-a-race.md) | new | mended |
+| S3 | [A fetch counted on a kept file that the release renames](a-fetch-counts-on-a-kept-file-that-is-renamed.md) | new | mended |
+| S3 | [A fetch counted on staged files that a later run could delete](a-fetch-counts-on-another-releases-stage.md) | new | mended |
 | S3 | [A few neighbours could take all the room for requests, and sit on it](hogs-take-the-room-for-requests.md) | L9 | mended |
 | S3 | [A file that was stored in several zstd frames was cut](a-file-stored-in-several-zstd-frames-is-cut.md) | new | mended |
 | S3 | [A file with a plus in its name never came from a bucket](a-plus-in-a-name-missed-a-bucket.md) | new | mended |
@@ -598,9 +603,11 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A mode that could not be set was found out only after a rewrite in place](a-mode-was-found-out-after-the-rewrite.md) | new | mended |
 | S3 | [A neighbour that flooded a link with packets of no frame could come straight back](a-frameless-flood-was-not-banned.md) | K19c | mended |
 | S3 | [A new seeder never serves an earlier release](a-new-seeder-never-serves-an-earlier-release.md) | new | mended |
+| S3 | [A part that was fetched of a beta kept the live game out](a-fetched-betas-part-blocks-the-live-game.md) | new | mended |
 | S3 | [A password in a URL was printed in errors](passwords-in-urls-were-printed.md) | O16 | mended |
 | S3 | [A peer said `withdrawn` before that was on its disk](withdrawn-was-said-before-it-was-kept.md) | new | mended |
 | S3 | [A pipe in a proof's place hung an origin's web pages](a-pipe-hung-the-dashboard.md) | new | mended |
+| S3 | [A playable game was refused a fetch](a-playable-game-is-refused-a-fetch.md) | new | mended |
 | S3 | [A player blamed its firewall for a cut that had just healed](udp-was-blamed-for-a-cut.md) | new | mended |
 | S3 | [A player exited without confirming a withdrawal that it had kept](a-player-exited-without-a-receipt.md) | new | mended |
 | S3 | [A player said that UDP was blocked while its links by UDP were working](udp-was-blamed-for-a-lost-handshake.md) | new | mended |
@@ -646,6 +653,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A withdrawal left a rotten output under the name of a download](a-withdrawal-left-a-rotten-output-renamed.md) | new | mended |
 | S3 | [A withdrawn first release hid another's end from `/health`](a-withdrawn-release-hid-anothers-end.md) | new | mended |
 | S3 | [A withdrawn origin went on counting neighbours that had gone](a-withdrawn-origins-metrics-froze.md) | new | mended |
+| S3 | [A withdrawn pre-load blocked a short disk](a-withdrawn-pre-load-blocks-a-short-disk.md) | new | mended |
 | S3 | [A withdrawn release's download blocked the rollback](a-withdrawn-download-blocks-the-rollback.md) | new | mended |
 | S3 | [A withdrawn release's download stayed for a month](a-withdrawn-download-stays.md) | new | mended |
 | S3 | [A wrong beta fails every server's health](a-wrong-beta-fails-every-servers-health.md) | new | mended |
@@ -678,7 +686,10 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Commands with two copies of a key take no turns](commands-with-two-copies-of-a-key-take-no-turns.md) | new | mended |
 | S3 | [Counters fall while an update runs](counters-fall-while-an-update-runs.md) | new | mended |
 | S3 | [Errors still showed a password with a space, or with a mark that divides a URL](odd-passwords-were-still-printed.md) | new | mended |
+| S3 | [Exit code 13 called an updated game unchanged](exit-13-says-unchanged-of-an-updated-game.md) | new | mended |
+| S3 | [Finishing a half updated game ignored `--max-disk`](finishing-a-mix-ignores-max-disk.md) | new | mended |
 | S3 | [Finishing a mix set files aside without a word](finishing-a-mix-sets-files-aside-unreported.md) | new | mended |
+| S3 | [Finishing a withdrawn release said nothing of the withdrawal](finishing-a-withdrawn-release-says-nothing-of-it.md) | new | mended |
 | S3 | [Five sentences about options were false](options-did-not-work-as-documented.md) | O16 | mended |
 | S3 | [Friends that a caller named as stranded passed for our own choice](friends-named-as-stranded-passed-for-our-choice.md) | new | mended |
 | S3 | [Honest neighbours' departures made a player ask in turn, which slowed it beside a slow origin](honest-misses-started-turns.md) | new | mended |
@@ -703,12 +714,14 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [One neighbour could keep a holder from giving proofs to those who collect them](one-neighbour-takes-the-share-for-collectors.md) | new | mended |
 | S3 | [One of the lab's attackers sent bad blocks while the checker counted it as honest](a-lab-attacker-turned-before-its-time.md) | new | mended |
 | S3 | [One release's damaged statement stopped the next release](a-damaged-statement-stopped-the-next-release.md) | new | mended |
+| S3 | [Parts changed the game before the disk was weighed](parts-change-the-game-before-the-disk-is-weighed.md) | new | mended |
 | S3 | [Players whose only source was one slow line missed the random launches' deadline](late-behind-a-thin-source.md) | thin-source | mended |
 | S3 | [Playing mode held a mirror to 4 Mbit/s](playing-mode-holds-a-mirror-to-4-mbit.md) | new | mended |
 | S3 | [Publishing the same file with the same keys gave the withdrawn patch again](publishing-again-gave-the-withdrawn-patch.md) | new | mended |
 | S3 | [Redirects led from HTTPS to HTTP](redirects-led-from-https-to-http.md) | new | mended |
 | S3 | [Rot in an earlier release fails an origin's health](rot-in-an-earlier-release-fails-an-origins-health.md) | new | mended |
 | S3 | [Rot that a server found at its start was mended, but not reported](rot-at-a-start-was-not-reported.md) | new | mended |
+| S3 | [Rot was weighed only after the download](rot-is-weighed-only-after-the-download.md) | B114 | mended |
 | S3 | [Signals were not counted against `--up-mbit`](signals-pass-the-limit-on-what-is-sent.md) | new | mended |
 | S3 | [Sparing far players left their work to the seeders](sparing-far-players-left-the-work-to-seeders.md) | new | mended |
 | S3 | [Stalled handshakes from one address kept every other caller out](stalled-handshakes-took-every-place.md) | T12 | mended |
@@ -779,6 +792,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`release` made the withdrawn release again](releasing-again-gave-the-withdrawn-release.md) | new | mended |
 | S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 | mended |
 | S3 | [`status` beside a rewrite left the game half updated](status-beside-a-rewrite-leaves-the-game-half-updated.md) | new | mended |
+| S3 | [`status` offered a half updated game what `update` refused](status-still-offers-what-update-refuses.md) | new | mended |
 | S3 | [`update` exited with 1 after it had said "saved", if its download could not be deleted](update-failed-after-it-had-saved.md) | new | mended |
 | S3 | [`update` failed at its last step if a folder of the game became a link](update-synced-through-a-new-link.md) | new | mended |
 | S3 | [`withdraw URL` told nobody if an earlier upload was cut short](a-cut-upload-stopped-a-withdrawal.md) | new | mended |
