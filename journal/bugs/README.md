@@ -552,6 +552,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [With little room, an update of many files was silent and deaf for minutes](many-paks-were-taken-in-silence.md) | new | mended |
 | S2 | [With no keys, two polluters could keep a failed generation to themselves for ever](polluters-take-turns-at-a-refetch.md) | J3, L6 | mended |
 | S2 | [With no ticket, a half updated game was not finished](no-ticket-strands-a-half-updated-game.md) | new | mended |
+| S2 | [`--correct-clock` does not get past a channel](correct-clock-does-not-get-past-a-channel.md) | new | mended |
 | S2 | [`cancel` said that it had deleted a pre-load that it kept](cancel-says-deleted-and-keeps-the-pre-load.md) | new | mended |
 | S2 | [`get --repair` took a game apart for a patch that was withdrawn](a-repair-took-a-game-apart-for-a-withdrawn-patch.md) | new | mended |
 | S2 | [`get` took the player's link for rot, and deleted it](get-took-a-link-for-rot.md) | F18 | mended |

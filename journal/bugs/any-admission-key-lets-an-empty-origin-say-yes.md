@@ -13,3 +13,5 @@ Found as new. Severity S1. Mended.
 **Test.** `no_folder_stands_for_a_vouch_but_the_one_that_release_wrote_for_that_release`.
 
 **Cost.** An origin that runs from an `--out` with no `publisher.key` needs a vouch, as one on any other machine does.
+
+Six reproductions of rot in shared objects started an origin of the second release with the first folder's key. They now name the second folder's copy of that key, and `repairing-a-shared-object-ends-the-other-release` also vouches for the first release.

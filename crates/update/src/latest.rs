@@ -16,7 +16,7 @@ pub(crate) struct Latest(Option<Arc<Question>>);
 struct Question {
     peer: runtime::Options,
     controls: Controls,
-    answer: OnceLock<bool>,
+    answer: OnceLock<Option<Cleared>>,
 }
 
 impl Latest {
@@ -30,9 +30,18 @@ impl Latest {
     /// Whether an origin that follows the channel has no later copy. Fails if one has a copy that names
     /// another release. The first call may block for some seconds.
     pub(crate) fn is_confirmed(&self) -> Result<bool, Error> {
-        let Some(Question { peer, controls, answer }) = self.0.as_deref() else { return Ok(false) };
-        if let Some(&known) = answer.get() {
-            return Ok(known);
+        Ok(self.ask()?.is_some_and(Cleared::is_latest))
+    }
+
+    /// The same, for whether nothing speaks against the channel, such as its expiry.
+    pub(crate) fn holds(&self) -> Result<bool, Error> {
+        Ok(self.ask()?.is_some())
+    }
+
+    fn ask(&self) -> Result<Option<&Cleared>, Error> {
+        let Some(Question { peer, controls, answer }) = self.0.as_deref() else { return Ok(None) };
+        if let Some(known) = answer.get() {
+            return Ok(known.as_ref());
         }
         // Whatever is reported means that no yes is coming.
         let has_news = OnceLock::new();
@@ -44,7 +53,7 @@ impl Latest {
             _ if controls.is_stopped() => Err(Error::Stopped),
             (Some(later), _) => Err(Error::Superseded(later.clone())),
             (None, Some(reason)) => Err(runtime::Error::Withdrawn(reason.into()).into()),
-            (None, None) => Ok(*answer.get_or_init(|| cleared.is_some_and(|it| it.is_latest()))),
+            (None, None) => Ok(answer.get_or_init(|| cleared).as_ref()),
         }
     }
 }

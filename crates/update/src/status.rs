@@ -68,7 +68,7 @@ pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
 fn weigh(options: &Options, controls: &Controls) -> Result<Status, Error> {
     let Options { install, peer, parts, .. } = options;
     let manifest = &runtime::amended_manifest(&peer.state, &peer.manifest)?;
-    ensure_unexpired(manifest)?;
+    ensure_unexpired(peer, controls)?;
     let disk = Disk::existing(install)?;
     let choice = disk.as_ref().map(Choice::read).transpose()?.unwrap_or_default();
     let (release, (found, build)) = (choice.open(manifest)?, recorded(install)?.unzip());

@@ -257,7 +257,7 @@ fn update_or_finish(options: &Options, pace: &Pace) -> Result<Served, Error> {
     // Read first, since the record drops it once the game is whole.
     let kept = options.peer.location.as_ref().map(|it| kept_manifest(&options.install, it));
     let mut updated = remember_pin(&options.install, options.peer.publisher)
-        .and_then(|()| ensure_unexpired(&options.peer.manifest))
+        .and_then(|()| ensure_unexpired(&options.peer, &pace.controls))
         .and_then(|()| update(options, pace));
     if let Err(error) = &updated
         && matches!(

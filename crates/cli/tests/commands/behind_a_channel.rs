@@ -4,6 +4,7 @@ use crate::channels::{
     LIVE, assert_gives, mirrored_studio, pin, promote, promotion, studio, update,
 };
 use crate::following::{expect, origin};
+use crate::harness::Process;
 use crate::updates::assert_holds;
 
 #[test]
@@ -53,4 +54,27 @@ fn an_installs_note_of_its_channels_is_read_in_its_first_format() {
     update(&launch, LIVE, "--allow-older").expect_failure(3, "a cache may be behind");
     launch.write(LIVE, rollback);
     assert_gives(&launch, LIVE, "v1");
+}
+
+#[test]
+fn a_clock_that_is_to_be_corrected_ends_no_channel() {
+    const A_MONTH_FAST: &str = "#include <time.h>
+        #include <unistd.h>
+        #include <sys/syscall.h>
+        int clock_gettime(clockid_t clock, struct timespec *time) {
+            int result = syscall(SYS_clock_gettime, clock, time);
+            if (clock == CLOCK_REALTIME) time->tv_sec += 30 * 86400;
+            return result;
+        }";
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    let mut origin = origin(&launch, LIVE, "");
+    expect(&mut origin, "progress", &launch, 1);
+    for (option, code) in [("", 13), ("--correct-clock", 0), ("--correct-clock", 0)] {
+        let mut command = launch.command(&format!("update {LIVE} --install game --json {option}"));
+        launch.preload(&mut command, A_MONTH_FAST);
+        let (ended, said) = Process::spawn(command).end();
+        assert_eq!(ended, Some(code), "{said}");
+    }
+    assert_holds(&launch, "game", "v1");
 }

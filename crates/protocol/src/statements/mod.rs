@@ -87,6 +87,8 @@ struct Shared {
     /// Apart from the node's, whose draws do not depend on whether a question is asked.
     rng: ChaCha12Rng,
     wants_stamp: bool,
+    /// See [`Input::CorrectClock`].
+    takes_origins_time: bool,
     outputs: VecDeque<Output>,
 }
 
@@ -117,6 +119,7 @@ impl Statements {
             uplink: u64::MAX,
             rng: ChaCha12Rng::from_seed(blake3::derive_key("patchswarm 1 questions", &seed)),
             wants_stamp: false,
+            takes_origins_time: false,
             outputs: VecDeque::new(),
         };
         Self {
@@ -189,6 +192,10 @@ impl Statements {
             }
             Input::UplinkSpeed(speed) => {
                 self.cx.uplink = speed;
+                (Some(input), false)
+            }
+            Input::CorrectClock => {
+                self.cx.takes_origins_time = true;
                 (Some(input), false)
             }
             Input::Statements(heard) => {

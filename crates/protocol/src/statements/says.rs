@@ -134,9 +134,11 @@ impl Says {
     }
 
     /// Our own clock or an origin's, whichever is later. So a clock that is behind keeps no channel alive.
+    /// One who corrects its clock goes by the origin's alone.
     pub(super) fn latest_wall_ms(&self, cx: &Shared) -> u64 {
         let by_now = |(ms, at): (u64, Time)| ms.saturating_add((cx.now - at).as_millis() as u64);
-        self.clock.map_or(0, by_now).max(cx.wall_ms)
+        let theirs = self.clock.map_or(cx.wall_ms, by_now);
+        if cx.takes_origins_time { theirs } else { theirs.max(cx.wall_ms) }
     }
 
     /// Whether the node's own dials have just given this origin its time, so that it needs no more.

@@ -6,8 +6,8 @@
 
 use std::path::Path;
 
-use patchswarm_runtime::{self as runtime, file_name_of, is_url};
-use patchswarm_trust::{Channel, ChannelError, Digest, Handover, Manifest, PatchId, PeerId, Via};
+use patchswarm_runtime::{self as runtime, Controls, file_name_of, is_url};
+use patchswarm_trust::{Channel, ChannelError, Digest, Handover, PatchId, PeerId, Via};
 use serde::{Deserialize, Serialize};
 
 use super::Wishes;
@@ -16,6 +16,7 @@ use super::pin::Pin;
 use super::record::Record;
 use super::state::State;
 use super::web_place::lasting_hash;
+use crate::latest::Latest;
 use crate::{Error, Release};
 
 const COPIES: [&str; 2] = ["channels", "channels.copy"];
@@ -228,10 +229,12 @@ fn ensure_follows(channel: &Channel, seen: &Channel, is_pinned: bool) -> Result<
     }
 }
 
-/// By this computer's clock. The question before a commit goes by the origins' too.
-pub(crate) fn ensure_unexpired(manifest: &Manifest) -> Result<(), Error> {
-    match manifest.channel().filter(|it| it.has_expired(runtime::unix_ms())) {
-        Some(_) => Err(Error::ChannelExpired),
-        None => Ok(()),
+/// By this computer's clock, unless that is to be corrected and an origin knows better. The question before a
+/// commit goes by the origins' too.
+pub(crate) fn ensure_unexpired(peer: &runtime::Options, controls: &Controls) -> Result<(), Error> {
+    let has_expired = peer.manifest.channel().is_some_and(|it| it.has_expired(runtime::unix_ms()));
+    match has_expired && !(peer.correct_clock && Latest::of(peer, controls).holds()?) {
+        true => Err(Error::ChannelExpired),
+        false => Ok(()),
     }
 }
