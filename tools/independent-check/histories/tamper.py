@@ -201,12 +201,13 @@ def acted_though_told(history, records):
 
 
 def changed_with_no_yes(history, records):
-    held_back = of(history, "node", mirror="late")[0]["node"]
+    held_back = (of(history, "node", mirror="late") + of(history, "node", mirror="true"))[0]["node"]
     of(history, "look", node=held_back)[0]["output"]["run.sh"] = of(history, "world")[0]["truth"]["run.sh"]
 
 
 def installed_before_the_key(history, records):
-    next(it for it in of(history, "command") if it["argv"][0] == "unlock")["sent"] += 60
+    for unlock in (it for it in of(history, "command") if it["argv"][0] == "unlock"):
+        unlock["sent"] += 60
 
 
 def key_never_comes(history, records):

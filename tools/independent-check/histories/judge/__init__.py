@@ -16,7 +16,6 @@ EXAMPLES = 4
 HELD, BROKEN, EXCUSED = 0, 1, 3
 # The figures that count what is less than the brief's words, and is let through.
 EXCUSES = "4a, not judged", "4e, not judged", "5e, not judged", "8d, not judged", "ended by a failed system call", "suspensions that lapsed"
-EXCUSES += ("U2, not judged",)
 # Lost data and wrong answers. A busy machine makes a peer late, but excuses none of these.
 SAFETY = "1a 1b 1c 1d 1f 1g 2a 2b 2c 2d 2e 2h 3a 3c 3d 8a 8c 8d 8e F9 F15 H2 K3 N5 P1 P2 U3 U4 U9 W4 W11 X1 X4".split()
 

@@ -50,7 +50,10 @@ def nothing_of_the_players_is_lost(h, node, look):
 
 
 def dropped_mods_are_moved(h, node):
-    """A mod of a file that the new version drops may stay only if it came too late for the commit, which may be read a second late."""
+    """A player's file at a dropped path is set aside, unless it came too late for the commit, which may be read a second late.
+
+    These games have no record, so the file may as well be a save. It may therefore stay, but only if it is reported as `left`.
+    """
     saved = min([run.first("saved") for run in node.runs], default=inf)
     commits = [[t for t, event in run.said("phase") if event["phase"] == "committing" and t <= saved][:1] for run in node.runs]
     commit = max(sum(commits, []), default=-inf)  # An earlier one was cut short.
@@ -59,7 +62,9 @@ def dropped_mods_are_moved(h, node):
     for edit in (it for it in node.edits if it["path"] in dropped and it["t"] < commit - 1):
         for look in (it for it in node.looks if it["moment"] == "saved"):
             has_gone = look["output"].get(edit["path"]) != edit["hash"]
-            h.check("U4", has_gone, node, look["t"], "a mod of a dropped file was not set aside", edit["path"])
+            reports = [t for run in node.runs for t, event in run.said("left") if event["path"] == edit["path"]]
+            is_reported = any(edit["t"] < t <= look["t"] for t in reports)
+            h.check("U4", has_gone or is_reported, node, look["t"], "a mod of a dropped file stayed without a word", edit["path"])
 
 
 def output_is_right(h, node, look):
@@ -107,14 +112,13 @@ def resumes(h, earlier, run):
 def fetches_only_changes(h, node):
     """A payload is fetched in whole generations. A mod may spoil a whole segment of the delta, so those players are left out."""
     if node.facts["has_old"] and len(node.facts["own"]) == 1 and node.runs:
-        plans = node.runs[0].said("planned")
-        if "sealed" in h.world.get("extras", ()) and not node.facts.get("has_key"):
-            h.count("U2, not judged", "games with no record, whose pre-load is the whole build")
-            plans = [it for it in plans if it[0] > node.runs[0].first("unlocked")]
-        for t, event in plans[:1]:
+        is_sealed = "sealed" in h.world.get("extras", ()) and not node.facts.get("has_key")
+        plans, opened = node.runs[0].said("planned"), node.runs[0].first("unlocked") if is_sealed else -inf
+        for t, event in [it for it in plans if it[0] <= opened][:1] + [it for it in plans if it[0] > opened][:1]:
             if not any(it["t"] < t for it in node.edits):
                 most = 1.02 * h.world["changed_bytes"] + 2 * 32 * h.manifest.block_len
-                h.check("U2", event["download_bytes"] <= most, node, t, "it fetches more than has changed", event)
+                label = "it fetches more than has changed" + ", as the pre-load of a game with no record" * (t <= opened)
+                h.check("U2", event["download_bytes"] <= most, node, t, label, event)
 
 
 def check(h):

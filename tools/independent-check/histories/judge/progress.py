@@ -3,6 +3,7 @@
 from math import inf
 
 from .history import STEP, Steps, stretches
+from .withdrawals import has_confirming_mirror
 
 STILL_S, FINISH_S = 15, 90
 
@@ -51,7 +52,7 @@ def moves_beside_a_source(h, run):
     def lacks_a_yes(t):
         """A seeder or a mirror can finish an update's download, but only the publisher's side can let it change the game."""
         has_asked = any(gained(t) - 2 <= at <= t for at, _ in run.said("unconfirmed"))
-        return has_asked and has_mirror is not True and not h.origins_in_reach(node, t, by_tcp=True)
+        return has_asked and not has_confirming_mirror(h, node) and not h.origins_in_reach(node, t, by_tcp=True)
 
     def stands_still(t):
         is_able = node.works(t) and not node.held(t) and t - gained(t) > STEP and not lacks_a_yes(t) and not run.awaits_key(t)

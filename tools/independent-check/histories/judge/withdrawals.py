@@ -59,6 +59,11 @@ def heard(node: Node) -> list[float]:
     return [t for run in node.runs for t in [run.first("withdrawn"), *(it["t"] for it in run.recorded("withdrawn"))] if t < inf]
 
 
+def has_confirming_mirror(h: History, node: Node) -> bool:
+    """By default only an origin says yes to a release."""
+    return node.facts.get("mirror") is True and (not h.is_update or "web-confirms" in h.world.get("extras", ()))
+
+
 class Word:
     """Who could have said yes, and who knew better."""
 
@@ -75,7 +80,7 @@ class Word:
             is_in_reach = (origin.place in self.side(t)) == (node.place in self.side(t))
             return is_running and is_in_reach and not origin.still_knows(self.heard[origin], t, STEP)
 
-        return node.facts.get("mirror") is True and t < self.uploaded or any(map(may, self.h.origins))
+        return has_confirming_mirror(self.h, node) and t < self.uploaded or any(map(may, self.h.origins))
 
     def who_knew(self, node: Node, by: float, start: float, end: float) -> list[str]:
         """Those that it had been given, that knew at `by`, and that were in its reach from `start` to `end`."""
@@ -84,7 +89,7 @@ class Word:
         moments = [start, *(it for it in h.side.times if start < it < end)]
         knew = [it for it in given if it.still_knows([t for t in self.heard[it] if t <= by], end) and it.steady(start, end)]
         names = [it.name for it in knew if all(h.together(node, it, t, by_tcp=True) for t in moments)]
-        return names + ["its mirror"] * (node.facts.get("mirror") in (True, "late") and self.uploaded <= by)
+        return names + ["its mirror"] * (node.facts.get("mirror") in (True, "true", "late") and self.uploaded <= by)
 
 
 def woke(node: Node, t: float) -> float:

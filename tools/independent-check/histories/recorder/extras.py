@@ -1,7 +1,8 @@
-"""What only some launches have: a list of seeders, a sealed release, or a signed deadline."""
+"""What only some launches have: a list of seeders, a sealed release, a signed deadline, or an option that asks less of the origins."""
 
 import asyncio
 import shutil
+import time
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -12,13 +13,15 @@ from .peer import Peer
 if TYPE_CHECKING:
     from .launch import Launch
 
-NAMES = "short-list", "long-list", "sealed", "deadline"
+NAMES = "short-list", "long-list", "sealed", "deadline", "web-confirms", "origins-down"
 LONG_LIST = 48  # With so many, two players in three do not call the origins at their start.
 SMALL_SEEDERS = 6
+RECOVERY_S = 60
 
 
 def of_seed(seed: int) -> list[str]:
-    drawn = seed % 5 == 0, seed % 5 in (1, 4), seed % 6 == 1, seed % 7 < 3
+    is_release, is_sealed = seed % 3 == 1, seed % 6 == 1
+    drawn = seed % 5 == 0, seed % 5 in (1, 4), is_sealed, seed % 7 < 3, is_release and seed % 11 < 4, is_sealed and seed % 13 < 5
     return [name for name, is_drawn in zip(NAMES, drawn) if is_drawn]
 
 
@@ -46,5 +49,9 @@ async def unlock(launch: "Launch") -> None:
     await asyncio.sleep(0.35 * launch.seconds)
     key = launch.patch.keys / "unlock.key"
     launch.note("unlock_key", bytes=key.read_text().strip().rpartition(":")[2])
-    await publisher.state(launch, "unlock", "--key", key, "--origins-down")
+    # By default it needs every origin, which may be only once the faults have ended.
+    options, end = ["--origins-down"] * ("origins-down" in launch.extras), time.monotonic() + 0.65 * launch.seconds + RECOVERY_S
+    while not await publisher.state(launch, "unlock", "--key", key, *options):
+        if time.monotonic() > end:
+            raise RuntimeError("`unlock` still fails, though the faults have ended")
     launch.patch.unlocking = Path(shutil.copy(publisher.upload(launch), launch.work / "unlocking"))

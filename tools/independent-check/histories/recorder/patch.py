@@ -37,7 +37,7 @@ class Patch:
     async def publish(self, origins):
         launch, work, terms = self.launch, self.launch.work, self.terms(self.keys, origins)
         terms += ["--deadline", f"{round(0.75 * launch.seconds)}s"] * ("deadline" in launch.extras)
-        terms += ["--sealed"] * ("sealed" in launch.extras)
+        terms += [f"--{it}" for it in ("sealed", "web-confirms") if it in launch.extras]
         write_tree(work / "old", self.old)
         write_tree(work / "new", self.new)
         self.source, whole = work / "new", b"".join(self.new[name] for name in sorted(self.new))
@@ -46,7 +46,7 @@ class Patch:
             self.source.write_bytes(whole)
         truth = tree(self.source)
         if self.kind == "release":
-            await launch.command("release", work / "new", "--from", work / "old", "--level", "1", "--web-confirms", *terms)
+            await launch.command("release", work / "new", "--from", work / "old", "--level", "1", *terms)
             # A copy, since `amend` and `withdraw` write to the folder beside the key, and a wiped source must not find their word.
             self.source, manifest = shutil.copytree(self.keys / "public", work / "public"), work / "public/release.manifest"
             whole = Manifest(manifest.read_bytes()).joined(self.source)
