@@ -25,7 +25,7 @@ groups:
         expr: absent(rate(patchswarm_keys_disclosed_total[1m]) > 0)
         for: 30s
         annotations:
-          summary: No origin discloses keys, so newcomers cannot join and forgers go uncaught for longer
+          summary: No origin discloses keys, so updates wait for a yes and forgers go uncaught for longer
       - alert: OriginClockDoubted
         expr: patchswarm_clock_doubted == 1
         for: 1m

@@ -37,7 +37,7 @@ typedef enum PatchswarmCode {
   PATCHSWARM_CODE_WITHDRAWN = 11,
   // A bug in patchswarm. Only the C interface reports this; the program aborts instead.
   PATCHSWARM_CODE_BUG = 12,
-  // An update was given no yes in its time. The download is kept, and the game is unchanged.
+  // The channel has expired, or the command got no yes. The download is kept, and the game is unchanged.
   PATCHSWARM_CODE_UNCONFIRMED = 13,
   // The new version can be played, but its later parts were given no yes. Their download is kept.
   PATCHSWARM_CODE_PARTS_UNCONFIRMED = 14,
@@ -173,7 +173,7 @@ typedef struct PatchswarmEvent {
   enum PatchswarmKind kind;
   // For `PROGRESS` and `PHASE`: what the job is doing.
   enum PatchswarmPhase phase;
-  // For `ENDED`: `OK` only if the patch or the game is verified and synced.
+  // For `ENDED`: `OK` only if all that the job was to fetch or install is verified and synced.
   enum PatchswarmCode code;
   // For `PROGRESS` and `PHASE`. It falls if blocks turn out to be bad.
   uint64_t done_bytes;

@@ -18,7 +18,7 @@ pub struct Event {
     pub kind: Kind,
     /// For `PROGRESS` and `PHASE`: what the job is doing.
     pub phase: Phase,
-    /// For `ENDED`: `OK` only if the patch or the game is verified and synced.
+    /// For `ENDED`: `OK` only if all that the job was to fetch or install is verified and synced.
     pub code: Code,
     /// For `PROGRESS` and `PHASE`. It falls if blocks turn out to be bad.
     pub done_bytes: u64,

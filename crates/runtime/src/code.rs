@@ -31,7 +31,7 @@ pub enum Code {
     Withdrawn = 11,
     /// A bug in patchswarm. Only the C interface reports this; the program aborts instead.
     Bug = 12,
-    /// An update was given no yes in its time. The download is kept, and the game is unchanged.
+    /// The channel has expired, or the command got no yes. The download is kept, and the game is unchanged.
     Unconfirmed = 13,
     /// The new version can be played, but its later parts were given no yes. Their download is kept.
     PartsUnconfirmed = 14,

@@ -69,9 +69,13 @@ fn the_manuals_settings_for_nginx_serve_a_patch_and_let_only_the_patch_be_cached
     let Some(nginx) = Nginx::with(&launch, &settings) else { return };
     launch.get("out", &format!("--mirror {}", nginx.http("patch"))).expect_success();
     assert!(nginx.head("patch").contains("max-age=31536000"));
-    for changing in
-        ["pub/patch.manifest", "live.channel", "absent.statement", "absent.statement.servers"]
-    {
+    for changing in [
+        "pub/patch.manifest",
+        "live.channel",
+        "live.channel.seeders",
+        "absent.statement",
+        "absent.statement.servers",
+    ] {
         assert!(nginx.head(changing).contains("Cache-Control: no-cache"), "{changing}");
     }
 }
