@@ -10,6 +10,6 @@ Found as new. Severity S2. Mended.
 
 **Fix.** Leaving closes the swarm's links. The port also forgets swarms that have left, and uses their numbers again.
 
-**Test.** `a_swarm_that_leaves_gives_its_places_back` and `a_port_outlasts_more_swarms_than_it_has_numbers`.
+**Test.** `a_swarm_that_leaves_gives_its_places_back` and `a_port_outlasts_more_swarms_than_it_has_numbers`. The long run of following servers fails without the fix too, by the metric `port_links`.
 
 **Cost.** None.
