@@ -129,18 +129,16 @@ fn status_is_not_taken_for_the_running_game() {
     assert_holds(&launch, "game", "v2");
 }
 
-/// Returns the origin too.
-fn with_a_rotten_delta(options: &str) -> (Launch, Process) {
-    let launch = released(options);
+fn origin_with_a_rotten_delta(launch: &Launch) -> Process {
     let manifest = patchswarm_runtime::files::read_manifest(&launch.path(MANIFEST)).unwrap();
     let release = patchswarm_update::Release::new(manifest.clone()).unwrap();
     let delta = manifest.layout().generation_at(release.index().payloads[1].segments[0].offset);
     let path = launch.path("pub2/public/objects").join(manifest.object(delta).unwrap().path());
-    let origin = updates::origin(&launch, "");
+    let origin = updates::origin(launch, "");
     let (mut object, time) =
         (File::options().write(true).open(&path).unwrap(), path.metadata().unwrap().modified());
     object.write_all(b"rot").and_then(|()| object.set_modified(time?)).unwrap();
-    (launch, origin)
+    origin
 }
 
 /// A stall is reported after 8 s, and another route is tried 10 s later. Progress is told each second.
@@ -163,15 +161,26 @@ fn an_update_keeps_to_its_delta_while_nobody_offers_the_whole_build_either() {
 
 #[test]
 fn an_update_waits_for_its_delta_if_the_whole_build_does_not_fit() {
-    let (launch, _origin) = with_a_rotten_delta("--open --block-size 256KiB");
-    let mut player = Process::spawn(update(&launch, "--json --max-disk 7MiB"));
+    let launch = released("--open");
+    // Rewritten in place, the delta needs about 32 MiB, and the whole build all 45.
+    for number in 1..10 {
+        let mut pak = Vec::from_iter(launch.read("v1/data/pak").iter().map(|it| it ^ number));
+        ["v1", "game"].iter().for_each(|it| launch.write(&format!("{it}/data/{number}"), &pak));
+        pak.iter_mut().step_by(10_000).for_each(|it| *it ^= 1);
+        launch.write(&format!("v2/data/{number}"), pak);
+    }
+    fs::remove_dir_all(launch.path("pub2")).unwrap();
+    updates::release(&launch, "v2", "--from v1 --out pub2 --open --level 1");
+    let _origin = origin_with_a_rotten_delta(&launch);
+    let mut player = Process::spawn(update(&launch, "--json --max-disk 38MiB"));
     outlast_the_turn(&mut player);
     player.terminate().expect_failure(9, "stopped");
 }
 
 #[test]
 fn an_update_whose_delta_nobody_has_takes_the_whole_build() {
-    let (launch, _origin) = with_a_rotten_delta("--open");
+    let launch = released("--open");
+    let _origin = origin_with_a_rotten_delta(&launch);
     let mut player = Process::spawn(update(&launch, "--json"));
     assert_eq!(player.expect("planned")["from"], "v1");
     player.expect("planned");

@@ -280,8 +280,7 @@ impl<'a> Job<'a> {
                     return Err(Error::HalfUpdated(self.disk.root().into()));
                 }
                 false => {
-                    self.keep_to_a_route_that_fits(&survey)?;
-                    let fitted = self.make_room(&mut survey)?;
+                    let fitted = self.make_room_by_either_route(&mut survey)?;
                     self.carry_out(fitted, (survey, &finding, presume), supply)?
                 }
             };

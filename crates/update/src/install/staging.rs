@@ -166,14 +166,18 @@ impl Job<'_> {
     }
 
     /// An update that fits by its deltas waits for them, rather than fail for want of room.
-    pub(super) fn keep_to_a_route_that_fits(&mut self, survey: &Survey) -> Result<(), Error> {
-        if !self.lost.is_empty()
-            && matches!(self.fit(survey, &self.search(survey)?), Err(Error::NoSpace { .. }))
-        {
-            self.lost.clear();
-            self.is_whole_too_large = true;
+    pub(super) fn make_room_by_either_route(
+        &mut self,
+        survey: &mut Survey,
+    ) -> Result<Fitted, Error> {
+        match self.make_room(survey) {
+            Err(Error::NoSpace { .. }) if !self.lost.is_empty() => {
+                self.lost.clear();
+                self.is_whole_too_large = true;
+                self.make_room(survey)
+            }
+            fitted => fitted,
         }
-        Ok(())
     }
 }
 
