@@ -119,7 +119,17 @@ fn open(
     let opened = open_patch(options, &identity, &state, stopped, &clear)?;
     let Some((custody, stored, found)) = opened else { return Ok(None) };
 
-    let resume = state.resume();
+    let mut resume = state.resume();
+    if options.selected.is_some() {
+        if !resume.contacts.iter().any(|it| it.seeder) {
+            let seeders = state.seeders_of_other_releases();
+            resume.unproven += seeders.len();
+            resume.contacts.extend(seeders);
+        }
+        if let Err(error) = state.forget_old_releases() {
+            tracing::warn!(%error, "the proofs of old releases were not deleted");
+        }
+    }
     let waited = match stored {
         Stored::Everything => Duration::ZERO,
         Stored::Nothing | Stored::Unknown => resume.waited(clock.read().now.wall_ms),

@@ -10,6 +10,7 @@ mod journal;
 mod moving;
 mod noting;
 mod ownership;
+mod parking;
 mod resume;
 mod room;
 mod statements;
@@ -77,11 +78,13 @@ pub(crate) fn kept_identity(state: &Place) -> Option<Identity> {
 /// must have. `from` is for that `manifest`, on which it depends whether a lost identity can be replaced.
 pub fn share_identity(from: &Path, to: &Path, manifest: &Manifest) -> Result<(), Error> {
     match peer_key(from) {
-        Err(Error::IdentityDamaged(_)) if manifest.terms().open => {
-            let (_lock, from) = lock(from.into())?;
-            identity::restore(&from, true)?;
-        }
-        found => _ = found?,
+        Ok(_) | Err(Error::IdentityDamaged(_)) => {}
+        Err(error) => return Err(error),
+    }
+    // A peer that runs in that folder has done this itself.
+    match lock(from.into()) {
+        Err(Error::StateInUse(_)) => {}
+        held => _ = identity::restore(&held?.1, manifest.terms().open)?,
     }
     let (_lock, to) = lock(to.into())?;
     let missing = || Error::IdentityDamaged(from.join(identity::IDENTITY));
@@ -126,7 +129,9 @@ impl State {
     pub(crate) fn open(folder: impl Into<Place>, manifest: &Manifest) -> Result<Self, Error> {
         let (lock, folder) = lock(folder.into())?;
         noting::reserve_room(&folder);
-        park_other_resumes(&folder, manifest);
+        if let Err(error) = parking::change_over(&folder, manifest.id()) {
+            tracing::warn!(%error, "what was sent and begun for the last patch will be forgotten");
+        }
         Ok(Self {
             folder,
             manifest: manifest.clone(),
@@ -249,19 +254,6 @@ fn read_resume(folder: &Place, manifest: &Manifest) -> Resume {
     found.map(|it| it.content).unwrap_or_default()
 }
 
-/// Another patch may run again, as a pre-load does after a hotfix, and its uploads still count.
-fn park_other_resumes(folder: &Place, manifest: &Manifest) {
-    // The newer comes last, and replaces the older.
-    for name in [RESUME_SYNCED, RESUME] {
-        if let Some(Labelled { patch, .. }) = read_labelled::<Resume>(folder, name)
-            && patch != manifest.id()
-            && let Err(error) = folder.join(name).replace(&folder.join(for_patch(RESUME, patch)))
-        {
-            tracing::warn!(%error, "what was sent for the last patch will be forgotten");
-        }
-    }
-}
-
 fn read_labelled<T: DeserializeOwned>(folder: &Place, name: &str) -> Option<Labelled<T>> {
     let bytes = files::persistently(|| files::read_own(folder.join(name))).ok()??;
     serde_json::from_slice(&bytes).ok()
@@ -321,5 +313,21 @@ mod tests {
         assert_eq!(state.resume().waited_ms, 2000);
         std::fs::write(folder.path().join(RESUME), "").unwrap();
         assert_eq!(state.resume().waited_ms, 1000);
+    }
+
+    #[test]
+    fn an_identity_that_is_only_shared_gets_a_spare_too() {
+        let (folder, key) = (tempfile::tempdir().unwrap(), Identity::from_bytes(&[1; 32]));
+        let (layout, terms) = (
+            patchswarm_trust::Layout::new(1, 64).unwrap(),
+            patchswarm_trust::Terms::example(key.id()),
+        );
+        let manifest = Manifest::publish(&[0][..], layout, terms, &key).unwrap();
+        let (top, other) = (folder.path().join("top"), folder.path().join("other"));
+        share_identity(&top, &other, &manifest).unwrap();
+        let first = peer_key(&other).unwrap();
+        std::fs::write(top.join(identity::IDENTITY), "cut").unwrap();
+        share_identity(&top, &other, &manifest).unwrap();
+        assert_eq!(peer_key(&other).unwrap(), first);
     }
 }

@@ -1,0 +1,15 @@
+# A game kept the proofs of every past release
+
+Found as new. Severity S3. Mended.
+
+**Found by.** An independent test of the core.
+
+**How it showed.** With 300 polluters in each release, a game's state folder grew by 1 MB with each. At the brief's scale that is up to 50 MB.
+
+**Cause.** Nothing deleted them.
+
+**Fix.** An update keeps the proofs of the last three other releases that it ran. It deletes older ones, and keeps their lists of culprits, so that a rollback lets nobody back in.
+
+**Test.** `only_the_last_releases_keep_their_proofs`. The tester's script asks that a withdrawn release's proofs go within three releases, and they go with the fourth.
+
+**Cost.** After a rollback of over three releases, a player fetches the proofs again. Each list of culprits stays, at 32 bytes a culprit.
