@@ -342,6 +342,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A call through an origin's relay ended the player's link by TCP to that origin](a-relayed-call-ended-a-link-by-tcp.md) | new | mended |
 | S2 | [A caller aims a player's probes at any IPv6 address](a-caller-aims-probes-at-any-ipv6-address.md) | new | mended |
 | S2 | [A caller with no ticket could stop a peer from dialling anyone but origins](stranger-says-full.md) | L4 | mended |
+| S2 | [A change of release made a player forget its seeders](a-hotfix-makes-a-player-forget-its-seeders.md) | new | mended |
 | S2 | [A channel on an absent share stranded a half updated game](an-absent-share-strands-a-half-updated-game.md) | new | mended |
 | S2 | [A colluder could keep a witness from every holder, by giving a forwarder the case first](a-planted-case-swallowed-the-true-one.md) | J9 | mended |
 | S2 | [A damaged amendment's file stopped `withdraw`](a-damaged-amendment-stopped-a-withdrawal.md) | new | mended |
@@ -368,6 +369,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A handover keeps a serial that is used up](a-handover-keeps-a-used-up-serial.md) | new | mended |
 | S2 | [A holder's answer came just after a round of inquiries, and cost an interval](a-holders-late-answer-was-ignored.md) | new | mended |
 | S2 | [A hostile relay made a player keep memory without limit](a-relay-filled-its-client.md) | T7 | mended |
+| S2 | [A hotfix overwrote a stopped fetch's evidence](a-hotfix-overwrites-a-stopped-fetchs-evidence.md) | new | mended |
 | S2 | [A kill in the repair of a shared object is not resumed](a-kill-in-the-repair-of-a-shared-object-is-not-resumed.md) | new | mended |
 | S2 | [A large server that was killed in a repair took its other rot for an edit](unfound-rot-stopped-a-killed-server.md) | new | mended |
 | S2 | [A late origin made players drop their deltas](a-late-origin-makes-players-drop-their-delta.md) | new | mended |
@@ -588,9 +590,11 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A folder's download failed under a low limit on open files](a-folder-took-every-descriptor.md) | new | mended |
 | S3 | [A follower on a state folder in use does not exit](a-follower-on-a-state-folder-in-use-does-not-exit.md) | new | mended |
 | S3 | [A following seeder runs without the list of seeders](a-following-seeder-runs-without-the-list-of-seeders.md) | new | mended |
+| S3 | [A following seeder's identity had no spare](a-following-seeders-identity-has-no-spare.md) | new | mended |
 | S3 | [A following server ignores `pause` and `set_limits`](a-following-server-ignores-pause-and-set-limits.md) | new | mended |
 | S3 | [A following server's memory grows with promotions](a-following-servers-memory-grows-with-promotions.md) | new | mended |
 | S3 | [A game is called ready with the empty folders of an update that was cut short](finishing-first-calls-a-game-ready-with-stray-folders.md) | new | mended |
+| S3 | [A game kept the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | mended |
 | S3 | [A game that saved ended its own install](a-game-that-saves-ends-its-own-install.md) | new | mended |
 | S3 | [A half updated game could not finish once its URL gave an older release](a-rolled-back-url-left-a-game-half-updated.md) | new | mended |
 | S3 | [A hotfix is refused for a sealed release's parts](a-hotfix-is-refused-for-a-later-releases-parts.md) | new | mended |

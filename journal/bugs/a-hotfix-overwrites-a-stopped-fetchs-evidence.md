@@ -12,4 +12,4 @@ Found as new. Severity S2. Mended.
 
 **Test.** `a_stopped_download_finds_its_labels_after_another_release_has_run`.
 
-**Cost.** Up to three more files of labels in a game's state folder.
+**Cost.** Up to eight more files of labels in a game's state folder.

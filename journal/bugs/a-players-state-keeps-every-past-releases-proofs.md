@@ -8,8 +8,8 @@ Found as new. Severity S3. Mended.
 
 **Cause.** Nothing deleted them.
 
-**Fix.** An update keeps the proofs of the last three other releases that it ran. It deletes older ones, and keeps their lists of culprits, so that a rollback lets nobody back in.
+**Fix.** An update keeps the proofs of the last two other releases that it ran. It deletes older ones, and keeps their lists of culprits, so that a rollback lets nobody back in.
 
-**Test.** `only_the_last_releases_keep_their_proofs`. The tester's script asks that a withdrawn release's proofs go within three releases, and they go with the fourth.
+**Test.** `only_the_last_releases_keep_their_proofs`.
 
-**Cost.** After a rollback of over three releases, a player fetches the proofs again. Each list of culprits stays, at 32 bytes a culprit.
+**Cost.** After a rollback of over two releases, a player fetches the proofs again. Each list of culprits stays, at 32 bytes a culprit.

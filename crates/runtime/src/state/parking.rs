@@ -11,8 +11,9 @@ use patchswarm_trust::PatchId;
 use super::{LABELS, Labelled, RESUME, RESUME_SYNCED, Resume, State, for_patch, read_labelled};
 use crate::files::{self, Place};
 
-/// A game keeps the proofs and labels of so many releases besides the one that runs.
-const RELEASES_KEPT: usize = 3;
+/// A game keeps the proofs of so many releases besides the one that runs, and the notes and labels of so many.
+const PROOFS_KEPT: usize = 2;
+const NOTES_KEPT: usize = 8;
 
 /// Puts the last patch's notes and labels under its own name, and takes out this one's labels.
 pub(super) fn change_over(folder: &Place, own: PatchId) -> io::Result<()> {
@@ -41,19 +42,22 @@ impl State {
 
     /// Their lists of culprits and their statements stay. If one runs again, the swarm brings its proofs.
     pub(crate) fn forget_old_releases(&self) -> io::Result<()> {
-        for Labelled { patch, .. } in self.parked().into_iter().skip(RELEASES_KEPT) {
-            let (evidence, suffix) = (self.folder.join("evidence"), format!(".{patch:.16}.proof"));
-            for name in files::if_present(evidence.children())?.into_iter().flatten() {
-                if name.to_string_lossy().ends_with(&suffix) {
-                    evidence.join(name).remove_file()?;
-                }
+        let patches = Vec::from_iter(self.parked().iter().map(|it| it.patch));
+        let old =
+            Vec::from_iter(patches.iter().skip(PROOFS_KEPT).map(|it| format!(".{it:.16}.proof")));
+        let evidence = self.folder.join("evidence");
+        for name in files::if_present(evidence.children())?.into_iter().flatten() {
+            if old.iter().any(|it| name.to_string_lossy().ends_with(it)) {
+                evidence.join(name).remove_file()?;
             }
+        }
+        for (age, &patch) in patches.iter().enumerate().skip(PROOFS_KEPT) {
             let named = |name| self.folder.join(for_patch(name, patch));
             let is_blank = files::read_own(named("culprits"))
                 .is_ok_and(|it| it.iter().flatten().all(|&byte| byte == 0));
             // The note goes last, so that the next run finishes this.
-            for name in is_blank.then_some("culprits").into_iter().chain(["proofs", LABELS, RESUME])
-            {
+            let rest = [LABELS, RESUME].into_iter().filter(|_| age >= NOTES_KEPT);
+            for name in is_blank.then_some("culprits").into_iter().chain(["proofs"]).chain(rest) {
                 files::remove_if_present(&named(name))?;
             }
         }
@@ -136,6 +140,6 @@ mod tests {
     fn only_the_last_releases_keep_their_proofs() {
         let folder = tempfile::tempdir().unwrap();
         let proofs = [1, 2, 3, 4, 5, 6].map(|it| run(folder.path(), it));
-        assert_eq!(proofs.map(|it| it.exists()), [false, false, true, true, true, true]);
+        assert_eq!(proofs.map(|it| it.exists()), [false, false, false, true, true, true]);
     }
 }

@@ -83,7 +83,6 @@ impl Job<'_> {
             self.take_stock(&survey)?;
             survey
                 .count_on_no_kept_file(self.record.state.playable().iter().flat_map(|it| &it.kept));
-            self.keep_to_a_route_that_fits(&survey)?;
             let fitted = match self.make_room_by_either_route(&mut survey) {
                 Err(error) if self.gives_up_withdrawn_for(&error) => continue,
                 fitted => fitted?,
