@@ -74,7 +74,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A wrong clock passes if it is left alone with an origin that was outvoted](a-wrong-clock-alone-with-a-doubted-origin.md) | B46 | open |
 | S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | B47 | open |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
-| S3 | [After a hotfix, a pre-load with the default number is refused as older](a-hotfix-makes-a-pre-load-older.md) | B113 | open |
+| S3 | [After a hotfix, a pre-load with the default number was refused as older](a-hotfix-makes-a-pre-load-older.md) | B113 | partly mended |
 | S3 | [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) | new | no fix is possible |
 | S3 | [An origin named four stranded peers to a newcomer, and left out the one that took calls](an-origin-named-only-the-newest-stranded.md) | new | partly mended |
 | S3 | [An origin of a very large patch needs more memory than was promised](an-origin-of-a-very-large-patch-needs-more-memory.md) | B115 | open |
@@ -168,6 +168,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A running origin never saw a withdrawal that was put beside its manifest](a-running-origin-never-looked-beside-its-manifest.md) | new | mended |
 | S1 | [A running origin passed over a damaged withdrawal in silence](a-running-origin-passed-over-a-damaged-withdrawal.md) | new | mended |
 | S1 | [A running player never looked beside a manifest that was a file](a-running-player-never-looked-beside-a-manifest-file.md) | new | mended |
+| S1 | [A sealed hotfix deleted the pre-load, and a part of the game](a-sealed-hotfix-deletes-the-pre-load-and-a-part.md) | new | mended |
 | S1 | [A sealed release on a private base is published in clear](a-sealed-release-on-a-private-base-is-published-in-clear.md) | new | mended |
 | S1 | [A sealed release's `--exclude` leaves out a hotfix's new file](a-sealed-releases-exclude-drops-a-hotfixs-file.md) | new | mended |
 | S1 | [A sealed release's `--keep` holds a hotfix back](a-sealed-releases-keep-stops-a-hotfix.md) | new | mended |
@@ -477,6 +478,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An untouched game stayed half updated while the player was offline](an-untouched-game-stays-half-updated-offline.md) | new | mended |
 | S2 | [An update left with the only proof against a polluter](an-update-leaves-with-the-only-proof.md) | new | mended |
 | S2 | [An update left without judging a bad block](an-update-leaves-without-judging-a-bad-block.md) | B96 | mended |
+| S2 | [An update that only added files stayed half updated while the player was offline](an-update-that-only-adds-stays-half-updated-offline.md) | new | mended |
 | S2 | [An upgraded seeder did not go on with a repair](an-upgrade-ended-a-killed-repair.md) | new | mended |
 | S2 | [Any device in the home could hang a player that maps a port](a-device-hung-a-player.md) | A5 | mended |
 | S2 | [Any device in the home could make a player that maps a port take all memory](a-device-filled-a-player.md) | A4 | mended |
@@ -620,6 +622,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A player waited 22 s for its last two blocks, beside a seeder that was delivering](the-last-blocks-waited-out-backlogged-players.md) | new | mended |
 | S3 | [A player's new IPv6 address is never told](a-new-ipv6-address-is-never-told.md) | new | mended |
 | S3 | [A power cut could bring back the journal of a rewrite that had ended](finished-rewrite-came-back.md) | new | mended |
+| S3 | [A pre-load left out a part that its release renames](a-pre-load-misses-a-renamed-part.md) | new | mended |
 | S3 | [A promotion fails every server's health check](a-promotion-fails-every-servers-health-check.md) | new | mended |
 | S3 | [A proof that rotted was not fetched again until a restart](a-rotten-proof-was-not-fetched-again.md) | J11 | mended |
 | S3 | [A proxy of an unknown kind was silently gone past](an-unknown-proxy-was-gone-past.md) | new | mended |

@@ -88,6 +88,46 @@ fn a_rewrite_that_has_changed_nothing_is_taken_back_while_the_player_is_offline(
     }
 }
 
+#[test]
+fn an_update_that_has_only_added_files_is_taken_back_while_the_player_is_offline() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = Launch::new(300_000, "");
+    add(&launch, 1, "--exclude en --exclude hd");
+    release(&launch, "v1", "--open --out r2 --number 2 --keys r1 --exclude nothing --force");
+    let origin = origin(&launch, "r2/public", "--also r1/public --state origin");
+    let line = |number| format!("update r{number}/public/release.manifest --install game");
+    launch.start(&line(1)).expect_success();
+    let fault = "strace -f -o trace -P hd -e renameat2 -e inject=renameat2:error=EIO";
+    under(&Vec::from_iter(fault.split(' ')), &launch.command(&(line(2) + " --listen 127.0.0.1:0")))
+        .end();
+    launch.fail("installed --install game", 5, "half updated");
+    drop(origin);
+    let mut player = launch.start(&line(2));
+    player.expect("planned");
+    launch.succeed("installed --install game");
+    assert!(!launch.has("game/en"));
+}
+
+#[test]
+fn a_sealed_event_of_the_old_game_leaves_another_channels_preload_alone() {
+    let launch = Launch::new(300_000, "");
+    add(&launch, 1, "");
+    add(&launch, 2, "--keys r1 --from v1 --sealed");
+    add(&launch, 3, "--keys r1 --from v1 --sealed");
+    launch.succeed(&crate::channels::promotion(2, "next.channel"));
+    promote(&launch, 3, "");
+    let _origin = origin(&launch, "r3/public", "--also r2/public --state origin");
+    for channel in ["next.channel", LIVE] {
+        update(&launch, channel, "--fetch-only").expect_success();
+    }
+    assert_eq!(
+        update(&launch, "next.channel", "--fetch-only").expect("planned")["download_bytes"],
+        0
+    );
+}
+
 /// Whether a fix that shares no object with a pre-load takes its parts, and ends it.
 fn takes_over_from_the_preload(fix: &str) -> bool {
     let launch = Launch::new(300_000, "");

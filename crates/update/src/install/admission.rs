@@ -80,6 +80,12 @@ impl Job<'_> {
         {
             return Ok(None);
         }
+        if channel.is_none()
+            && manifest.is_from(installed.publisher)
+            && self.was_preloaded_before_hotfixes()?
+        {
+            return Ok(None);
+        }
         let seen = Seen::read(self.disk)?;
         let (own, others): (Vec<_>, Vec<_>) = seen
             .homes_of(installed.release)

@@ -6,6 +6,7 @@ use std::path::Path;
 use patchswarm_runtime::files::{FileContext, Place};
 use patchswarm_trust::{Manifest, Object};
 
+use super::choice::Choice;
 use super::disk::Disk;
 use super::download::{Download, Supply};
 use super::finding::Finding;
@@ -45,7 +46,7 @@ pub(crate) fn cost(
     let _looking = disk.look_on(pace);
     job.would_admit_once_finished(wishes)?;
     if let Some(outline) = release.outline() {
-        let Preload { bytes, changed_bytes, .. } = job.plan_preload(outline, parts)?;
+        let Preload { bytes, changed_bytes, .. } = job.plan_preload(outline, parts, wishes)?;
         return Ok((bytes, bytes + changed_bytes));
     }
     let Fitted { plan, disk_bytes, .. } = job.fit_if_possible(&job.survey_for_a_plan()?)?;
@@ -184,7 +185,8 @@ impl Job<'_> {
             return Err(Error::SealedMidway { begun, sealed });
         }
         self.admit_to_fetch(wishes, supply)?;
-        let Preload { download, bytes, changed_bytes } = self.plan_preload(outline, parts)?;
+        let Preload { download, bytes, changed_bytes } =
+            self.plan_preload(outline, parts, wishes)?;
         self.reserve_preload(&download, parts, wishes)?;
         let from = self.record.state.version().filter(|_| download.payload > 0);
         (self.pace.tell)(Report::Planned {
@@ -205,8 +207,18 @@ impl Job<'_> {
         self.heed_withdrawal(&Finding::Untouched, supply)
     }
 
-    fn plan_preload(&self, outline: &Outline, parts: &BTreeSet<u8>) -> Result<Preload, Error> {
+    fn plan_preload(
+        &self,
+        outline: &Outline,
+        parts: &BTreeSet<u8>,
+        wishes: &Wishes,
+    ) -> Result<Preload, Error> {
         let holding = self.as_outlined(outline)?;
+        let renamed = Choice::read(self.disk)?.may_be_renamed(self.release, wishes.parts.as_ref());
+        let parts = &match self.record.state.playable() {
+            Some(_) => parts | &(&renamed - &holding.absent),
+            None => parts.clone(),
+        };
         let (manifest, (payload, mut need)) =
             (self.release.manifest(), outline.need(&holding, parts));
         let len = |&generation: &u32| manifest.layout().file_len(generation) as u64;

@@ -154,6 +154,14 @@ impl Choice {
         if self.releases.is_empty() && is_foreign { &Parts::All } else { &self.parts }
     }
 
+    /// A sealed release hides its paths. So if it lacks a chosen name, any part of another name may be that one.
+    pub(super) fn may_be_renamed(&self, release: &Release, asked: Option<&Parts>) -> BTreeSet<u8> {
+        match asked.unwrap_or(&self.parts).names().iter().all(|it| release.number(it).is_some()) {
+            true => BTreeSet::new(),
+            false => &release.numbers(&Parts::All) - &release.numbers(&self.parts),
+        }
+    }
+
     pub(super) fn was_sealed(&self, release: PatchId) -> bool {
         self.releases.get(&release).is_some_and(|it| it.key.is_some())
     }

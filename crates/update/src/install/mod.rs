@@ -33,6 +33,7 @@ mod flushes;
 mod found;
 mod freeing;
 mod guards;
+mod hotfixes;
 mod in_place;
 mod kept_manifest;
 mod known;

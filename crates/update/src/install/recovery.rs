@@ -1,6 +1,5 @@
 //! Clears up after a run that was cut short, before this one looks at the game.
 
-use patchswarm_runtime::Code;
 use patchswarm_runtime::files::{self, FileContext};
 
 use super::download::Supply;
@@ -34,8 +33,27 @@ impl Job<'_> {
                 self.turn_back_if_untouched()?;
             }
             self.put_back_staged()?;
+        } else if self.has_only_added_to_a_game() && !self.has_a_prompt_yes(supply)? {
+            self.turn_back()?;
         }
         self.take_the_stage()
+    }
+
+    fn has_only_added_to_a_game(&self) -> bool {
+        self.record
+            .state
+            .half_done()
+            .is_some_and(|it| it.only_adds() && it.earlier().next().is_some())
+    }
+
+    /// Without one, a game that could be played must not stay on record as half updated while the update waits.
+    fn has_a_prompt_yes(&self, supply: &mut dyn Supply) -> Result<bool, Error> {
+        match self.pace.wait_for(|| supply.prompt_clearance()) {
+            Err(Error::ChannelExpired | Error::Runtime(patchswarm_runtime::Error::Unconfirmed)) => {
+                Ok(false)
+            }
+            cleared => cleared.map(|_| true),
+        }
     }
 
     pub(super) fn has_rewrite(&self) -> Result<bool, Error> {
@@ -59,14 +77,8 @@ impl Job<'_> {
                 Some(_) => Finding::Untouched,
                 None => self.judge(&self.survey()?)?,
             };
-            if !matches!(finding, Finding::Mixed) {
-                match self.pace.wait_for(|| supply.prompt_clearance()) {
-                    // The game must not be on record as half updated during a long wait.
-                    Err(error) if error.code() == Code::Unconfirmed => {
-                        return rewrite.give_up(self.disk);
-                    }
-                    cleared => _ = cleared?,
-                }
+            if !matches!(finding, Finding::Mixed) && !self.has_a_prompt_yes(supply)? {
+                return rewrite.give_up(self.disk);
             }
         }
         self.check_paths_unused(rewrite.paths())?;

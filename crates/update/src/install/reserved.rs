@@ -18,7 +18,10 @@ use crate::format::Prints;
 use crate::{Error, Parts, Release};
 
 const COPIES: [&str; 2] = ["fetched", "fetched.copy"];
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
+
+/// It has no [`Known::Sealed`], and is otherwise the same.
+const EARLIER_FORMAT: u8 = 1;
 
 /// Earlier programs noted one sealed pre-load here: its time and its objects, but not its release.
 const NAMELESS: &str = "preload";
@@ -48,12 +51,24 @@ struct Fetched {
     objects: Vec<Object>,
     /// Objects that its release was the first to have. Only a release that builds on it lists them.
     new_objects: Vec<Object>,
-    /// `None` if it was sealed.
-    open: Option<Open>,
+    known: Known,
     /// What the launcher named.
     asked: Option<Parts>,
     /// The parts that it is for, and that no update of its release has chosen since.
     awaited: BTreeSet<u8>,
+}
+
+/// What could be read of a release when it was fetched.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+enum Known {
+    /// It was sealed, and an earlier program has noted no more.
+    #[default]
+    Nothing,
+    Open(Open),
+    Sealed {
+        number: u64,
+        channel: Option<String>,
+    },
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -65,7 +80,11 @@ struct Open {
 
 impl Reserved {
     pub(super) fn read(disk: &Disk) -> Result<Self, Error> {
-        let (name, note) = match disk.read_twice(COPIES, FORMAT)? {
+        let note = match disk.read_twice(COPIES, FORMAT) {
+            Err(Error::NewerInstall(_)) => disk.read_twice(COPIES, EARLIER_FORMAT),
+            note => note,
+        };
+        let (name, note) = match note? {
             Note::Absent => {
                 let fetched =
                     |(since_ms, objects)| vec![Fetched { since_ms, objects, ..Fetched::default() }];
@@ -95,6 +114,10 @@ impl Reserved {
         self.objects().is_some_and(|mut it| it.next().is_none())
     }
 
+    pub(super) fn lists(&self, release: PatchId) -> bool {
+        self.all.iter().any(|it| it.release == Some(release))
+    }
+
     /// Whether anything may be reserved for such a release.
     pub(super) fn keeps(&self, is_it: impl Fn(PatchId) -> bool) -> bool {
         self.unknown_since_ms.is_some()
@@ -122,15 +145,21 @@ impl Reserved {
         objects: &[Object],
         (parts, asked): (&BTreeSet<u8>, Option<&Parts>),
     ) -> Result<(), Error> {
-        let (manifest, open) =
-            (release.manifest(), (!release.is_sealed()).then(|| Open::of(release)));
+        let manifest = release.manifest();
+        let known = match release.is_sealed() {
+            true => Known::Sealed {
+                number: release.whole().number,
+                channel: channel_of(manifest).cloned(),
+            },
+            false => Known::Open(Open::of(release)),
+        };
         Self::change(disk, |reserved| {
             let fetched = Fetched {
                 release: Some(manifest.id()),
                 since_ms: unix_ms().max(signed_ms(manifest).unwrap_or(0)),
                 objects: objects.into(),
                 new_objects: new_objects(release),
-                open,
+                known,
                 asked: asked.cloned().or_else(|| reserved.parts_for(release)),
                 awaited: parts.clone(),
             };
@@ -195,7 +224,7 @@ impl Reserved {
     /// has gone on to this release, the pre-load's own manifest may tell more.
     pub(super) fn learn_what_is_followed_by(&mut self, release: &Release, controls: &Controls) {
         let is_unclear = |it: &&mut Fetched| {
-            it.open.is_none()
+            it.open().is_none()
                 && !release.is_sealed()
                 && !it.is_of(release.manifest())
                 && !it.is_followed_by(release)
@@ -205,7 +234,7 @@ impl Reserved {
             let Some(unlocked) = listed.and_then(|it| Release::new(it).ok()) else { continue };
             // After a rollback, the channel goes on with hotfixes of the old game.
             let open = Fetched {
-                open: Some(Open { channel: None, ..Open::of(&unlocked) }),
+                known: Known::Open(Open { channel: None, ..Open::of(&unlocked) }),
                 ..sealed.clone()
             };
             if open.is_followed_by(release) {
@@ -234,7 +263,7 @@ impl Reserved {
 
     /// A sealed pre-load stays until the disk is short, since the fix that replaces it needs most of it.
     pub(super) fn note_withdrawal(disk: &Disk, release: PatchId) -> Result<(), Error> {
-        let is_preloaded = |it: &Fetched| it.open.is_none() && it.release == Some(release);
+        let is_preloaded = |it: &Fetched| it.open().is_none() && it.release == Some(release);
         match Self::read(disk)?.all.iter().any(is_preloaded) {
             true => disk.keep(WITHDRAWN_PRELOAD, &release),
             false => Self::end(disk, |it| it == release).map(drop),
@@ -318,14 +347,25 @@ impl Fetched {
         self.release.map_or_else(lists_all, |it| it == manifest.id())
     }
 
-    /// An install keeps one sealed pre-load.
+    fn open(&self) -> Option<&Open> {
+        if let Known::Open(open) = &self.known { Some(open) } else { None }
+    }
+
+    /// An install keeps one sealed pre-load for each channel, since the old game may have a sealed event too.
     fn is_replaced_by(&self, release: &Release) -> bool {
-        self.open.is_none() && release.is_sealed()
+        let has_its_place = match (&self.known, channel_of(release.manifest())) {
+            (Known::Open(_), _) => return false,
+            (Known::Sealed { channel: Some(channel), .. }, Some(other)) => channel == other,
+            (Known::Sealed { number, .. }, _) => *number <= release.whole().number,
+            (Known::Nothing, _) => true,
+        };
+        release.is_sealed()
+            && (has_its_place || self.is_of(release.manifest()) || self.is_followed_by(release))
     }
 
     /// Whether this release has come after it in its channel.
     fn is_succeeded_by(&self, release: &Release) -> bool {
-        self.open.as_ref().is_some_and(|it| {
+        self.open().is_some_and(|it| {
             release.whole().number > it.number
                 && it.channel.is_some()
                 && it.channel.as_ref() == channel_of(release.manifest())
@@ -340,12 +380,12 @@ impl Fetched {
             index.number > it.number
                 && index.builds().any(|old| Prints::of(old).contents == it.build)
         };
-        let is_older = self.open.as_ref().is_some_and(|it| index.number < it.number);
+        let is_older = self.open().is_some_and(|it| index.number < it.number);
         !self.is_of(manifest)
             && !is_older
             && (2 * listed(&self.new_objects, manifest) > self.new_objects.len()
                 || self.is_succeeded_by(release)
-                || self.open.as_ref().is_some_and(has_a_delta))
+                || self.open().is_some_and(has_a_delta))
     }
 }
 

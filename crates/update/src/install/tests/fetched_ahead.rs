@@ -141,19 +141,31 @@ fn a_played_copy_with_no_record_preloads_only_a_delta() {
     assert!(bytes < 20 * PIECE, "known issue: the whole build is fetched");
 }
 
+/// Pre-loads version 2 of both files, and installs a release with a higher number and these versions of them.
+fn is_installed_after(program: u64, pak: u64) -> bool {
+    let with = |program, pak| tree([("game", file(program, 9)), ("pak", file(pak, PIECE))]);
+    let (first, mut player) = (release(&with(1, 1), &[]), Player::with(&Tree::new()));
+    let next = adjusted_on(&first, &with(2, 2), |_| true, seal);
+    player.update(&first).unwrap();
+    player.fetch(None, &next.locked()).unwrap();
+    player.update(&release_as(&with(program, pak), &[], 1, |it| it.number = 99)).unwrap();
+    match player.update(&next) {
+        Err(Error::Older { .. }) => false,
+        ended => ended.map(|_| true).unwrap(),
+    }
+}
+
+#[test]
+fn a_preload_is_installed_after_a_hotfix_with_a_higher_number_but_not_after_a_later_game() {
+    assert_eq!(
+        [(3, 1), (3, 2), (2, 1)].map(|(program, pak)| is_installed_after(program, pak)),
+        [true, false, false]
+    );
+}
+
 /// See journal/bugs/a-hotfix-makes-a-pre-load-older.md.
 #[test]
 #[should_panic(expected = "known issue: the pre-load is refused as older")]
-fn a_preload_is_installed_after_a_hotfix_with_a_higher_number() {
-    let (mut player, first) = installed("linux");
-    let next = adjusted_on(&first, &game(1, 20), |_| true, seal);
-    player.fetch(None, &next.locked()).unwrap();
-    player
-        .update(&adjusted_on(&first, &with_hotfix(game(0, 20)), |_| true, |it| it.number += 1))
-        .unwrap();
-    let result = player.update(&next);
-    assert!(
-        !matches!(result, Err(Error::Older { .. })),
-        "known issue: the pre-load is refused as older"
-    );
+fn a_preload_is_installed_after_a_hotfix_of_the_same_files() {
+    assert!(is_installed_after(3, 3), "known issue: the pre-load is refused as older");
 }

@@ -109,3 +109,44 @@ fn a_cancel_frees_a_full_disk_before_it_writes_to_it() {
     clear_cancelled(&disk, hotfix.release.manifest()).unwrap();
     assert_eq!(count(), preloaded);
 }
+
+#[test]
+fn a_preload_has_a_part_that_its_release_renames() {
+    let with = |seed| tree([("en", file(seed, 9)), ("hd", file(seed + 10, 9 * PIECE))]);
+    let parts = |name: &str| vec![("en".into(), "en".into()), (name.into(), "hd".into())];
+    let (first, mut player) =
+        (release_as(&with(1), &[], 1, |it| it.parts = parts("hd")), Player::with(&Tree::new()));
+    let next = adjusted_on(
+        &first,
+        &with(2),
+        |_| true,
+        |it| {
+            it.parts = parts("uhd");
+            seal(it);
+        },
+    );
+    player.choose("en,hd", &first).unwrap();
+    player.fetch(None, &next.locked()).unwrap();
+    assert_eq!(player.update(&next).unwrap().bytes, 0);
+    player.assert_holds(&[&with(2)]);
+}
+
+#[test]
+fn a_note_of_fetches_in_format_1_is_read() {
+    let (mut player, first) = installed("linux");
+    let next = on(&first, &game(1, 20));
+    player.fetch(Some("linux,hd"), &next).unwrap();
+    let (manifest, build) = (next.release.manifest(), patchswarm_trust::Digest::of(b""));
+    let (objects, open) =
+        (Vec::from_iter(manifest.objects()), Some((11_u64, None::<String>, build)));
+    let asked = Some(crate::Parts::from("linux,hd"));
+    let fetched =
+        (Some(manifest.id()), u64::MAX, objects, Vec::<Object>::new(), open, asked, vec![2_u8, 3]);
+    Disk::new(player.root())
+        .unwrap()
+        .keep_twice(["fetched", "fetched.copy"], &(1_u8, vec![fetched]))
+        .unwrap();
+    player.update(&first).unwrap();
+    assert_eq!(player.update(&next).unwrap().bytes, 0);
+    assert!(player.path("hd").exists());
+}
