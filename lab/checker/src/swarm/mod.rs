@@ -145,10 +145,10 @@ impl<'a> Swarm<'a> {
         }
     }
 
-    /// Promise 5a, and that no honest peer's machine has left it out. Nobody must finish a withdrawn patch.
+    /// Promise 5a, and that no honest peer's machine has left it out. Nobody must finish a patch that was withdrawn in time.
     pub(crate) fn judge_finishing(&self, out: &mut Breaches) {
         let deadline = self.plan.deadline_us as Time;
-        let is_withdrawn = self.first_heard != NEVER;
+        let is_withdrawn = self.first_heard <= deadline;
         for (index, planned) in self.plan.peers.iter().enumerate() {
             let (conduct, arrival) = (self.conduct(index), planned.arrive_us as Time);
             if planned.honest() && conduct.is_none() && arrival + self.key_interval() < self.end {

@@ -190,8 +190,16 @@ fn nobody_stops_for_a_withdrawal_that_it_was_not_handed() {
 fn only_a_withdrawal_that_somebody_heard_excuses_a_player_from_finishing() {
     let mut launch = Launch::withdrawn();
     launch.plan.peers[ANN].scored = true;
+    launch.plan.deadline_us = micros(30.0);
     launch.breaks(&["5a"]);
     launch.confirm(20.0).breaks(&[]);
+}
+
+#[test]
+fn one_that_comes_after_the_deadline_does_not() {
+    let mut launch = Launch::withdrawn();
+    launch.plan.peers[ANN].scored = true;
+    launch.confirm(20.0).breaks(&["5a"]);
 }
 
 #[test]

@@ -4,7 +4,7 @@ from collections import defaultdict
 from functools import cache
 from math import ceil, inf
 
-from .history import STEP
+from .history import STEP, History, Run
 
 # The ways in which a peer could have learnt of a culprit, the easiest first.
 WITH_ORIGIN = "with an origin in reach"
@@ -167,6 +167,18 @@ def gets_a_verdict(h, run, line):
         h.check("4e", judged, node, line["at"], "it left without judging a bad block")
 
 
+def is_handed_on(h: History, run: Run, line: dict) -> None:
+    """A witness that ends stops every clock. So one that ends by itself, beside an origin, must have told somebody."""
+    node, since, due = run.node, max(line["at"], run.end - 2 * h.T), run.end + 2 * h.T
+    if run.code != 0 or run.how is not None or "why" in line or due >= h.withdrawn_at:
+        return
+    moments = [since, *(t for t in h.side.times if since < t < due)]
+    origins = [it for it in h.origins_in_reach(node, since, by_tcp=True) if it.steady(since, due)]
+    if any(all(h.together(node, it, t, by_tcp=True) for t in moments) for it in origins):
+        is_known = any(t <= due for it in h.honest if it is not node for t in it.shut.get(line["from"], ()))
+        h.check("4a", is_known, node, run.end, "it left without handing on its evidence", line["from"][:8])
+
+
 def check(h):
     received, saved_at = defaultdict(list), {run: run.first("saved") for run in h.runs}
     for run, line in h.injections:
@@ -174,6 +186,7 @@ def check(h):
         h.tried["4f"] += line["heir"] is not None
         received[line["from"]].append((run, line))
         gets_a_verdict(h, run, line)
+        is_handed_on(h, run, line)
     scenes = cache(lambda t: scene(h, t))
     spans = [deadline(h, key, blocks, saved_at, scenes) for key, blocks in received.items()]
     h.figures["injectors"] = len(received)
