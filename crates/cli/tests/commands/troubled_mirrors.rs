@@ -99,18 +99,20 @@ fn so_is_a_file_that_is_stored_compressed() {
     assert_is_cheap(FINE, Troubles { is_gzipped: true, ..Troubles::default() });
 }
 
-/// Judged by what the player reads. On loopback an answer that it hangs up on has put anything up to
-/// several MiB into the system's buffer, by how soon its thread runs.
+/// An answer that the player hangs up on is judged by what it has read, and any other by what was sent.
+/// On loopback the former has put up to several MiB into the system's buffer, by how soon its thread runs.
 #[test]
 fn a_few_whole_answers_do_not_start_the_download_again() {
     let launch = Launch::new(16 * MIB, "--open");
     let first = [&[None; 20][..], &[Some(Mishap::WholeFile); 5]].concat();
     let troubles = Troubles { first, ..Troubles::default() };
-    let (proxy, _counts) = troubled_proxy::start(&launch, troubles, 0);
+    let (proxy, counts) = troubled_proxy::start(&launch, troubles, 0);
     let line = format!("get pub/patch.manifest --output out --mirror {SITE}/patch");
     let saved = start_with(&launch, &line, &[("http_proxy", &proxy)]).expect("saved");
     launch.assert_is_the_patch("out");
     assert!(saved["mirror_bytes"].as_u64().unwrap() <= 17 * MIB as u64, "{saved}");
+    let sent = counts.fetched.load(Relaxed) - counts.declined.load(Relaxed);
+    assert!(sent as f64 <= COST_MAX * launch.bytes.len() as f64, "{sent} bytes were sent");
 }
 
 #[test]

@@ -69,6 +69,8 @@ pub(crate) enum Mishap {
 pub(crate) struct Counts {
     /// For the player: sent to it, or taken for scanning.
     pub(crate) fetched: AtomicUsize,
+    /// The part of that which was a whole file in place of a range, and on which the player hung up.
+    pub(crate) declined: AtomicUsize,
     /// Into the cache.
     pub(crate) filled: AtomicUsize,
     /// They came between half a second after a `Retry-After` and its end. Any before may have crossed it.
@@ -157,7 +159,7 @@ impl Proxy {
             (_, Some(file)) => return self.send_file(caller, (path, &file), range, mishap, share),
         };
         caller.send_head(head, body.len())?;
-        caller.send(body, &self.counts.fetched)
+        caller.send(body, |len| _ = self.counts.fetched.fetch_add(len, Relaxed))
     }
 
     fn send_file(
@@ -198,7 +200,15 @@ impl Proxy {
             caller.1 = caller.1.min(((end - start) as f64 * share) as usize);
         }
         caller.send_head(&head, end - start)?;
-        caller.send(&file[start..end], &self.counts.fetched)
+        let mut sent = 0;
+        let outcome = caller.send(&file[start..end], |len| {
+            sent += len;
+            self.counts.fetched.fetch_add(len, Relaxed);
+        });
+        if outcome.is_none() && mishap == Some(Mishap::WholeFile) {
+            self.counts.declined.fetch_add(sent, Relaxed);
+        }
+        outcome
     }
 
     /// Until a fetch of the whole file has got to `end`, unless an earlier one has finished.
@@ -273,12 +283,12 @@ impl Caller {
             .ok()
     }
 
-    fn send(&mut self, body: &[u8], count: &AtomicUsize) -> Option<()> {
+    fn send(&mut self, body: &[u8], mut count: impl FnMut(usize)) -> Option<()> {
         let carried = &body[..body.len().min(self.1)];
         self.1 -= carried.len();
         for chunk in carried.chunks(MIB / 64) {
             self.0.write_all(chunk).ok()?;
-            count.fetch_add(chunk.len(), Relaxed);
+            count(chunk.len());
         }
         (carried.len() == body.len()).then_some(())
     }
