@@ -78,3 +78,20 @@ fn a_clock_that_is_to_be_corrected_ends_no_channel() {
     }
     assert_holds(&launch, "game", "v1");
 }
+
+#[test]
+fn a_fetch_with_nothing_to_fetch_hears_of_the_live_release() {
+    for has_fetched in [false, true] {
+        let launch = studio("--open");
+        launch.succeed(&promotion(1, "www/live.channel"));
+        launch.copy("www", "cache");
+        let mut origin = origin(&launch, "www/live.channel", "");
+        let options = if has_fetched { "--fetch-only" } else { "" };
+        update(&launch, "cache/live.channel", options).expect_success();
+        launch.succeed(&promotion(2, "www/live.channel"));
+        expect(&mut origin, "progress", &launch, 2);
+        let mut fetch = update(&launch, "cache/live.channel", "--fetch-only");
+        assert_eq!(fetch.expect("fetched")["version"], "v2");
+        fetch.expect_success();
+    }
+}

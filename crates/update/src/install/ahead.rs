@@ -93,6 +93,7 @@ impl Job<'_> {
             self.reserve(&fitted.download, &parts, wishes)?;
             if fitted.plan.generations.is_empty() || self.fetch_all(&fitted, supply)? {
                 self.sync_stage()?;
+                supply.ensure_current()?;
                 return settle_fetch(self.disk, self.release.manifest());
             }
         }
