@@ -5,6 +5,8 @@ use std::env;
 use clap::builder::{BoolishValueParser, TypedValueParser};
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Command};
+use patchswarm_runtime::is_url;
+use patchswarm_trust::Channel;
 
 /// Applies to all subcommands, so that a new option cannot be forgotten.
 pub(crate) fn with_variables(command: Command) -> Command {
@@ -53,7 +55,11 @@ fn with_variable(arg: Arg) -> Arg {
         (ArgAction::SetTrue, _) => arg.env(name).value_parser(BoolishValueParser::new()),
         // A variable cannot be repeated. A delimiter would split the command line's values too.
         (ArgAction::Append, Ok(list)) => {
-            let items = if name.ends_with("MIRROR") { urls(&list) } else { items(&list) };
+            let items = match name.rsplit('_').next() {
+                Some("MIRROR") => urls(&list),
+                Some("FOLLOW") => channels(&list),
+                _ => items(&list),
+            };
             arg.required(false).default_values(items)
         }
         _ => arg.env(name),
@@ -71,9 +77,31 @@ fn urls(list: &str) -> Vec<String> {
     spaced.split_whitespace().map(String::from).collect()
 }
 
+/// Paths and URLs. A comma is part of a URL, unless a channel's name ends there or a new place begins.
+fn channels(list: &str) -> Vec<String> {
+    let mut all = Vec::<String>::new();
+    for item in list.split(',').filter(|it| !it.trim().is_empty()) {
+        let is_new = item.starts_with([' ', '/']) || is_url(item.as_ref());
+        match all.last_mut() {
+            Some(last) if !is_new && is_url(last.as_ref()) && !last.ends_with(Channel::SUFFIX) => {
+                last.extend([",", item.trim()]);
+            }
+            _ => all.push(item.trim().into()),
+        }
+    }
+    all
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_channels_url_may_hold_commas() {
+        let all = ["https://a/x,y/live.channel", "b.channel", "http://c/d.channel?s=1,2", "/e f"];
+        assert_eq!(channels(&all.join(",")), all);
+        assert_eq!(channels(&(all.join(", ") + ",")), all);
+    }
 
     #[test]
     fn a_comma_parts_urls_only_where_another_begins() {
