@@ -298,3 +298,22 @@ fn a_page_that_grows_on_its_way_is_asked_for_again_only_once_it_has_come() {
     rig.say(HONEST, Message::Log(second));
     assert_eq!(rig.pages_asked_of(HONEST), [80]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the culprits beyond a gap are told to nobody")]
+fn a_page_is_passed_on_though_the_one_before_it_never_came() {
+    let mut rig = keyed_player(1);
+    let second = rig.sign_log(CROWD).remove(1);
+    rig.say(ORIGIN, Message::Log(second.clone()));
+    assert!(!rig.link(CROWD.start + 130) && rig.link(HONEST));
+    rig.wait(INTERVAL * 2);
+    let told = rig.take(HONEST, |message| match message {
+        Message::Log(part) => Some(part.end()),
+        Message::LogLengths(lengths) => lengths.iter().map(|it| it.1).max(),
+        _ => None,
+    });
+    assert!(
+        told.contains(&second.end()),
+        "known issue: the culprits beyond a gap are told to nobody"
+    );
+}
