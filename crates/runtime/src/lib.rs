@@ -102,7 +102,7 @@ pub use seeder_list::{read_seeder_list, seeder_list_location};
 pub use stall::Stall;
 pub use state::{
     amended_manifest, claim_state, move_records, peer_key, proofs, remember_ticket,
-    remember_withdrawal, retire_state, settle_identity, share_identity,
+    remember_withdrawal, remembered_contacts, retire_state, settle_identity, share_identity,
 };
 pub use statements::{
     Asker, NOTE, read_statements, read_with_servers, servers_location, statement_location,

@@ -6,6 +6,7 @@
 mod fetching;
 mod kept;
 mod port;
+mod seeders;
 mod serving;
 mod store;
 mod watching;
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use patchswarm_monitor::Monitor;
 use patchswarm_protocol::Role;
+use patchswarm_protocol::wire::Contact;
 use patchswarm_runtime::{Archive, Controls, Error, LoadedChannel, files, retire_state, unix_ms};
 use patchswarm_trust::{Identity, Listed, PatchId};
 use serde_json::json;
@@ -59,6 +61,8 @@ struct Follower<'a> {
     once_listed: Mutex<BTreeSet<PatchId>>,
     /// Why players cannot load that live release, for each channel by its place.
     unloadable: Mutex<BTreeMap<usize, (PatchId, String)>>,
+    /// See [`Self::recall_seeders`].
+    seeders: Mutex<Vec<Contact>>,
     port: Mutex<Port>,
     monitor: Monitor,
     /// What no release can be served without.
@@ -98,6 +102,7 @@ pub(crate) fn run(
         controls: Steering::start(&args.peer)?.controls(),
         channels: Mutex::default(),
         unloadable: Mutex::default(),
+        seeders: Mutex::default(),
         port: Mutex::default(),
         monitor: Monitor::new(role),
         failure: Mutex::default(),
@@ -204,6 +209,7 @@ impl Follower<'_> {
     /// Deletes all else, or `only` those of it. Returns false if it is too early to tell.
     fn keep_only(&self, wanted: &BTreeSet<PatchId>, only: Option<&BTreeSet<PatchId>>) -> bool {
         let give_up = |error: &Error| tracing::warn!(%error, "an old release stays on the disk");
+        self.recall_seeders();
         let states = files::children(&self.state.join(INNER)).inspect_err(give_up);
         for state in states.iter().flatten().filter(|it| it.is_dir()) {
             let has = |all: &BTreeSet<_>| all.iter().any(|it| state.ends_with(format!("{it:.16}")));

@@ -141,6 +141,7 @@ impl Serving {
             *repair = !is_whole;
         }
         self.is_on_its_first_fetch.fetch_and(!is_whole, Ordering::Relaxed);
+        options.contacts.extend(follower.recall_seeders());
         let peer = Peer::start(options.clone())?;
         *lock(&self.peer) = Some((peer.controls().clone(), location));
         self.watch(peer, &options, follower)

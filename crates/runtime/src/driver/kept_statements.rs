@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use patchswarm_protocol::Time;
-use patchswarm_protocol::statements::Heard;
+use patchswarm_protocol::statements::{Answer, Heard, Place};
 use patchswarm_trust::Manifest;
 
 use super::chore::Chore;
@@ -18,6 +18,8 @@ pub(super) struct KeptStatements {
     state: Arc<State>,
     /// Waits until the write before it has ended.
     unwritten: Option<Manifest>,
+    /// What this run has last put on the disk.
+    written: Option<Manifest>,
     writing: Chore<(Manifest, Result<(), Error>)>,
     /// How the last write ended, until the machine has been told.
     news: Option<Heard>,
@@ -33,6 +35,7 @@ impl KeptStatements {
         Self {
             state,
             unwritten: None,
+            written: None,
             writing,
             news: None,
             retry_at,
@@ -44,6 +47,21 @@ impl KeptStatements {
     pub(super) fn keep(&mut self, manifest: Manifest) {
         self.unwritten = Some(manifest);
         self.write();
+    }
+
+    /// Writes the file again if a look has found it damaged. Only one that this run has written is known
+    /// to have held no other withdrawal.
+    pub(super) fn mend(&mut self, heard: &Heard) {
+        if let (Heard::Answer(place @ Place::File(path), answer), Some(written)) =
+            (heard, &self.written)
+            && self.state.keeps_statements_at(path)
+            && (matches!(answer, Answer::Silent)
+                || answer.read(written, place, 0).meaning.is_damaged())
+            && self.writing.is_idle()
+            && self.unwritten.is_none()
+        {
+            self.keep(written.clone());
+        }
     }
 
     pub(super) fn take_news(&mut self) -> Option<Heard> {
@@ -61,6 +79,7 @@ impl KeptStatements {
     pub(super) async fn finished(&mut self) -> Result<(), Error> {
         match self.writing.finished().await? {
             (manifest, Ok(())) => {
+                self.written = Some(manifest.clone());
                 self.news = Some(Heard::Kept(manifest));
                 self.write();
             }

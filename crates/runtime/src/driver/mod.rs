@@ -458,6 +458,7 @@ impl Turns for Driver {
             }
             heard = self.lookups.next() => {
                 self.lookups.log_trouble(&heard, self.links.manifest());
+                self.keeper.statements.mend(&heard);
                 self.inputs.push(Input::Statements(heard));
             }
             question = self.asker.question() => self.ask(question),

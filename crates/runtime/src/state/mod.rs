@@ -99,7 +99,7 @@ pub fn proofs(state: &Path, manifest: &Manifest) -> Result<Vec<(PeerId, PathBuf)
 }
 
 /// The peers that the last run for this patch knew of.
-pub(crate) fn remembered_contacts(state: &Path, manifest: &Manifest) -> Vec<Contact> {
+pub fn remembered_contacts(state: &Path, manifest: &Manifest) -> Vec<Contact> {
     read_resume(&Place::named_folder(state), manifest).contacts
 }
 

@@ -46,6 +46,11 @@ impl State {
         keep_statements_in(&self.folder, manifest.id(), &file)
     }
 
+    /// Whether this folder's file is the one that lies beside that `place`.
+    pub(crate) fn keeps_statements_at(&self, place: &Path) -> bool {
+        *self.folder.join(self.manifest.id().to_string()) == *place
+    }
+
     /// Whether this folder is known to have been here since somebody vouched for the patch. The note tells
     /// of its own birth, so a copy of it does not count: that may be from before a withdrawal.
     pub(crate) fn is_vouched(&self) -> bool {
