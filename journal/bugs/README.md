@@ -25,6 +25,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | partly mended |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
 | S2 | [A dropped file that the game wrote again was set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | partly mended |
+| S2 | [A gap in a peer's copy of a log hides the later culprits from its neighbours](a-gap-in-a-log-hides-later-culprits.md) | new | open |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | open |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
@@ -269,6 +270,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [One dead address in an origin's name hid a withdrawal from an update](a-dead-address-hid-a-withdrawal.md) | new | mended |
 | S1 | [One error from a mirror passed for there being no withdrawal](a-mirrors-error-passed-for-no-withdrawal.md) | new | mended |
 | S1 | [One failed `stat` made `update` overwrite a mod, and exit with 0](update-took-an-error-for-absence.md) | F4 | mended |
+| S1 | [One failed look at a file let `promote --copy` publish a sealed release's private base](a-failed-look-publishes-a-sealed-releases-base.md) | new | mended |
 | S1 | [One flipped bit in an origin's state folder undid a withdrawal](rot-undid-a-kept-withdrawal.md) | new | mended |
 | S1 | [One game's handover signs for every game](one-games-handover-signs-for-every-game.md) | new | mended |
 | S1 | [One mod made a save pass for an old version's file](a-save-at-a-once-shipped-path-is-moved.md) | B65 | mended |
@@ -352,6 +354,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A deadline left no time to sync many files](a-deadline-left-no-time-for-syncs.md) | new | mended |
 | S2 | [A deadline left no time to sync many folders](a-deadline-left-no-time-to-sync-folders.md) | new | mended |
 | S2 | [A dropped release still decides who fits the port](a-dropped-release-still-decides-who-fits-the-port.md) | new | mended |
+| S2 | [A failed listing of the site gave a new channel another renewal key](a-failed-listing-gives-a-channel-another-renewal-key.md) | new | mended |
 | S2 | [A file named `public` beside the publisher's key stopped `withdraw`](a-file-named-public-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A finished beta fills a restarted server's disk](a-finished-beta-fills-a-restarted-servers-disk.md) | new | mended |
 | S2 | [A fix cannot be fetched after a rollback](a-fix-after-a-rollback-cannot-be-fetched.md) | new | mended |
@@ -533,6 +536,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Rot in a base keeps the hotfix's server from starting](rot-in-a-base-keeps-the-hotfixs-server-from-starting.md) | new | mended |
 | S2 | [Rot in a large folder freezes an origin](rot-in-a-large-folder-freezes-an-origin.md) | new | mended |
 | S2 | [Rot in a linked object ends its server](rot-in-a-linked-object-ends-its-server.md) | new | mended |
+| S2 | [Rot in a running origin's kept statement ended its yes until a restart](rot-in-a-kept-statement-ends-an-origins-yes.md) | new | mended |
 | S2 | [Silent name servers use up a player's open files](silent-name-servers-use-up-a-players-open-files.md) | new | mended |
 | S2 | [Some stress launches expelled late, for causes that had not been traced](some-stress-launches-expel-late.md) | new | mended |
 | S2 | [Strangers who read slowly filled a source's memory through its relay](slow-readers-filled-a-relay.md) | T6 | mended |
@@ -544,6 +548,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Throttled UDP keeps a player from TCP](throttled-udp-keeps-a-player-from-tcp.md) | new | mended |
 | S2 | [Two copies of one game closed each other's links, and crawled](copies-of-a-game-closed-each-others-links.md) | new | mended |
 | S2 | [Two failed reads in a row spoiled a rewrite in place](a-passing-read-error-spoiled-a-rewrite.md) | new | mended |
+| S2 | [Two linked seeders did not link for a new release](linked-seeders-do-not-link-for-a-new-release.md) | new | mended |
 | S2 | [Two neighbours could keep a player from its last blocks for ever](colluders-hold-the-last-blocks.md) | L2 | mended |
 | S2 | [Two origins with the same wrong clock got every right clock refused](origins-share-a-wrong-time.md) | C1, K5, H1 | mended |
 | S2 | [Two parents could keep every key from a player](parents-kept-keys-back.md) | J4 | mended |
@@ -557,6 +562,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [With no keys, two polluters could keep a failed generation to themselves for ever](polluters-take-turns-at-a-refetch.md) | J3, L6 | mended |
 | S2 | [With no ticket, a half updated game was not finished](no-ticket-strands-a-half-updated-game.md) | new | mended |
 | S2 | [`--correct-clock` does not get past a channel](correct-clock-does-not-get-past-a-channel.md) | new | mended |
+| S2 | [`--fetch-only` with nothing to fetch asked no origin](fetch-only-asks-no-origin-behind-a-stale-cache.md) | new | mended |
 | S2 | [`cancel` said that it had deleted a pre-load that it kept](cancel-says-deleted-and-keeps-the-pre-load.md) | new | mended |
 | S2 | [`get --repair` took a game apart for a patch that was withdrawn](a-repair-took-a-game-apart-for-a-withdrawn-patch.md) | new | mended |
 | S2 | [`get` took the player's link for rot, and deleted it](get-took-a-link-for-rot.md) | F18 | mended |
@@ -782,6 +788,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`--up-mbit 0.01` sent nearly three times that](the-lowest-limits-were-not-kept.md) | O16 | mended |
 | S3 | [`/health` said nothing of a release under `--also` that had ended](an-ended-release-left-health-silent.md) | new | mended |
 | S3 | [`DiskRots` does not fire for a following server](disk-rots-does-not-fire-for-a-following-server.md) | new | mended |
+| S3 | [`PATCHSWARM_FOLLOW` split a URL at its commas](a-comma-splits-a-followed-url.md) | new | mended |
 | S3 | [`Retry-After` was forgotten while a channel was followed](retry-after-is-forgotten-while-a-channel-is-followed.md) | new | mended |
 | S3 | [`amend` and `withdraw` never printed a warning](amend-and-withdraw-printed-no-warning.md) | new | mended |
 | S3 | [`amend` and `withdraw` printed a mirror's password](statements-printed-a-mirrors-password.md) | new | mended |

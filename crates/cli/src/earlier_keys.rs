@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::files;
+use patchswarm_runtime::{Error, files};
 use patchswarm_trust::{Identity, Manifest, PeerId};
 
 use crate::failure::Failure;
@@ -23,16 +23,16 @@ pub(crate) struct EarlierKeys<'a> {
 pub(crate) type OriginKey = (PeerId, String);
 
 impl<'a> EarlierKeys<'a> {
-    pub(crate) fn in_folder(folder: &'a Path) -> Self {
-        let manifest = manifest_in(folder).map(|it| amended(folder, it));
-        Self { folder, manifest, relatives: OnceCell::new() }
+    pub(crate) fn in_folder(folder: &'a Path) -> Result<Self, Error> {
+        let manifest = manifest_in(folder)?.map(|it| amended(folder, it)).transpose()?;
+        Ok(Self { folder, manifest, relatives: OnceCell::new() })
     }
 
     /// The key of `--publisher-key`, which may be that of an earlier `--out`.
     pub(crate) fn named_publisher(file: &Path) -> Result<Identity, Failure> {
         let folder = file.with_file_name("");
-        match file.ends_with("publisher.key") && folder.join("admission.key").exists() {
-            true => EarlierKeys::in_folder(&folder).publisher(),
+        match file.ends_with("publisher.key") && files::exists(&folder.join("admission.key"))? {
+            true => EarlierKeys::in_folder(&folder)?.publisher(),
             false => Ok(files::read_key(file)?),
         }
     }
@@ -62,17 +62,19 @@ impl<'a> EarlierKeys<'a> {
         }
         let (mut origins, mut numbers) = (Vec::new(), Vec::new());
         for (place, address) in addresses.iter().enumerate() {
-            let added =
-                indexes[place].map_or_else(|| self.added_elsewhere(address, publisher), |_| None);
+            let added = match indexes[place] {
+                None => self.added_elsewhere(address, publisher)?,
+                Some(_) => None,
+            };
             if indexes[place].is_none() && added.is_none() {
                 indexes[place] = (0..).find(|&it| !indexes.contains(&Some(it)));
             }
             let number = indexes[place].unwrap_or(place);
             numbers.push(number);
-            let key = match indexes[place].filter(|&it| self.has_origin(it)) {
+            let key = match indexes[place] {
                 _ if replaced.contains(&number) => None,
-                Some(index) => Some(self.origin(index, publisher)?),
-                None => added.map(|key| (key, Some(publisher.id()))),
+                Some(index) if self.has_origin(index)? => Some(self.origin(index, publisher)?),
+                _ => added.map(|key| (key, Some(publisher.id()))),
             };
             let key = match key {
                 None => None,
@@ -92,9 +94,9 @@ impl<'a> EarlierKeys<'a> {
     }
 
     /// Its file may merely have been moved to its server.
-    fn has_origin(&self, index: usize) -> bool {
-        self.manifest.as_ref().is_none_or(|it| index < it.terms().origins.len())
-            || self.origin_file(index).exists()
+    fn has_origin(&self, index: usize) -> Result<bool, Error> {
+        Ok(self.manifest.as_ref().is_none_or(|it| index < it.terms().origins.len())
+            || files::exists(&self.origin_file(index))?)
     }
 
     fn origin_file(&self, index: usize) -> PathBuf {
@@ -120,22 +122,33 @@ impl<'a> EarlierKeys<'a> {
             it.origin_index(&key.id())
                 .is_some_and(|at| usize::from(at) >= it.published_origins().len())
         };
-        let unmarked = || {
-            let relatives = if index == 0 { &[] } else { self.relatives() };
-            relatives.iter().map(|(_, it)| it).find(is_spare).map(Manifest::publisher)
+        let source = match Identity::derived_from(&text) {
+            None if index > 0 => {
+                self.relatives()?.iter().map(|(_, it)| it).find(is_spare).map(Manifest::publisher)
+            }
+            marked => marked,
         };
-        let source = Identity::derived_from(&text).or_else(unmarked);
         Ok((key, source))
     }
 
     /// The key of an origin that `amend` has added to another release than this folder's.
-    fn added_elsewhere(&self, address: &str, publisher: &Identity) -> Option<Identity> {
-        let spare = |(out, it): &(PathBuf, Manifest)| {
-            it.spare_origin(publisher, index_of(&amended(out, it.clone()), address)? as u8)
-        };
+    fn added_elsewhere(
+        &self,
+        address: &str,
+        publisher: &Identity,
+    ) -> Result<Option<Identity>, Error> {
         // One that this folder's release has too has been moved since.
         let listed = || self.manifest.iter().flat_map(|it| &it.terms().origins);
-        self.relatives().iter().filter_map(spare).find(|key| listed().all(|it| it.key != key.id()))
+        for (out, relative) in self.relatives()? {
+            let relative = amended(out, relative.clone())?;
+            if let Some(index) = index_of(&relative, address)
+                && let Some(key) = relative.spare_origin(publisher, index as u8)
+                && listed().all(|it| it.key != key.id())
+            {
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
     }
 
     /// A key's file has no checksum, so it is compared with the key that a manifest has `listed`.
@@ -148,7 +161,7 @@ impl<'a> EarlierKeys<'a> {
         let key = files::read_key(&path)?;
         let listed = match &self.manifest {
             Some(own) => Vec::from_iter(listed(own)),
-            None => self.relatives().iter().filter_map(|(_, it)| listed(it)).collect(),
+            None => self.relatives()?.iter().filter_map(|(_, it)| listed(it)).collect(),
         };
         match listed.is_empty() || listed.contains(&key.id()) {
             true => Ok(key),
@@ -158,18 +171,23 @@ impl<'a> EarlierKeys<'a> {
 
     /// The launches in and beside this folder that have its admission key or its first origin's, with
     /// their folders. There may be hundreds, so they are read only when one is needed.
-    fn relatives(&self) -> &[(PathBuf, Manifest)] {
-        self.relatives.get_or_init(|| {
-            let id = |path: PathBuf| files::read_key(&path).ok().map(|it| it.id());
-            let (admission, first) =
-                (id(self.folder.join("admission.key")), id(self.origin_file(0)));
-            let is_related = |it: &Manifest| {
-                Some(it.terms().admission) == admission
-                    || Some(it.published_origins()[0].key) == first
-            };
-            let related = |out: &PathBuf| Some((out.clone(), manifest_in(out).filter(is_related)?));
-            folders_around(self.folder).iter().filter_map(related).collect()
-        })
+    fn relatives(&self) -> Result<&[(PathBuf, Manifest)], Error> {
+        if let Some(known) = self.relatives.get() {
+            return Ok(known);
+        }
+        let id = |path: PathBuf| match files::read_key(&path) {
+            Err(error @ Error::File { .. }) => Err(error),
+            key => Ok(key.ok().map(|it| it.id())),
+        };
+        let (admission, first) = (id(self.folder.join("admission.key"))?, id(self.origin_file(0))?);
+        let is_related = |it: &Manifest| {
+            Some(it.terms().admission) == admission || Some(it.published_origins()[0].key) == first
+        };
+        let mut found = Vec::new();
+        for out in folders_around(self.folder)? {
+            found.extend(manifest_in(&out)?.filter(is_related).map(|it| (out, it)));
+        }
+        Ok(self.relatives.get_or_init(|| found))
     }
 }
 
@@ -177,9 +195,13 @@ pub(crate) fn origin_name(index: usize) -> String {
     format!("origin-{index}.key")
 }
 
-/// A damaged statement is no reason not to release.
-fn amended(out: &Path, manifest: Manifest) -> Manifest {
-    amended_in(out, &manifest).unwrap_or(manifest)
+/// A damaged statement is no reason not to release. One that may yet be read is, or an origin that it adds
+/// would get another key.
+fn amended(out: &Path, manifest: Manifest) -> Result<Manifest, Error> {
+    match amended_in(out, &manifest) {
+        Err(Error::Statement { .. }) => Ok(manifest),
+        amended => amended,
+    }
 }
 
 /// That of the origin which is at this address, or else was published there.

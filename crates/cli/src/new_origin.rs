@@ -3,7 +3,8 @@
 
 use std::path::Path;
 
-use patchswarm_runtime::{Error, Options, files, is_url};
+use patchswarm_runtime::files::{self, FileContext};
+use patchswarm_runtime::{Error, Options, is_url};
 use patchswarm_update::Release;
 
 use crate::statement_files::amended_in;
@@ -14,13 +15,16 @@ pub(crate) fn catch_up_or_wait(options: &mut Options, key: &Path) -> Result<(), 
     if options.manifest.index().is_none() || options.manifest.channel().is_some() {
         return Ok(());
     }
-    let manifest =
-        options.location.iter().filter(|it| !is_url(it)).flat_map(|it| it.canonicalize());
-    let above_public = manifest.filter_map(|it| Some(it.parent()?.parent()?.into()));
+    let real = |path: &Path| files::if_present(path.canonicalize()).to("read", path);
+    let manifest = options.location.as_deref().filter(|it| !is_url(it)).map_or(Ok(None), real)?;
+    let above_public = manifest.iter().filter_map(|it| Some(it.parent()?.parent()?.into()));
     // Servers are given the other keys, and copies of the public folder.
     let studios = above_public.chain([key.with_file_name("")]);
     options.awaits_vouch = true;
-    for folder in Vec::from_iter(studios.filter(|it| it.join("publisher.key").is_file())) {
+    for folder in studios {
+        if !files::is_file(&folder.join("publisher.key"))? {
+            continue;
+        }
         let own = files::read_manifest(&folder.join("public").join(Release::MANIFEST));
         options.awaits_vouch &= !own.is_ok_and(|it| it.id() == options.manifest.id());
         let known = amended_in(&folder, &options.manifest)?;

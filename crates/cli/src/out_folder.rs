@@ -53,7 +53,7 @@ impl Out {
     /// Deletes what a run that was cut short has left, but for a key that this one has been `given`.
     pub(crate) fn clear_unfinished(&self, given: Option<&Path>) -> Result<(), Failure> {
         let (draft, list) = (self.draft(), self.path.join(SECRETS));
-        if !is_present(&draft)? || manifest_in(&self.path).is_some() {
+        if !files::is_taken(&draft)? || manifest_in(&self.path)?.is_some() {
             return Ok(());
         }
         let hashes = files::if_present(fs::read(&list)).to("read", &list)?.unwrap_or_default();
@@ -62,7 +62,7 @@ impl Out {
         for path in files::children(&self.path.canonicalize().to("read", &self.path)?)? {
             let is_a_key =
                 [".key", ".key.new"].iter().any(|it| path.to_string_lossy().ends_with(it));
-            if is_a_key && path.is_file() && Some(&path) != given.as_ref() {
+            if is_a_key && files::is_file(&path)? && Some(&path) != given.as_ref() {
                 let hash = Digest::of(&files::read_small(&path)?).to_string();
                 if hashes.lines().any(|it| it == hash) {
                     fs::remove_file(&path).to("delete", &path)?;
@@ -120,15 +120,11 @@ impl Drop for Out {
 }
 
 pub(crate) fn ensure_absent(path: &Path) -> Result<(), Failure> {
-    if is_present(path)? { Err(Failure::WouldOverwrite(path.into())) } else { Ok(()) }
+    if files::is_taken(path)? { Err(Failure::WouldOverwrite(path.into())) } else { Ok(()) }
 }
 
 fn sync(folder: &Path) -> Result<(), Failure> {
     Ok(files::sync_folder(folder).to("sync", folder)?)
-}
-
-fn is_present(path: &Path) -> Result<bool, Failure> {
-    Ok(files::if_present(path.symlink_metadata()).to("read", path)?.is_some())
 }
 
 /// Where an absolute path will lead once its missing folders have been made. `None` if that takes

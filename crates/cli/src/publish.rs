@@ -111,7 +111,7 @@ impl LaunchArgs {
         &self,
         secrets: &mut Vec<(PathBuf, String)>,
     ) -> Result<(Identity, Identity, Vec<Origin>), Failure> {
-        let earlier = self.keys.as_deref().map(EarlierKeys::in_folder);
+        let earlier = self.keys.as_deref().map(EarlierKeys::in_folder).transpose()?;
         let draw = || Identity::generate(&mut rand::rng());
         let publisher = match (&self.publisher_key, &earlier) {
             (Some(path), _) => EarlierKeys::named_publisher(path)?,
@@ -119,9 +119,9 @@ impl LaunchArgs {
             (None, None) => draw(),
         };
         // A studio that keeps its key with each release needs a new one there for the next.
-        if self.publisher_key.is_none()
-            || self.keys.iter().any(|it| it.join("publisher.key").exists())
-        {
+        let has_its_key =
+            |keys: &PathBuf| patchswarm_runtime::files::exists(&keys.join("publisher.key"));
+        if self.publisher_key.is_none() || self.keys.as_ref().map_or(Ok(false), has_its_key)? {
             secrets.push((self.out.join("publisher.key"), publisher.to_text()));
         }
         let admission = earlier.as_ref().map_or_else(|| Ok(draw()), EarlierKeys::admission)?;

@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 
 use patchswarm_protocol::statements::{Answer, Meaning, Place};
-use patchswarm_runtime::files::{self, Readers};
+use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_runtime::{
     Archive, Error, Host, Manifest, NOTE, Options, Part, amended_manifest, is_url, move_records,
     read_with_servers, statement_location,
@@ -54,14 +54,18 @@ pub(crate) fn keep_withdrawal(archive: &Archive, manifest: &Manifest) {
 /// Gives the manifest the statements that lie with the files that the operator has named. The peer goes
 /// on reading the notes, and so says no yes while one cannot be read.
 pub(crate) fn recall_notes(options: &mut Options) -> Result<(), Error> {
-    let (notes, written) = (withdrawal_notes(options), as_written(options));
+    let (notes, written) = (withdrawal_notes(options)?, as_written(options));
+    let mut unread = Ok(());
     for path in notes.iter().chain(&written) {
-        let found = read_with_servers(path.clone()).unwrap_or_default();
-        options.manifest = options.manifest.amended_by_any(&found);
+        match read_with_servers(path.clone()) {
+            Ok(found) => options.manifest = options.manifest.amended_by_any(&found),
+            Err(error @ Error::File { .. }) if written.contains(path) => unread = Err(error),
+            Err(_) => {}
+        }
     }
     options.also_at.extend(notes);
     match options.manifest.withdrawal() {
-        None => written.into_iter().try_for_each(|it| refuse_damaged(it, options)),
+        None => written.into_iter().try_for_each(|it| refuse_damaged(it, options)).and(unread),
         Some(_) => Ok(()),
     }
 }
@@ -77,7 +81,7 @@ fn as_written(options: &Options) -> Vec<PathBuf> {
     let names = [&id, "patch.manifest", Release::MANIFEST];
     let paths =
         places.flat_map(|it| names.map(|name| statement_location(&it.with_file_name(name))));
-    paths.filter(|it| it.is_file() || it.try_exists().is_err()).collect()
+    paths.filter(|it| files::is_file(it).unwrap_or(true)).collect()
 }
 
 /// Fails for a damaged withdrawal. One that does not parse names no patch, so it is left to any
@@ -97,18 +101,16 @@ fn refuse_damaged(path: PathBuf, options: &Options) -> Result<(), Error> {
 /// Where a server notes a withdrawal: beside its patch or public folder, which may be copied afresh, and
 /// in a public folder, since it may be moved. The default state folder is named after the first release
 /// or its key, so the next run may well have another.
-fn withdrawal_notes(options: &Options) -> Vec<PathBuf> {
+fn withdrawal_notes(options: &Options) -> Result<Vec<PathBuf>, Error> {
     let (Part::Origin { path, .. } | Part::Seeder { path, .. }) = &options.part else {
-        return Vec::new();
+        return Ok(Vec::new());
     };
     let name = format!("{:.16}.{NOTE}", options.manifest.id());
     let is_release = options.manifest.index().is_some() && has_a_patchs_name(path);
     let served = if is_release { path.with_file_name(".") } else { path.clone() };
-    let Ok(served) = served.canonicalize() else { return Vec::new() };
-    [served.with_file_name(&name)]
-        .into_iter()
-        .chain(is_release.then(|| served.join(name)))
-        .collect()
+    let served = files::if_present(served.canonicalize()).to("read", &served)?;
+    let beside = served.iter().map(|it| it.with_file_name(&name));
+    Ok(beside.chain(served.iter().filter(|_| is_release).map(|it| it.join(&name))).collect())
 }
 
 /// To be called once the peer has reported a withdrawal, which its state folder then has.
@@ -124,7 +126,10 @@ pub(crate) fn note_withdrawal(options: &Options) {
     let Some(manifest) = archive_withdrawal(options) else { return };
     let file = Statement::to_file(manifest.statements());
     let write = |note: PathBuf| files::write_durably(&note, &file, Readers::Anyone);
-    let written = Vec::from_iter(withdrawal_notes(options).into_iter().map(write));
+    let written = match withdrawal_notes(options) {
+        Ok(notes) => notes.into_iter().map(write).collect(),
+        Err(error) => vec![Err(error)],
+    };
     if let Some(Err(error)) = written.first().filter(|_| written.iter().all(Result::is_err)) {
         tracing::warn!(%error, "only this state folder knows of the withdrawal; keep it with --state");
     }
@@ -134,7 +139,7 @@ pub(crate) fn note_withdrawal(options: &Options) {
 /// withdrawal of any.
 pub(crate) fn former_state(options: &Options) -> Option<PathBuf> {
     let Part::Seeder { path, .. } = &options.part else { return None };
-    Some(files::with_suffix(path, ".seed-state")).filter(|it| it.is_dir())
+    Some(files::with_suffix(path, ".seed-state")).filter(|it| files::is_folder(it).unwrap_or(true))
 }
 
 pub(crate) fn inner_state(top: &Path, manifest: &Manifest) -> PathBuf {

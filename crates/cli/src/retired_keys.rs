@@ -29,7 +29,7 @@ pub(crate) fn find(wanted: PeerId, given: (PeerId, &Path)) -> Option<(Identity, 
 }
 
 fn previous((key, file): (PeerId, &Path)) -> Option<(Identity, PathBuf)> {
-    folders_around(&file.with_file_name("")).iter().find_map(|folder| {
+    folders_around(&file.with_file_name("")).ok()?.iter().find_map(|folder| {
         let text = files::text(&files::read_small(&folder.join(name(key))).ok()?);
         let path = Some(PathBuf::from(text.lines().next()?)).filter(|it| it.is_file())?;
         Some((files::read_key(&path).ok()?, path))

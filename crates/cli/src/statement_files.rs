@@ -15,6 +15,8 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Change, Digest, Identity, Manifest, Statement, StatementError};
 use patchswarm_update::Release;
 
+use crate::studio::{folders_around, manifest_at};
+
 /// A file in a release's `--out`, with the way from there to each folder that `promote --copy` has made of it.
 pub(crate) const COPIES_NOTE: &str = "copies.txt";
 
@@ -133,13 +135,18 @@ pub(crate) fn copies(
     on_the_site: Option<PathBuf>,
     release: &Manifest,
 ) -> Result<Copies, Error> {
-    let real = own.canonicalize().ok();
+    let real = files::if_present(own.canonicalize()).to("read", own)?;
     let mut folders =
         Vec::from_iter(real.iter().chain(&on_the_site).map(|it| it.with_file_name("")));
     folders.extend(keys.iter().map(|it| it.join("public")));
-    let mut out_of_reach = Vec::new();
-    let publics = folders.iter().filter(|it| holds(&it.join(Release::MANIFEST), release));
-    for out in BTreeSet::from_iter(publics.filter_map(|it| it.join("..").canonicalize().ok())) {
+    let (mut outs, mut out_of_reach) = (BTreeSet::new(), Vec::new());
+    // The note of another release leads only to places that are left out below.
+    for public in
+        folders.iter().filter(|it| holds(&it.join(Release::MANIFEST), release).unwrap_or(true))
+    {
+        outs.insert(public.canonicalize().to("read", public)?.with_file_name(""));
+    }
+    for out in outs {
         let noted = noted_copies(&out)?;
         out_of_reach.extend(noted.iter().filter(|it| !it.with_file_name("").is_dir()).cloned());
         folders.extend(noted);
@@ -147,14 +154,20 @@ pub(crate) fn copies(
     let mut folders = Vec::from_iter(folders.into_iter().map(|it| it.canonicalize().unwrap_or(it)));
     folders.sort();
     folders.dedup();
-    let is_its = |place: &PathBuf| match read_statements(statement_location(place)) {
+    let is_its = |place: &Path| match read_statements(statement_location(place)) {
         Ok(found) if found.is_empty() => holds(place, release),
-        Ok(found) => found.iter().any(|it| release.is_signed(it)),
-        Err(_) => !holds_another(&place.with_file_name(Release::MANIFEST), release),
+        Ok(found) => Ok(found.iter().any(|it| release.is_signed(it))),
+        // A site of which nothing can be read fails when it is written, and so stops no other.
+        Err(_) => {
+            Ok(!holds_another(&place.with_file_name(Release::MANIFEST), release).unwrap_or(false))
+        }
     };
-    let own = statement_location(own).canonicalize().ok();
-    let places = folders.iter().flat_map(|it| in_public(it, release));
-    let places = places.filter(|it| Some(statement_location(it)) != own).filter(is_its).collect();
+    let (own, mut places) = (statement_location(own).canonicalize().ok(), Vec::new());
+    for place in folders.iter().flat_map(|it| in_public(it, release)) {
+        if Some(statement_location(&place)) != own && is_its(&place)? {
+            places.push(place);
+        }
+    }
     Ok(Copies { places, out_of_reach })
 }
 
@@ -170,42 +183,50 @@ pub(crate) fn noted_copies(out: &Path) -> Result<Vec<PathBuf>, Error> {
 pub(crate) fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, Error> {
     let amend = |it: Manifest, place: &PathBuf| Ok(it.amended_by_any(&signed_at(place, &it)?));
     let own = keys.join("public").join(Release::MANIFEST);
-    let mut places = places_in(keys, manifest);
-    if holds(&own, manifest) {
+    let mut places = places_in(keys, manifest)?;
+    if holds(&own, manifest)? {
         places.extend(copies(&own, &[], None, manifest)?.places);
     }
     places.iter().try_fold(manifest.clone(), amend)
 }
 
 /// Those in a folder of keys that may be this patch's.
-pub(crate) fn places_in(keys: &Path, manifest: &Manifest) -> Vec<PathBuf> {
-    let release = keys.join("public").is_dir().then(|| Path::new("public").join(Release::MANIFEST));
-    let names = [format!("{:.16}", manifest.id()).into(), "patch.manifest".into()];
-    let places = names.into_iter().chain(release).map(|name| keys.join(name));
-    places.filter(|it| !holds_another(it, manifest)).collect()
+pub(crate) fn places_in(keys: &Path, manifest: &Manifest) -> Result<Vec<PathBuf>, Error> {
+    let public = keys.join("public");
+    let release = files::is_folder(&public)?.then(|| public.join(Release::MANIFEST));
+    let beside = [&format!("{:.16}", manifest.id()), "patch.manifest"].map(|it| keys.join(it));
+    let mut places = Vec::new();
+    for place in beside.into_iter().chain(release) {
+        if !holds_another(&place, manifest)? {
+            places.push(place);
+        }
+    }
+    Ok(places)
 }
 
 /// The release's own `--out`, if that is this folder of `keys`, or lies beside it.
-pub(crate) fn out_near(keys: &Path, release: &Manifest) -> Option<PathBuf> {
-    let is_its = |out: &PathBuf| {
-        has_keys(out) && holds(&out.join("public").join(Release::MANIFEST), release)
-    };
-    crate::studio::folders_around(keys).into_iter().find(is_its)
+pub(crate) fn out_near(keys: &Path, release: &Manifest) -> Result<Option<PathBuf>, Error> {
+    for out in folders_around(keys)? {
+        if has_keys(&out)? && holds(&out.join("public").join(Release::MANIFEST), release)? {
+            return Ok(Some(out));
+        }
+    }
+    Ok(None)
 }
 
 /// Whether this folder is an `--out`, and no copy of what is public.
-pub(crate) fn has_keys(out: &Path) -> bool {
+pub(crate) fn has_keys(out: &Path) -> Result<bool, Error> {
     ["publisher.key", "admission.key", "origin-0.key", "unlock.key"]
         .iter()
-        .any(|it| out.join(it).exists())
+        .try_fold(false, |has_one, it| Ok(has_one || files::exists(&out.join(it))?))
 }
 
-fn holds(path: &Path, manifest: &Manifest) -> bool {
-    path.is_file() && files::read_manifest(path).is_ok_and(|it| it.id() == manifest.id())
+fn holds(path: &Path, manifest: &Manifest) -> Result<bool, Error> {
+    Ok(manifest_at(path)?.is_some_and(|it| it.id() == manifest.id()))
 }
 
-fn holds_another(path: &Path, manifest: &Manifest) -> bool {
-    path.is_file() && files::read_manifest(path).is_ok_and(|it| it.id() != manifest.id())
+fn holds_another(path: &Path, manifest: &Manifest) -> Result<bool, Error> {
+    Ok(manifest_at(path)?.is_some_and(|it| it.id() != manifest.id()))
 }
 
 fn in_public(public: &Path, release: &Manifest) -> [PathBuf; 2] {

@@ -1,24 +1,75 @@
 //! A studio's folders. Each release has an `--out` of its own, so what one command has left beside a key,
 //! another may have to find beside the next.
 
+use std::fs::File;
+use std::io;
+use std::io::ErrorKind::{
+    InvalidFilename, InvalidInput, NotConnected, PermissionDenied, StaleNetworkFileHandle,
+};
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::files;
+use patchswarm_runtime::Error;
+use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_trust::Manifest;
 
-/// This folder of keys, and then those beside it. They only add to what is known, so any that cannot be
-/// listed are left out.
-pub(crate) fn folders_around(keys: &Path) -> Vec<PathBuf> {
-    let Ok(own) = keys.join(".").canonicalize() else { return Vec::new() };
-    let entries = own.parent().and_then(|it| it.read_dir().ok()).into_iter().flatten().flatten();
-    let mut others =
-        Vec::from_iter(entries.map(|it| it.path()).filter(|it| *it != own && it.is_dir()));
-    others.sort();
-    [vec![own], others].concat()
+const MANIFESTS: [&str; 2] = ["public/release.manifest", "patch.manifest"];
+
+/// This folder of keys, and then those beside it. They may be strangers', as in `/home`, so
+/// one that is closed to this user, or whose mount is dead, is left out.
+pub(crate) fn folders_around(keys: &Path) -> Result<Vec<PathBuf>, Error> {
+    let own = unless_barred(files::if_present(keys.join(".").canonicalize()).to("read", keys))?;
+    let Some(own) = own else { return Ok(Vec::new()) };
+    let mut folders = vec![own.clone()];
+    for path in unless_barred(own.parent().map_or(Ok(Vec::new()), files::children))? {
+        if path != own && unless_barred(is_open(&path))? {
+            folders.push(path);
+        }
+    }
+    folders[1..].sort();
+    Ok(folders)
+}
+
+/// Whether it is a folder. Fails if one of its manifests cannot be opened.
+fn is_open(path: &Path) -> Result<bool, Error> {
+    let is_folder = files::is_folder(path)?;
+    for manifest in MANIFESTS.map(|it| path.join(it)) {
+        if is_folder && files::is_file(&manifest)? {
+            files::if_present(File::open(&manifest)).to("read", &manifest)?;
+        }
+    }
+    Ok(is_folder)
+}
+
+fn is_barred(reason: &io::Error) -> bool {
+    #[cfg(unix)]
+    if rustix::io::Errno::from_io_error(reason) == Some(rustix::io::Errno::LOOP) {
+        return true;
+    }
+    matches!(
+        reason.kind(),
+        PermissionDenied | NotConnected | StaleNetworkFileHandle | InvalidFilename | InvalidInput
+    )
+}
+
+/// For a place that may not be the studio's, or no longer. Only a fault that may pass is an error.
+pub(crate) fn unless_barred<T: Default>(read: Result<T, Error>) -> Result<T, Error> {
+    match read {
+        Err(Error::File { reason, .. }) if is_barred(&reason) => Ok(T::default()),
+        read => read,
+    }
 }
 
 /// That of the launch in this `--out`, as it was published.
-pub(crate) fn manifest_in(out: &Path) -> Option<Manifest> {
-    let paths = ["public/release.manifest", "patch.manifest"].map(|name| out.join(name));
-    paths.iter().filter(|it| it.is_file()).find_map(|it| files::read_manifest(it).ok())
+pub(crate) fn manifest_in(out: &Path) -> Result<Option<Manifest>, Error> {
+    let [release, patch] = MANIFESTS.map(|it| out.join(it));
+    match manifest_at(&release)? {
+        None => manifest_at(&patch),
+        found => Ok(found),
+    }
+}
+
+/// `None` if nothing lies there, or something else than a sound manifest.
+pub(crate) fn manifest_at(path: &Path) -> Result<Option<Manifest>, Error> {
+    let bytes = files::is_file(path)?.then(|| files::read_small(path)).transpose()?;
+    Ok(bytes.and_then(|it| Manifest::from_bytes(&it).ok()))
 }

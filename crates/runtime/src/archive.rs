@@ -36,6 +36,8 @@ struct Known {
     publishers: Vec<PeerId>,
     /// Those with a file here that could not be read as a withdrawal.
     unread: Vec<PatchId>,
+    /// A folder could not be listed, and so may hold a withdrawal of any.
+    is_partial: bool,
     /// Withdrawals from state folders, whose signers have yet to be known.
     unclaimed: Vec<(PatchId, Statement)>,
     /// By their signers.
@@ -58,8 +60,8 @@ impl Archive {
         let folders = Vec::from_iter(folders.into_iter().map(|it| it.join("withdrawn")));
         let mut known = Known::default();
         // What cannot be read keeps its release from starting, and so from a yes.
-        let list = |folder: &PathBuf| files::children(folder).unwrap_or_default();
-        for path in folders.iter().flat_map(list).flat_map(|it| list(&it)) {
+        let of_keys = Vec::from_iter(folders.iter().flat_map(|it| known.list(it)));
+        for path in Vec::from_iter(of_keys.iter().flat_map(|it| known.list(it))) {
             if let Some((key, patch, withdrawal)) = read(&path) {
                 known.withdrawals.entry(key).or_default().insert(patch, withdrawal);
             } else {
@@ -82,6 +84,7 @@ impl Archive {
     pub(crate) fn is_live(&self, patch: PatchId, now_ms: u64) -> bool {
         let known = self.known();
         known.channels.iter().any(|it| it.live().patch == patch && !it.has_expired(now_ms))
+            && !known.is_partial
             && !known.unread.contains(&patch)
             && !known.withdrawals.values().any(|it| it.contains_key(&patch))
     }
@@ -109,7 +112,7 @@ impl Archive {
     /// manifests may be gone.
     pub fn search(&self, state: &Path) {
         let mut known = self.known();
-        for path in files::children(state).unwrap_or_default() {
+        for path in known.list(state) {
             let is_one =
                 path.extension().is_some_and(|it| it.as_encoded_bytes().starts_with(b"statement"));
             let is_kept = |patch: &_| known.withdrawals.values().any(|it| it.contains_key(patch));
@@ -188,6 +191,10 @@ impl Archive {
 }
 
 impl Known {
+    fn list(&mut self, folder: &Path) -> Vec<PathBuf> {
+        files::children(folder).inspect_err(|_| self.is_partial = true).unwrap_or_default()
+    }
+
     fn keys_with_room(&self) -> Vec<PeerId> {
         let of_channels = self.channels.iter().flat_map(|it| it.lineage().keys());
         let mut keys = Vec::from_iter(of_channels.chain(self.publishers.iter().copied()));

@@ -243,7 +243,8 @@ fn shown(location: &Path) -> PathBuf {
 /// Where a link leads, or one on the way, which may be pointed elsewhere while we run. One to a
 /// pipe, such as `/dev/stdin`, leads nowhere.
 fn behind_link(path: &Path) -> Result<Option<PathBuf>, Error> {
-    match path.is_symlink() {
+    let found = files::if_present(path.symlink_metadata()).to("read", path)?;
+    match found.is_some_and(|it| it.is_symlink()) {
         true => files::if_present(path.canonicalize()).to("read", path),
         false if path.ancestors().any(Path::is_symlink) => Ok(path.canonicalize().ok()),
         false => Ok(None),

@@ -66,7 +66,7 @@ pub fn read_seeder_list(beside: &Path, controls: &Controls) -> Result<Option<Vec
     let location = seeder_list_location(beside);
     match as_url(&location) {
         // A pipe would never answer.
-        None => location.is_file().then(|| files::read_small(&location)).transpose(),
+        None => files::is_file(&location)?.then(|| files::read_small(&location)).transpose(),
         Some(url) => fetch(url, controls),
     }
 }

@@ -52,7 +52,11 @@ impl KeyArgs {
         product: &str,
         publisher: &Identity,
     ) -> Result<Keys, Failure> {
-        let neighbours = neighbours(path, product)?;
+        let neighbours = match neighbours(path, product) {
+            // A channel that keeps its publisher takes nothing from them, and may be rolling back.
+            Err(_) if old.is_some_and(|it| it.publisher() == publisher.id()) => Vec::new(),
+            read => read?,
+        };
         let previous = self.previous_key.as_deref().map(files::read_key).transpose()?;
         let mut lineage = match (self.other_lineage(product)?, old) {
             (Some(other), _) => other,
@@ -94,7 +98,7 @@ impl KeyArgs {
         })
     }
 
-    pub(super) fn record_of(&self, channel: &Path) -> Record {
+    pub(super) fn record_of(&self, channel: &Path) -> Result<Record, Error> {
         let keys = self.previous_key.iter().chain([&self.publisher_key]);
         Record::of(channel, &Vec::from_iter(keys.map(PathBuf::as_path)))
     }
@@ -166,7 +170,7 @@ impl Keys {
         &self,
         source: &Channel,
         old: Option<&Channel>,
-        record: impl FnOnce() -> Record,
+        record: impl FnOnce() -> Result<Record, Error>,
     ) -> Result<(), Failure> {
         let is_handing_over = self.handing_over == Some(source.publisher())
             || old.is_some_and(|old| {
@@ -175,7 +179,7 @@ impl Keys {
         let name = source.grant().name.clone();
         match is_retired(source, &self.lineage) {
             true if !is_handing_over => Err(Failure::RetiredSource(name)),
-            true if !record().is_the_studios(source) => Err(Failure::NotOurChoice(name)),
+            true if !record()?.is_the_studios(source)? => Err(Failure::NotOurChoice(name)),
             _ => Ok(()),
         }
     }
@@ -184,7 +188,7 @@ impl Keys {
     pub(super) fn write_secret(&mut self, channel: &Path) -> Result<(), Error> {
         let Some((path, key)) = &self.unwritten else { return Ok(()) };
         let _turn = take_turn_beside(path, channel);
-        if path.exists() {
+        if files::exists(path)? {
             self.renewer = files::read_key(path)?.id();
             return Ok(());
         }
@@ -229,7 +233,7 @@ fn is_retired(channel: &Channel, by: &Lineage) -> bool {
 }
 
 fn neighbours(channel: &Path, product: &str) -> Result<Vec<Channel>, Failure> {
-    let all = channels_in(&folder_of(channel)?).map(|it| it.channel);
+    let all = channels_in(&folder_of(channel)?)?.into_iter().map(|it| it.channel);
     Ok(all
         .filter(|it| it.grant().product == product && it.grant().name != file_name_of(channel))
         .collect())

@@ -116,7 +116,7 @@ impl Past {
                 ));
             }
         }
-        let others = channels_in(&channel.with_file_name(""));
+        let others = channels_in(&channel.with_file_name("")).into_iter().flatten();
         for other in others.filter(|it| !dropped.is_empty() && it.channel.live().patch != live.id())
         {
             if other

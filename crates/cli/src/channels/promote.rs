@@ -84,7 +84,7 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
         if let Some(own) = promotion.old.as_ref().filter(|it| it.channel == *source)
             && !ensure_latest(own, manifest)?
         {
-            if args.keys.record_of(file).has_a_later_than(source) {
+            if args.keys.record_of(file)?.has_a_later_than(source) {
                 return Err(Failure::OldCopy(file.clone()));
             }
             print("unchecked  no origin answers, so nothing shows whether this file is the latest");

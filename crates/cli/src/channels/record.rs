@@ -4,7 +4,8 @@
 
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::files::{self, Readers};
+use patchswarm_runtime::files::{self, FileContext, Readers};
+use patchswarm_runtime::{Error, is_url};
 use patchswarm_trust::{Channel, Digest, Listed};
 
 use crate::studio::{folders_around, manifest_in};
@@ -18,28 +19,33 @@ pub(super) struct Record {
 
 impl Record {
     /// Looks around each of these `keys`, but not in the site, to which others may be able to write.
-    pub(super) fn of(channel: &Path, keys: &[&Path]) -> Self {
-        let site = channel.canonicalize().unwrap_or_default();
-        let around = |key: &&Path| {
-            let all = folders_around(&key.with_file_name("")).into_iter().enumerate();
-            let holds_the_site = |it: &Path| it.canonicalize().is_ok_and(|it| site.starts_with(it));
-            all.filter(move |(at, it)| *at == 0 || !holds_the_site(it)).map(|(_, it)| it)
-        };
-        let folders = Vec::from_iter(keys.iter().flat_map(around));
-        let name = name(channel);
-        let read = |folder: &PathBuf| {
-            let text = files::text(&files::read_small(&folder.join(&name)).ok()?);
-            let mut lines = text.lines().map(String::from);
-            Some((lines.next()?.parse().ok()?, Vec::from_iter(lines)))
-        };
-        Self { latest: folders.iter().filter_map(read).max(), folders }
+    pub(super) fn of(channel: &Path, keys: &[&Path]) -> Result<Self, Error> {
+        let (channel, mut folders, mut latest) = (real(channel)?, Vec::new(), None);
+        for key in keys {
+            for (at, folder) in folders_around(&key.with_file_name(""))?.into_iter().enumerate() {
+                if at == 0 || !channel.starts_with(real(&folder)?) {
+                    folders.push(folder);
+                }
+            }
+        }
+        for path in folders.iter().map(|it| it.join(name(&channel))) {
+            if files::is_file(&path)? {
+                let text = files::text(&files::read_small(&path)?);
+                let mut lines = text.lines().map(String::from);
+                let serial = lines.next().and_then(|it| it.parse().ok());
+                latest = latest.max(serial.map(|it| (it, Vec::from_iter(lines))));
+            }
+        }
+        Ok(Self { folders, latest })
     }
 
     /// The `channel` has been written at `path`. Without the note, later commands ask for more.
     pub(super) fn note(path: &Path, channel: &Channel, key: &Path) {
-        let note = key.with_file_name(name(path));
+        let note = real(path).map(|it| key.with_file_name(name(&it)));
         let text = format!("{}\n{}\n", channel.grant().serial, releases(channel).join("\n"));
-        if let Err(error) = files::write_durably(note, text.as_bytes(), Readers::Anyone) {
+        if let Err(error) =
+            note.and_then(|it| files::write_durably(it, text.as_bytes(), Readers::Anyone))
+        {
             tracing::info!(%error, "the promotion is not noted beside the key");
         }
     }
@@ -54,19 +60,26 @@ impl Record {
 
     /// Whether the studio itself has chosen what this channel serves. Earlier programs left no note, and
     /// then each of those releases must lie in one of its folders.
-    pub(super) fn is_the_studios(&self, channel: &Channel) -> bool {
+    pub(super) fn is_the_studios(&self, channel: &Channel) -> Result<bool, Error> {
         if let Some((_, noted)) = &self.latest {
-            return *noted == releases(channel);
+            return Ok(*noted == releases(channel));
         }
-        let own = Vec::from_iter(self.folders.iter().filter_map(|it| Some(manifest_in(it)?.id())));
-        channel.grant().releases.iter().all(|it| !it.is_served || own.contains(&it.patch))
+        let mut own = Vec::new();
+        for folder in &self.folders {
+            own.extend(manifest_in(folder)?.map(|it| it.id()));
+        }
+        Ok(channel.grant().releases.iter().all(|it| !it.is_served || own.contains(&it.patch)))
     }
 }
 
-/// It goes by the file's place, since a copy has the same id, and a thief can draw another.
+fn real(path: &Path) -> Result<PathBuf, Error> {
+    let found = if is_url(path) { Ok(None) } else { files::if_present(path.canonicalize()) };
+    Ok(found.to("read", path)?.unwrap_or_else(|| path.into()))
+}
+
+/// It goes by the file's [`real`] place, since a copy has the same id, and a thief can draw another.
 fn name(channel: &Path) -> String {
-    let path = channel.canonicalize().unwrap_or_else(|_| channel.into());
-    format!("{:.16}.promoted", Digest::of(path.as_os_str().as_encoded_bytes()))
+    format!("{:.16}.promoted", Digest::of(channel.as_os_str().as_encoded_bytes()))
 }
 
 fn releases(channel: &Channel) -> Vec<String> {

@@ -67,7 +67,7 @@ impl RenewArgs {
             |it: PathBuf| load_channel(&it, Some(own.publisher()), &Controls::default()).ok();
         let copies = places.chain(self.live_at.clone()).filter_map(load).map(|it| it.channel);
         let copies = Vec::from_iter(copies.filter(|it| it.is_same_as(own)));
-        let record = Record::of(&self.channel, &[&self.key]);
+        let record = Record::of(&self.channel, &[&self.key])?;
         match record.has_a_later_than(own) || copies.iter().any(|it| !own.follows(it)) {
             true => Err(Failure::OldCopy(self.channel.clone())),
             false => Ok(record.is_the_latest(own) || !copies.is_empty()),

@@ -50,8 +50,8 @@ impl Store {
         followed: &[PathBuf],
         pinned: Option<PeerId>,
     ) -> Result<Self, Failure> {
-        let has = |name: &&str| root.join(name).symlink_metadata().is_ok();
-        if !has(&MARK) && [Release::OBJECTS, RELEASES, CHANNELS].iter().any(has) {
+        let has = |name| files::is_taken(&root.join(name));
+        if !has(MARK)? && (has(Release::OBJECTS)? || has(RELEASES)? || has(CHANNELS)?) {
             return Err(Failure::NotAStore(root.into()));
         }
         files::create_folder(root)?;

@@ -9,7 +9,7 @@ use patchswarm_update::{Base, Release};
 
 use crate::failure::Failure;
 use crate::statement_files::{places_in, signed_at};
-use crate::studio::{folders_around, manifest_in};
+use crate::studio::{folders_around, manifest_in, unless_barred};
 
 /// The secret of a sealed release, in its `--out`.
 pub(super) const UNLOCK_KEY: &str = "unlock.key";
@@ -22,8 +22,8 @@ const NOTE: &str = "bases.txt";
 pub(crate) fn read(given: &Path, earlier_out: Option<&Path>) -> Result<Base, Failure> {
     let given = given.canonicalize().to("read", given)?;
     let path = match given.join("public").join(Release::MANIFEST) {
-        _ if given.is_file() => given,
-        inner if inner.exists() => inner,
+        _ if files::is_file(&given)? => given,
+        inner if files::exists(&inner)? => inner,
         _ => given.join(Release::MANIFEST),
     };
     let (manifest, places) = match Channel::looks_like_file(&files::read_small(&path)?) {
@@ -37,7 +37,7 @@ pub(crate) fn read(given: &Path, earlier_out: Option<&Path>) -> Result<Base, Fai
     };
     // A site's copy has neither the secret of a sealed release nor the notes.
     let is_a_copy = !places[0].ends_with(Path::new("public").join(Release::MANIFEST));
-    let own = earlier_out.filter(|_| is_a_copy).and_then(|it| out_of(&manifest, it));
+    let own = earlier_out.filter(|_| is_a_copy).map_or(Ok(None), |it| out_of(&manifest, it))?;
     let around = places.iter().filter_map(|it| it.ancestors().nth(2));
     let outs = Vec::from_iter(around.chain(earlier_out).chain(own.as_deref()));
     let mut all = Vec::new();
@@ -49,9 +49,13 @@ pub(crate) fn read(given: &Path, earlier_out: Option<&Path>) -> Result<Base, Fai
 }
 
 /// The `--out` of that release, if it lies beside these `keys`.
-pub(super) fn out_of(release: &Manifest, keys: &Path) -> Option<PathBuf> {
-    let is_its = |out: &PathBuf| manifest_in(out).is_some_and(|it| it.id() == release.id());
-    folders_around(keys).into_iter().find(is_its)
+pub(super) fn out_of(release: &Manifest, keys: &Path) -> Result<Option<PathBuf>, Error> {
+    for out in folders_around(keys)? {
+        if manifest_in(&out)?.is_some_and(|it| it.id() == release.id()) {
+            return Ok(Some(out));
+        }
+    }
+    Ok(None)
 }
 
 /// Those that have any of the objects of the manifest at `path`, by the notes in these `--out` folders.
@@ -61,22 +65,29 @@ pub(crate) fn folders(
     outs: &[&Path],
 ) -> Result<Vec<PathBuf>, Error> {
     let has_any = |folder: &Path| {
-        folder.is_dir() && manifest.objects().any(|it| folder.join(it.path()).exists())
+        let mut looks = manifest.objects().map(|it| files::exists(&folder.join(it.path())));
+        let mut first = || looks.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false));
+        unless_barred(files::is_folder(folder).and_then(|is_one| Ok(is_one && first()?)))
     };
+    let real = |path: &Path| unless_barred(files::if_present(path.canonicalize()).to("read", path));
     let mut candidates = vec![path.with_file_name(Release::OBJECTS)];
-    for out in outs.iter().filter_map(|it| it.join(".").canonicalize().ok()) {
+    for out in outs {
+        let Some(out) = real(&out.join("."))? else { continue };
         let note = files::if_present(std::fs::read(out.join(NOTE))).to("read", &out.join(NOTE))?;
         candidates.push(out.join("public").join(Release::OBJECTS));
         for noted in files::text(&note.unwrap_or_default()).lines().map(Path::new) {
-            match has_any(noted) {
+            match has_any(noted)? {
                 true => candidates.push(noted.into()),
                 false => candidates.extend(after_a_move(noted, &out)),
             }
         }
     }
     let mut folders = Vec::new();
-    for folder in candidates.iter().filter_map(|it| it.canonicalize().ok()) {
-        if !folders.contains(&folder) && has_any(&folder) {
+    for folder in candidates {
+        if let Some(folder) = real(&folder)?
+            && !folders.contains(&folder)
+            && has_any(&folder)?
+        {
             folders.push(folder);
         }
     }
@@ -99,8 +110,8 @@ fn with_its_statements(manifest: Manifest, places: impl IntoIterator<Item = Path
 
 /// One that is still sealed is opened if one of these folders has the secret.
 pub(super) fn open(manifest: Manifest, outs: &[&Path]) -> Result<Release, Failure> {
-    let places = Vec::from_iter(outs.iter().flat_map(|out| places_in(out, &manifest)));
-    let manifest = with_its_statements(manifest, places);
+    let places = outs.iter().map(|out| places_in(out, &manifest)).collect::<Result<Vec<_>, _>>()?;
+    let manifest = with_its_statements(manifest, places.concat());
     let keys = outs.iter().filter_map(|out| files::read_unlock_key(&out.join(UNLOCK_KEY)).ok());
     let mut tries = keys.filter_map(|key| Release::maybe_sealed(manifest.clone(), Some(key)).ok());
     Ok(tries

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use patchswarm_runtime::files::{self, FileContext, Readers};
+use patchswarm_runtime::files::{self, Readers};
 use patchswarm_update::{Mistake, Recipe, Release};
 
 use super::bases;
@@ -33,8 +33,8 @@ pub(super) fn add_to(
     for release in recipe.followed().filter(|it| it.index().wishes.excludes) {
         let mut found = exclusions_of(release, &outs)?;
         if found.is_none()
-            && let Some(own) =
-                args.earlier_out().and_then(|it| bases::out_of(release.manifest(), it))
+            && let Some(keys) = args.earlier_out()
+            && let Some(own) = bases::out_of(release.manifest(), keys)?
         {
             found = exclusions_of(release, &[&own])?;
         }
@@ -76,15 +76,18 @@ pub(super) fn note(out: &Path, release: &Release, recipe: &Recipe) -> Result<(),
 fn last_release(args: &LaunchArgs) -> Result<Option<Release>, Failure> {
     let Some(out) = args.earlier_out() else { return Ok(None) };
     let path = out.join("public").join(Release::MANIFEST);
-    let is_expected = args.keys.is_some() && !out.join(PATCH_MANIFEST).exists();
-    if !is_expected && files::if_present(path.metadata()).to("read", &path)?.is_none() {
+    let is_expected = args.keys.is_some() && !files::exists(&out.join(PATCH_MANIFEST))?;
+    if !is_expected && !files::exists(&path)? {
         return Ok(None);
     }
     bases::open(files::read_manifest(&path)?, &[out]).map(Some)
 }
 
 fn exclusions_of(release: &Release, outs: &[&Path]) -> Result<Option<Vec<String>>, Failure> {
-    for path in outs.iter().map(|out| out.join(NOTE)).filter(|it| it.is_file()) {
+    for path in outs.iter().map(|out| out.join(NOTE)) {
+        if !files::is_file(&path)? {
+            continue;
+        }
         let text = files::text(&files::read_small(&path)?);
         let mut lines = text.lines().map(String::from);
         if lines.next() == Some(release.manifest().id().to_string()) {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_runtime::{Controls, Error, copy_patch, is_url};
-use patchswarm_trust::{Change, Manifest};
+use patchswarm_trust::{Change, Digest, Manifest};
 use patchswarm_update::Release;
 
 use super::folders::{let_all_read, path_from};
@@ -59,9 +59,11 @@ pub(crate) fn copy(
     let written = Vec::from_iter(objects.chain([patch.clone(), folder.into()]));
     let_all_read(&channel.with_file_name(""), &written);
     let real = from.canonicalize().to("read", from)?;
-    let out = real.ancestors().nth(2).filter(|it| has_keys(it)).map(PathBuf::from);
-    // It may come from another site.
-    let out = out.or_else(|| out_near(keys, manifest));
+    let out = match real.ancestors().nth(2) {
+        Some(out) if has_keys(out)? => Some(out.into()),
+        // It may come from another site.
+        _ => out_near(keys, manifest)?,
+    };
     match out.map_or(Ok(()), |out| note_copy(&out, folder, channel)) {
         // An archive of releases may be read-only for good.
         Err(Error::File { reason, .. })
@@ -84,9 +86,12 @@ fn ensure_nothing_shows(
     sources: &[PathBuf],
     site: &Path,
 ) -> Result<(), Failure> {
-    let new = Vec::from_iter(sealed.objects().filter(|it| !site.join(it.path()).exists()));
-    let hashes = BTreeSet::from_iter(new.iter().map(|it| it.hash));
-    for source in sources.iter().filter(|source| new.iter().any(|it| has(source, it))) {
+    let shown = hashes_in(site, sealed)?;
+    let hashes = &BTreeSet::from_iter(sealed.objects().map(|it| it.hash)) - &shown;
+    for source in sources {
+        if hashes_in(source, sealed)?.is_subset(&shown) {
+            continue;
+        }
         for path in manifests_beside(source)? {
             // What cannot be read is not known to be sealed.
             let shows = files::read_manifest(&path).map_or(true, |base| {
@@ -101,15 +106,25 @@ fn ensure_nothing_shows(
     Ok(())
 }
 
+/// Those of the release's objects that have a file in this folder.
+fn hashes_in(objects: &Path, release: &Manifest) -> Result<BTreeSet<Digest>, Error> {
+    let mut hashes = BTreeSet::new();
+    for object in release.objects() {
+        hashes.extend(files::exists(&objects.join(object.path()))?.then_some(object.hash));
+    }
+    Ok(hashes)
+}
+
 /// Those of the releases whose objects lie in this folder: all of a site's, or the one of a public folder.
 fn manifests_beside(objects: &Path) -> Result<Vec<PathBuf>, Error> {
-    let releases = objects.with_file_name(RELEASES);
-    let Some(entries) = files::if_present(releases.read_dir()).to("read", &releases)? else {
+    let (releases, mut manifests) = (objects.with_file_name(RELEASES), Vec::new());
+    if !files::is_folder(&releases)? {
         return Ok(vec![objects.with_file_name(Release::MANIFEST)]);
-    };
-    let entries = entries.collect::<Result<Vec<_>, _>>().to("read", &releases)?;
-    let folders = entries.iter().map(|it| it.path()).filter(|it| it.is_dir());
-    Ok(folders.map(|it| it.join(Release::MANIFEST)).collect())
+    }
+    for folder in files::children(&releases)? {
+        manifests.extend(files::is_folder(&folder)?.then(|| folder.join(Release::MANIFEST)));
+    }
+    Ok(manifests)
 }
 
 /// Each object begins with the right bytes by now, but a web server would send any that follow too.

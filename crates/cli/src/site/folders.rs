@@ -6,11 +6,18 @@ use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_runtime::{Controls, Error, LoadedChannel, file_name_of, load_channel};
 use patchswarm_trust::Channel;
 
-/// They only add to what is known, so those that cannot be read are left out.
-pub(crate) fn channels_in(site: &Path) -> impl Iterator<Item = LoadedChannel> + use<> {
-    let paths = site.join(".").read_dir().into_iter().flatten().flatten().map(|it| it.path());
-    let files = paths.filter(|it| file_name_of(it).ends_with(Channel::SUFFIX) && it.is_file());
-    files.filter_map(|it| load_channel(&it, None, &Controls::default()).ok())
+/// Those that are damaged are left out.
+pub(crate) fn channels_in(site: &Path) -> Result<Vec<LoadedChannel>, Error> {
+    let mut channels = Vec::new();
+    for path in files::children(&site.join("."))? {
+        if file_name_of(&path).ends_with(Channel::SUFFIX) && files::is_file(&path)? {
+            match load_channel(&path, None, &Controls::default()) {
+                Err(error @ Error::File { .. }) => return Err(error),
+                loaded => channels.extend(loaded),
+            }
+        }
+    }
+    Ok(channels)
 }
 
 /// Makes a folder and any missing parents, so that everyone may read those.

@@ -110,7 +110,7 @@ fn change_servers(
             new.spare_origin(&subject.publisher, index as u8).expect("the statement was accepted");
         let path = subject.key_file.with_file_name(format!("origin-{index}.key"));
         let is_ours = || files::read_key(&path).is_ok_and(|found| found.id() == key.id());
-        if path.symlink_metadata().is_ok() && !is_ours() {
+        if files::is_taken(&path)? && !is_ours() {
             return Err(Failure::OriginKeyTaken(path));
         }
         let text = key.to_text_derived_from(subject.publisher.id());
@@ -147,7 +147,8 @@ fn ensure_free(subject: &Subject, added: &[Origin]) -> Result<(), Failure> {
     let copies = places.iter().filter(|it| it.ends_with(site::place_of(&subject.manifest)));
     let given = subject.manifest.via().and_then(|it| it.location.parent());
     let sites = BTreeSet::from_iter(copies.filter_map(|it| it.ancestors().nth(3)).chain(given));
-    for other in sites.into_iter().flat_map(site::channels_in) {
+    let channels = sites.into_iter().map(site::channels_in).collect::<Result<Vec<_>, _>>()?;
+    for other in channels.into_iter().flatten() {
         let Ok(live) = other.load(other.channel.live(), &Controls::default()) else { continue };
         let clashes =
             |it: &&Origin| added.iter().any(|new| new.address == it.address && new.key != it.key);

@@ -36,9 +36,10 @@ pub(super) fn named(given: Manifest, name: &str) -> Result<Manifest, Failure> {
 pub(super) fn ensure_meant(live: &Manifest, keys: &Path) -> Result<(), Failure> {
     let Some(channel) = live.channel() else { return Ok(()) };
     let own = keys.join("public").join(Release::MANIFEST);
-    let is_singled_out = || match own.symlink_metadata() {
-        Ok(_) => files::read_manifest(&own).is_ok_and(|it| it.id() == live.id()),
-        Err(_) => others(live).all(|it| it.is_some_and(|it| it.publisher() != live.publisher())),
+    let is_an_out = files::is_taken(&own).unwrap_or(true);
+    let is_singled_out = || match is_an_out {
+        true => files::read_manifest(&own).is_ok_and(|it| it.id() == live.id()),
+        false => others(live).all(|it| it.is_some_and(|it| it.publisher() != live.publisher())),
     };
     let number = Release::maybe_sealed(live.clone(), None)?.index().number;
     let is_meant = number >= channel.grant().highest_number && is_singled_out();

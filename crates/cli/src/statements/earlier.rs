@@ -3,7 +3,7 @@
 
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::files::{self, Readers};
+use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_runtime::{Exchange, exchange_statements};
 use patchswarm_trust::{Manifest, Origin};
 
@@ -22,18 +22,21 @@ impl Earlier {
     /// It only adds to what is tried and printed, so a file that cannot be read stops nothing.
     pub(crate) fn read(publisher_key: &Path, manifest: &Manifest) -> Self {
         let name = format!("{:.16}.servers-so-far", manifest.id());
-        // An earlier command may have been given another release's copy of the key.
-        let mut around =
-            folders_around(&publisher_key.with_file_name("")).into_iter().map(|it| it.join(&name));
-        let path = around.find(|it| it.symlink_metadata().is_ok());
-        let path = path.unwrap_or_else(|| publisher_key.with_file_name(&name));
-        let read = files::read_own(path.as_path());
+        let mut path = publisher_key.with_file_name(&name);
+        let mut find = || {
+            // An earlier command may have been given another release's copy of the key.
+            for folder in folders_around(&publisher_key.with_file_name(""))? {
+                if files::is_taken(&folder.join(&name))? {
+                    path = folder.join(&name);
+                    break;
+                }
+            }
+            files::read_own(path.as_path()).to("read", &path)
+        };
+        let read =
+            find().inspect_err(|error| tracing::warn!(%error, "removed mirrors may go unnamed"));
         let is_unread = read.is_err();
-        let bytes = read.unwrap_or_else(|error| {
-            tracing::warn!(%error, path = %path.display(), "removed mirrors may go unnamed");
-            None
-        });
-        let text = files::text(&bytes.unwrap_or_default());
+        let text = files::text(&read.ok().flatten().unwrap_or_default());
         Self { path, lines: text.lines().map(String::from).collect(), is_unread }
     }
 

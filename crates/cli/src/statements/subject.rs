@@ -149,7 +149,10 @@ impl Subject {
         // A withdrawal meets that failure again, once it has written what it can.
         let mut places =
             self.copies().or_else(|it| is_withdrawing.then(Copies::default).ok_or(it))?.places;
-        places.extend(self.key_folders.iter().flat_map(|it| places_in(it, &self.manifest)));
+        for keys in &self.key_folders {
+            let beside = places_in(keys, &self.manifest);
+            places.extend(beside.or_else(|it| is_withdrawing.then(Vec::new).ok_or(it))?);
+        }
         for place in &places {
             found.extend(read(&|| signed_at(place, &self.manifest))?);
         }
@@ -160,7 +163,7 @@ impl Subject {
     /// The manifest is loaded again, as a player would, for the sake of links and redirects.
     fn beside_the_manifest(&self) -> Result<Vec<Statement>, Error> {
         // A pipe can be read only once.
-        if !is_url(&self.location) && !self.location.is_file() {
+        if !is_url(&self.location) && !files::is_file(&self.location)? {
             return signed_at(&self.location, &self.manifest);
         }
         let loaded = load_manifest(&self.location, Some(self.publisher.id()))?;

@@ -169,6 +169,30 @@ pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+/// Like [`Path::exists`], which takes whatever it cannot read for absent. This fails then, as do the next two.
+pub fn exists(path: &Path) -> Result<bool, Error> {
+    Ok(metadata(path)?.is_some())
+}
+
+/// Whether the path leads to a plain file.
+pub fn is_file(path: &Path) -> Result<bool, Error> {
+    Ok(metadata(path)?.is_some_and(|it| it.is_file()))
+}
+
+/// Whether the path leads to a folder.
+pub fn is_folder(path: &Path) -> Result<bool, Error> {
+    Ok(metadata(path)?.is_some_and(|it| it.is_dir()))
+}
+
+/// Whether anything has this name, if only a link that leads nowhere.
+pub fn is_taken(path: &Path) -> Result<bool, Error> {
+    Ok(if_present(path.symlink_metadata()).to("read", path)?.is_some())
+}
+
+fn metadata(path: &Path) -> Result<Option<std::fs::Metadata>, Error> {
+    if_present(path.metadata()).to("read", path)
+}
+
 /// The paths in a folder. One that is not there has none.
 pub fn children(folder: &Path) -> Result<Vec<PathBuf>, Error> {
     let entries = if_present(std::fs::read_dir(folder)).to("read", folder)?;

@@ -39,7 +39,7 @@ impl Lister<'_> {
     /// Lists only what players can have been given. The rest, such as a tester's saves, would count
     /// as files that the release drops, and its names would be published.
     pub(super) fn list_old(&self, root: &Path) -> Result<Unhashed, Error> {
-        if is_of_a_release(root) {
+        if is_of_a_release(root)? {
             return Err(Error::FromARelease(root.into()));
         }
         let record = recorded(root)?;
@@ -48,7 +48,7 @@ impl Lister<'_> {
             None => is_listable(path) && !(self.is_excluded)(path),
         })?;
         let mut objections = objections(&listed.entries);
-        if record.is_none() && root.join(OWN_FOLDER).exists() {
+        if record.is_none() && files::exists(&root.join(OWN_FOLDER))? {
             let reason = "has no record to tell the game from its saves; run `update` there first";
             objections.push(listing::line(OWN_FOLDER, reason));
         }
@@ -150,15 +150,12 @@ fn objections(entries: &[Entry]) -> Vec<String> {
 }
 
 /// Whether this is a release's `--out` folder, its public folder, or one of the files there.
-fn is_of_a_release(path: &Path) -> bool {
-    let is_public = |folder: &Path| {
-        let has = |name| folder.join(name).exists();
-        has(Release::MANIFEST) && (has(Release::OBJECTS) || has(Release::PAYLOADS))
-    };
-    is_public(path)
-        || path.join("public").join(Release::MANIFEST).exists()
-        || path.is_file()
-            && [Release::MANIFEST, Release::PAYLOADS].iter().any(|it| path.ends_with(it))
+fn is_of_a_release(path: &Path) -> Result<bool, Error> {
+    let has = |name| files::exists(&path.join(name));
+    Ok(has(Release::MANIFEST)? && (has(Release::OBJECTS)? || has(Release::PAYLOADS)?)
+        || files::exists(&path.join("public").join(Release::MANIFEST))?
+        || files::is_file(path)?
+            && [Release::MANIFEST, Release::PAYLOADS].iter().any(|it| path.ends_with(it)))
 }
 
 /// The plain way from a link to where its target leads on this disk, if that is inside the build.
