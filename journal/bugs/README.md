@@ -629,6 +629,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A player's new IPv6 address is never told](a-new-ipv6-address-is-never-told.md) | new | mended |
 | S3 | [A power cut could bring back the journal of a rewrite that had ended](finished-rewrite-came-back.md) | new | mended |
 | S3 | [A pre-load left out a part that its release renames](a-pre-load-misses-a-renamed-part.md) | new | mended |
+| S3 | [A promotion during a call fails the update](a-promotion-during-a-call-fails-the-update.md) | new | mended |
 | S3 | [A promotion fails every server's health check](a-promotion-fails-every-servers-health-check.md) | new | mended |
 | S3 | [A proof that rotted was not fetched again until a restart](a-rotten-proof-was-not-fetched-again.md) | J11 | mended |
 | S3 | [A proxy of an unknown kind was silently gone past](an-unknown-proxy-was-gone-past.md) | new | mended |

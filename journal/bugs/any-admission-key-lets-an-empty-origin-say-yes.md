@@ -15,3 +15,4 @@ Found as new. Severity S1. Mended.
 **Cost.** An origin that runs from an `--out` with no `publisher.key` needs a vouch, as one on any other machine does.
 
 Six reproductions of rot in shared objects started an origin of the second release with the first folder's key. They now name the second folder's copy of that key, and `repairing-a-shared-object-ends-the-other-release` also vouches for the first release.
+`a-handover-keeps-a-used-up-serial` now vouches for its second release, whose folder has no `publisher.key`.

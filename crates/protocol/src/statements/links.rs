@@ -10,6 +10,7 @@ use std::time::Duration;
 use patchswarm_pacing::SlimMap;
 use patchswarm_trust::{Change, PeerId, Statement};
 
+use super::says::DIAL_TIME;
 use super::{Shared, Statements};
 use crate::wire::{Lane, Message};
 use crate::{Input, LinkId, Output, Role, Time};
@@ -228,8 +229,11 @@ impl Links {
     }
 
     /// Each speaks for the others. Players are too many to tell at once, and see the mark in a stamp.
+    /// But one that has just called may be about to get that stamp, and has no time for a second call.
     pub(super) fn tell_origins_of_channels(&self, cx: &mut Shared) {
-        self.origins.iter().for_each(|&id| tell_of_channels(cx, id));
+        let new = self.all.iter().rev().take_while(|(_, it)| cx.now - it.opened_at < DIAL_TIME);
+        let told = BTreeSet::from_iter(new.map(|(id, _)| id).chain(&self.origins));
+        told.into_iter().for_each(|&id| tell_of_channels(cx, id));
     }
 
     pub(super) fn writing(&mut self) {

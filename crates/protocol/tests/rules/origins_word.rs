@@ -162,3 +162,16 @@ fn an_origin_forgets_a_channel_that_has_been_begun_anew() {
     }
     assert_eq!(rig.word().unwrap().grants.len(), 2);
 }
+
+#[test]
+fn a_caller_hears_of_a_promotion_that_comes_before_its_stamp() {
+    let (mut rig, held) = following(Role::Origin, HOUR_MS);
+    let later = channel(6, &[OTHER, held.live().patch], u64::MAX);
+    rig.connect(HONEST, false);
+    rig.hear(Heard::Channels(vec![later.clone()]));
+    let told = rig.take(HONEST, |it| match it {
+        Message::Channel(_, file) => held.decrypt(file),
+        _ => None,
+    });
+    assert_eq!(told, [held, later]);
+}
