@@ -9,8 +9,8 @@ Found as new. Severity S3. Partly mended.
 **Cause.** Only our reads were held back, so each new connection first filled its buffer at the line's speed.
 
 **Fix.** Under a limit, each request waits for its turn and asks for 0.4 s of it, which is paid for beforehand. A manifest is fetched in the same way, and again as a whole if its slices are not plainly of one
-file. A server that ignores ranges is held back only by our reads. A small receive buffer would hold it, but the HTTP library has no setting for one, and its hook for connections gives no access to their sockets.
-That would take a patched copy of the library, which has not been tried.
+file. A server that ignores ranges is held back only by our reads. A small receive buffer would hold it, and `client/connector.rs` could set one.
+But it would have to follow the limit while the connection lasts, or a download would stay slow once its limit was lifted. That has not been tried.
 
 **Test.** `a_generation_and_a_manifest_come_in_slices_that_keep_to_the_limit` and `a_manifest_that_is_replaced_between_slices_is_no_mix` in `crates/mirror/tests/slices.rs`, and
 `a_mirror_keeps_to_the_limit_from_its_first_byte` in `crates/cli/tests/commands/slow_web.rs`, whose server now honours the range. The first and the last were run without the fix, and failed.

@@ -1,6 +1,6 @@
 # HTTPS to an IPv6 address fails through a proxy
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent test of the clients and libraries.
 
@@ -8,7 +8,9 @@ Found as new. Severity S3. Open.
 
 **Cause.** Behind a proxy, reqwest 0.13.6 gives TLS the address with its brackets.
 
-**Fix.** None yet. The library takes the tunnel's target and the name for TLS from the same URL, so it must be mended there. No later version exists.
+**Fix.** No later reqwest exists, and it takes the tunnel's target and the name for TLS from the same URL. So the client now uses the libraries beneath it: hyper-util's pool,
+tunnel and SOCKS, with hyper-rustls on top of every route.
 
-**Still open.** An `https://` URL whose host is an IPv6 address cannot be fetched through a proxy, and ends with 7. Give the server a name.
-The expected failure is `https_to_an_ipv6_address_goes_through_a_proxy`.
+**Test.** `https_to_an_ipv6_address_goes_through_a_proxy`.
+
+**Cost.** About 150 lines of our own, which choose the route.

@@ -6,14 +6,17 @@ use std::time::Duration;
 
 use async_compression::tokio::bufread::{BrotliDecoder, GzipDecoder, ZlibDecoder, ZstdDecoder};
 use bytes::Bytes;
-use futures_util::stream::{self, BoxStream, StreamExt};
-use reqwest::header::{
+use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use http_body_util::BodyExt;
+use hyper::body::{Body as _, Incoming};
+use hyper::header::{
     CONNECTION, CONTENT_ENCODING, CONTENT_RANGE, ETAG, HeaderMap, HeaderName, HeaderValue,
     LAST_MODIFIED, TRANSFER_ENCODING,
 };
-use reqwest::{Response, StatusCode, Url, Version};
+use hyper::{StatusCode, Version};
 use tokio::time::{Instant, timeout};
 use tokio_util::io::{ReaderStream, StreamReader};
+use url::Url;
 
 use crate::FetchError;
 
@@ -24,6 +27,7 @@ pub(crate) const TRICKLE_BYTES: usize = 16 << 10;
 /// About what a server sends to open a connection with TLS, most of it certificates.
 const TLS_HANDSHAKE: usize = 4_500;
 
+pub(crate) type Response = hyper::Response<Incoming>;
 type Chunks = BoxStream<'static, io::Result<Bytes>>;
 
 pub(crate) struct Body {
@@ -47,11 +51,11 @@ impl Body {
     /// send the head at once, and only a trickle until they are done.
     pub(crate) async fn begin(mut response: Response, url: Url) -> Result<Self, FetchError> {
         let (status, version) = (response.status(), response.version());
-        let stated_len = response.content_length();
+        let stated_len = response.body().size_hint().exact();
         let headers = std::mem::take(response.headers_mut());
-        let chunks = stream::try_unfold(response, |mut response| async {
-            let chunk = response.chunk().await.map_err(|_| io::ErrorKind::UnexpectedEof)?;
-            Ok(chunk.map(|chunk| (chunk, response)))
+        let chunks = stream::try_unfold(response.into_data_stream(), |mut data| async {
+            let chunk = data.try_next().await.map_err(|_| io::ErrorKind::UnexpectedEof)?;
+            Ok(chunk.map(|chunk| (chunk, data)))
         });
         let encoding = encoding(&headers);
         let mut chunks = decoded(chunks.fuse().boxed(), encoding.as_deref())?.fuse();

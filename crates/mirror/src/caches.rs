@@ -6,8 +6,8 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use reqwest::Url;
-use reqwest::header::{AGE, CACHE_CONTROL, DATE, HeaderMap, HeaderValue};
+use hyper::header::{AGE, CACHE_CONTROL, DATE, HeaderMap, HeaderValue};
+use url::Url;
 
 /// An answer that has just passed through several caches may have an `Age` of this much.
 const AGE_MAX: Duration = Duration::from_secs(5);

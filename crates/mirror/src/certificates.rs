@@ -41,9 +41,8 @@ impl Certificates {
         (verifying.with_no_client_auth(), Self { file_fault })
     }
 
-    /// The outer errors only repeat the URL. The innermost says what happened.
-    pub(crate) fn explain(&self, error: &reqwest::Error) -> FetchError {
-        let outermost: &(dyn Error + 'static) = error;
+    /// The outer errors only name the step. The innermost says what happened.
+    pub(crate) fn explain(&self, outermost: &(dyn Error + 'static)) -> FetchError {
         let causes = std::iter::successors(Some(outermost), |&error| {
             match error.downcast_ref::<std::io::Error>() {
                 Some(error) => error.get_ref().map(|inner| inner as _),

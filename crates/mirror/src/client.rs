@@ -1,5 +1,6 @@
 //! The requests. Whatever a server sends, they take bounded time and memory.
 
+mod connector;
 mod generation;
 mod piece;
 mod request;
@@ -8,13 +9,12 @@ mod small;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use reqwest::redirect::Policy;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use self::request::{Request, tell_if_slow};
 pub use self::small::{SmallFile, Wanted};
-use crate::body::{Body, STALL};
+use crate::body::Body;
 use crate::certificates::Certificates;
 use crate::proxy::Proxies;
 use crate::retry::BusySites;
@@ -29,7 +29,7 @@ static BUSY_SITES: LazyLock<BusySites> = LazyLock::new(BusySites::default);
 /// share what servers have said in `Retry-After`.
 #[derive(Clone, Debug)]
 pub struct Client {
-    http: reqwest::Client,
+    http: connector::Http,
     proxies: Arc<Proxies>,
     certificates: Arc<Certificates>,
     busy: &'static BusySites,
@@ -60,16 +60,7 @@ impl Client {
 
     fn through(proxies: Proxies) -> Result<Self, FetchError> {
         let (proxies, (tls, certificates)) = (Arc::new(proxies), Certificates::load());
-        let chooser = proxies.clone();
-        let builder = reqwest::Client::builder()
-            .user_agent(concat!("patchswarm/", env!("CARGO_PKG_VERSION")))
-            .redirect(Policy::none())
-            .proxy(reqwest::Proxy::custom(move |url| chooser.choose(url).ok().flatten()))
-            .connect_timeout(STALL)
-            .tls_backend_preconfigured(tls)
-            // HTTP/2 would put every range on one TCP connection, which a lossy path slows more.
-            .http1_only();
-        let http = builder.build().map_err(|error| certificates.explain(&error))?;
+        let http = connector::http(proxies.clone(), tls.into());
         Ok(Self { http, proxies, certificates: Arc::new(certificates), busy: &BUSY_SITES })
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reqwest::StatusCode;
+use hyper::StatusCode;
 
 /// Why a fetch failed. Each message completes a sentence about the server.
 #[derive(Clone, Debug, thiserror::Error)]

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
-use reqwest::Url;
+use url::Url;
 
 use crate::FetchError;
 use crate::body::Body;

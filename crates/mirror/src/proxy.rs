@@ -3,8 +3,8 @@
 //! The HTTP library reads them otherwise, and goes past a proxy that it cannot speak to. The user may
 //! depend on that proxy, so here it is an error for each request that was meant for it.
 
-use hyper_util::client::proxy::matcher::Matcher;
-use reqwest::Url;
+use hyper_util::client::proxy::matcher::{Intercept, Matcher};
+use url::Url;
 
 use crate::FetchError;
 
@@ -56,8 +56,15 @@ impl Proxies {
         Self { http: proxy("http_proxy"), https: proxy("https_proxy"), unexcepted, system: None }
     }
 
-    /// `None` is the direct way.
-    pub(crate) fn choose(&self, url: &Url) -> Result<Option<Url>, FetchError> {
+    /// The proxy for this URL, with its login. `None` is the direct way.
+    pub(crate) fn intercept(&self, url: &Url) -> Result<Option<Intercept>, FetchError> {
+        let Some(proxy) = self.choose(url)? else { return Ok(None) };
+        let any_site = hyper::Uri::from_static("http://site.invalid");
+        let read = Matcher::builder().all(proxy.as_str()).build_lossy().intercept(&any_site);
+        read.map(Some).ok_or(FetchError::Unreachable("the proxy's address is malformed".into()))
+    }
+
+    fn choose(&self, url: &Url) -> Result<Option<Url>, FetchError> {
         let host = url.host_str().unwrap_or_default().trim_end_matches('.');
         let Ok(site) = format!("{}://{host}/", url.scheme()).parse() else { return Ok(None) };
         if self.unexcepted.intercept(&site).is_none() {
@@ -67,6 +74,11 @@ impl Proxies {
         let system = || self.system.as_ref()?.intercept(&site)?.uri().to_string().parse().ok();
         Ok(named.clone().transpose()?.or_else(system))
     }
+}
+
+/// Whether the proxy is sent the request itself, and so needs its login in that. Otherwise it only carries bytes.
+pub(crate) fn reads_requests(proxy: &Intercept, url: &Url) -> bool {
+    url.scheme() == "http" && matches!(proxy.uri().scheme_str(), Some("http" | "https"))
 }
 
 fn parse(value: &str) -> Result<Url, String> {

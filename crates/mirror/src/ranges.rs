@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use patchswarm_trust::{Manifest, WebUrl};
-use reqwest::Url;
+use url::Url;
 
 /// A range of one file on a mirror.
 #[derive(Debug, PartialEq)]

@@ -109,9 +109,8 @@ fn retry_after_binds_every_later_fetch_of_the_process() {
     assert_eq!(requests.load(Relaxed), 1);
 }
 
-/// See journal/bugs/an-ipv6-address-fails-through-a-proxy.md. The proxy leads nowhere.
+/// The proxy leads nowhere.
 #[test]
-#[should_panic(expected = "known issue: no TLS to an IPv6 address through a proxy")]
 fn https_to_an_ipv6_address_goes_through_a_proxy() {
     let launch = Launch::new(1, "--open");
     let begins_tls = |host: &str| {
@@ -126,7 +125,7 @@ fn https_to_an_ipv6_address_goes_through_a_proxy() {
         hellos.try_recv().is_ok()
     };
     assert!(begins_tls("127.0.0.1"));
-    assert!(begins_tls("[::1]"), "known issue: no TLS to an IPv6 address through a proxy");
+    assert!(begins_tls("[::1]"));
 }
 
 /// Under the first limit, of 4 Mbit/s, a request asks for 200,000 bytes.

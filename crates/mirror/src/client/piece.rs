@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use reqwest::{StatusCode, Url};
+use hyper::StatusCode;
 use tokio::time::{Instant, sleep};
+use url::Url;
 
 use super::Client;
 use super::request::{Request, tell_if_slow};

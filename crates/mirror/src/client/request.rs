@@ -3,13 +3,22 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use reqwest::header::{ACCEPT_ENCODING, CACHE_CONTROL, IF_NONE_MATCH, LOCATION, PRAGMA, RANGE};
-use reqwest::{RequestBuilder, Response, StatusCode, Url};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hyper::StatusCode;
+use hyper::header::{
+    ACCEPT, ACCEPT_ENCODING, AUTHORIZATION, CACHE_CONTROL, IF_NONE_MATCH, LOCATION, PRAGMA,
+    PROXY_AUTHORIZATION, RANGE, USER_AGENT,
+};
+use hyper::http::request::Builder;
+use percent_encoding::percent_decode_str;
 use tokio::time::timeout;
+use url::{Position, Url};
 
 use super::Client;
-use crate::body::{Body, STALL};
+use super::connector::AGENT;
+use crate::body::{Body, Response, STALL};
 use crate::caches::{Caches, Doubts, Novelty};
+use crate::proxy::reads_requests;
 use crate::{FetchError, Miss};
 
 /// More are taken for a loop.
@@ -52,7 +61,6 @@ impl Client {
         timeout(request.wait, begin).await.map_err(|_| FetchError::Stalled)?
     }
 
-    /// The library would follow redirects too, but would log in to a proxy only for the first request.
     async fn follow(&self, request: &Request) -> Result<(Response, Url), FetchError> {
         let (mut url, mut may_be_signed) = (request.url.clone(), false);
         for _ in 0..=REDIRECTS_MAX {
@@ -78,11 +86,15 @@ impl Client {
         request: &Request,
         may_be_signed: bool,
     ) -> Result<Response, FetchError> {
-        self.proxies.choose(url)?;
+        let proxy = self.proxies.intercept(url)?.filter(|it| reads_requests(it, url));
         self.busy.check(url)?;
         let get = async |novelty| {
-            let sent = self.prepare(url, request, novelty).send().await;
-            sent.map_err(|error| self.certificates.explain(&error))
+            let mut get = Self::prepare(url, request, novelty);
+            if let Some(login) = proxy.as_ref().and_then(|it| it.basic_auth()) {
+                get = get.header(PROXY_AUTHORIZATION, login);
+            }
+            let get = get.body(<_>::default()).map_err(|it| self.certificates.explain(&it))?;
+            self.http.request(get).await.map_err(|error| self.certificates.explain(&error))
         };
         let is_bypass = matches!(request.caches, Caches::Bypassed(..));
         let mut novelty = if is_bypass { Novelty::Unique } else { Novelty::Common };
@@ -96,13 +108,21 @@ impl Client {
         Ok(response)
     }
 
-    fn prepare(&self, url: &Url, request: &Request, novelty: Novelty) -> RequestBuilder {
+    fn prepare(url: &Url, request: &Request, novelty: Novelty) -> Builder {
         let mut sent = url.clone();
         if let (Caches::Bypassed(number, _), Novelty::Unique) = (&request.caches, novelty) {
             sent.query_pairs_mut().append_pair(BYPASS, &format!("{number:x}"));
         }
+        let (scheme, rest) = (sent.scheme(), &sent[Position::BeforeHost..Position::AfterQuery]);
+        let mut get = hyper::Request::get(format!("{scheme}://{rest}"));
+        if !url.username().is_empty() || url.password().is_some() {
+            let login = format!("{}:{}", url.username(), url.password().unwrap_or_default());
+            let login = BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(&login)));
+            get = get.header(AUTHORIZATION, format!("Basic {login}"));
+        }
         // A range of a compressed copy would be of no use.
-        let mut get = self.http.get(sent).header(ACCEPT_ENCODING, "identity");
+        get =
+            get.header(ACCEPT_ENCODING, "identity").header(ACCEPT, "*/*").header(USER_AGENT, AGENT);
         if let Some(range) = &request.range {
             get = get.header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
         }

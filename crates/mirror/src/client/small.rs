@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use reqwest::header::HeaderValue;
-use reqwest::{StatusCode, Url};
+use hyper::StatusCode;
+use hyper::header::HeaderValue;
 use tokio::time::{Instant, sleep};
+use url::Url;
 
 use super::Client;
 use super::request::Request;
