@@ -1,6 +1,6 @@
 # A state folder knows only its last download
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent tester of the clients and connectors.
 
@@ -9,8 +9,9 @@ kept.
 
 **Cause.** `file.json` vouches for one path. A download that it does not vouch for may hold somebody's work.
 
-**Fix.** None. A record for each path would mend it, but one that outlived its download would give the right to delete a player's file, and keeping
-too much is the lesser harm.
+**Fix.** `file.json` also keeps, as `unfinished`, the record of each other download whose partial is still there. Such a record holds the partial's time of birth, so it
+vouches for no file that takes the name later. A folder's `paths.json` is kept under its patch's id meanwhile. Files without the new field are read as before.
 
-**Still open.** A state folder remembers only its last download. If an earlier one is resumed, `cancel` does not delete it, and says so. Use a separate state folder for each download that may be unfinished at one time.
-The expected failure is `a_cancel_deletes_a_download_whose_state_folder_has_served_another_since`.
+**Test.** `a_cancel_deletes_a_download_whose_state_folder_has_served_another_since` and `an_early_cancel_deletes_each_folder_that_one_state_folder_has_begun`.
+
+**Cost.** A record and a list of paths for each unfinished download.

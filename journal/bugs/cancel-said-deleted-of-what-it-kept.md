@@ -20,5 +20,7 @@ deletes just those. Where 1f and L5 conflict, as for a download that nothing pro
 **Independent check.** An independent tester ran the six first cases again, and eight early cancels of a folder, with a player's file, links, a swapped copy, a damaged
 `paths.json` and a repair. Each message was true and nothing of the player's was deleted; 12 cancels of a half updated game said that the download is kept.
 
-**Still open.** `cancel` keeps a download that was copied or has lost its state folder, and says so. No fix is possible. Unfinished blocks are random mixes that no hash vouches for, so without its record such a download cannot be told from a file of the player's. A record in any other place could be lost as well.
+**Left to try.** A mark with the patch's id inside the partial, which a copy would take along, and which the save takes off.
+
+**Still open.** `cancel` keeps a download that was copied or has lost its state folder, and says so. Unfinished blocks are random mixes that no hash vouches for, so without its record such a download cannot be told from a file of the player's.
 The expected failure is `a_cancel_deletes_a_download_whose_state_folder_was_lost`.

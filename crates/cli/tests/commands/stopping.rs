@@ -168,7 +168,6 @@ fn a_cancel_deletes_a_download_whose_state_folder_was_lost() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a state folder knows only its last download")]
 fn a_cancel_deletes_a_download_whose_state_folder_has_served_another_since() {
     let launch = Launch::new(MIB, "--open");
     for output in ["out", "other"] {
@@ -183,7 +182,7 @@ fn a_cancel_deletes_a_download_whose_state_folder_has_served_another_since() {
     player.expect("started");
     writeln!(orders, r#"{{"command":"cancel"}}"#).unwrap();
     player.end();
-    assert!(!launch.has("out.partial"), "known issue: a state folder knows only its last download");
+    assert!(!launch.has("out.partial") && launch.has("other.partial"));
 }
 
 #[test]

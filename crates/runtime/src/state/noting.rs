@@ -9,13 +9,23 @@ use std::sync::{MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
-use super::ownership::{self, KeptOwnership, Ownership};
-use super::{Labelled, State, lock, read_labelled};
+use super::ownership::{self, Fingerprint, KeptOwnership, Ownership};
+use super::{Labelled, State, for_patch, lock, read_labelled};
 use crate::Error;
 use crate::files::{self, Access, FileContext, Lock, Place, Readers};
 
 const OWNERSHIP: &str = "file.json";
 const PATHS: &str = "paths.json";
+
+/// What [`OWNERSHIP`] holds.
+#[derive(Serialize, Deserialize)]
+struct Records {
+    #[serde(flatten)]
+    last: KeptOwnership,
+    /// Downloads to other paths, for as long as their partials are there.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    unfinished: Vec<Labelled<KeptOwnership>>,
+}
 
 #[derive(Serialize, Deserialize)]
 struct KeptPaths {
@@ -34,7 +44,9 @@ pub(crate) struct Known {
 pub(crate) fn known_in(state: &Path, path: &Path) -> Result<(Lock, Known), Error> {
     let (lock, folder) = lock(state.into())?;
     let Some(kept) = read_ownership(&folder, path) else { return Ok((lock, Known::default())) };
-    let paths = read_labelled::<KeptPaths>(&folder, PATHS).filter(|it| it.patch == kept.patch);
+    let read = |name| read_labelled::<KeptPaths>(&folder, name).filter(|it| it.patch == kept.patch);
+    let parked = for_patch(PATHS, kept.patch);
+    let paths = read(PATHS).or_else(|| read(&parked));
     Ok((lock, Known { ownership: Some(kept.content), paths: paths.map(|it| it.content.paths) }))
 }
 
@@ -77,7 +89,16 @@ impl State {
     pub(crate) fn note_paths(&self) {
         if let Some(listing) = self.manifest.listing() {
             let paths = listing.entries().iter().map(|entry| entry.path.to_string()).collect();
-            self.write(PATHS, &self.json(&KeptPaths { paths })).ok();
+            let parked = |patch| self.folder.join(for_patch(PATHS, patch));
+            if let Some(Labelled { patch, .. }) = read_labelled::<KeptPaths>(&self.folder, PATHS)
+                && patch != self.manifest.id()
+                && read_records(&self.folder).iter().any(|it| it.patch == patch)
+            {
+                self.folder.join(PATHS).replace(&parked(patch)).ok();
+            }
+            if self.write(PATHS, &self.json(&KeptPaths { paths })).is_ok() {
+                files::remove_if_present(&parked(self.manifest.id())).ok();
+            }
         }
     }
 
@@ -122,14 +143,31 @@ impl State {
     }
 
     fn record(&self, path: &Path, ownership: Ownership) -> Result<Vec<u8>, Error> {
-        Ok(self.json(&KeptOwnership { path: ownership::resolve(path)?, ownership }))
+        let last = KeptOwnership { path: ownership::resolve(path)?, ownership };
+        let mut unfinished = read_records(&self.folder);
+        unfinished.retain(|it| it.content.path != last.path && is_unfinished(&it.content));
+        Ok(self.json(&Records { last, unfinished }))
     }
 }
 
+/// A record is dropped with its download. Until then it vouches for no other file of that name.
+fn is_unfinished(kept: &KeptOwnership) -> bool {
+    let partial = files::with_suffix(Path::new(&kept.path), ".partial").symlink_metadata();
+    partial.is_ok_and(|it| kept.ownership == Ownership::Downloading(Fingerprint::of_birth(&it)))
+}
+
 fn read_ownership(folder: &Place, path: &Path) -> Option<Labelled<Ownership>> {
-    let Labelled::<KeptOwnership> { patch, content } = read_labelled(folder, OWNERSHIP)?;
-    let is_for_path = content.path == ownership::resolve(path).ok()?;
-    is_for_path.then_some(Labelled { patch, content: content.ownership })
+    let path = ownership::resolve(path).ok()?;
+    let kept = read_records(folder).into_iter().find(|it| it.content.path == path)?;
+    Some(Labelled { patch: kept.patch, content: kept.content.ownership })
+}
+
+fn read_records(folder: &Place) -> Vec<Labelled<KeptOwnership>> {
+    let Some(Labelled { patch, content }) = read_labelled(folder, OWNERSHIP) else {
+        return Vec::new();
+    };
+    let Records { last, unfinished } = content;
+    [Labelled { patch, content: last }].into_iter().chain(unfinished).collect()
 }
 
 /// With no room for a draft, a record goes over the old one. One that is torn gives no right to anything.
