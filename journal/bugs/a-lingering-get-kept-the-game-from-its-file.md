@@ -1,6 +1,6 @@
 # A lingering `get` kept a game from locking its own file
 
-Found as new. Severity S3. Partly mended.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent tester of the clients and connectors.
 
@@ -19,5 +19,7 @@ program may have the lock.
 **Independent check.** An independent tester took a shared lock during the linger, on a new and on a found output. A second `get`, with or without
 `--repair`, still exited with 6.
 
-**Still open.** On Unix, `get` exits with 6 for a saved file on which a game holds a `flock`, since it cannot tell that from another `get` that
-lingers. Nothing is changed. The expected failure is `a_saved_file_can_be_checked_while_a_game_has_locked_it_for_reading`.
+**The other way round.** `get` also exited with 6 for a saved file on which a game held a `flock`, since it could not tell that from another `get` that lingers. On Linux each of our
+processes now holds a read lock on one byte of the output's folder, at the file's number. If the file is locked and no such byte is, `get` checks and serves the file, and
+exits with 6 only if it would have to change it. On Windows our lock is on a file of its own. The test is `a_saved_file_can_be_checked_while_a_game_has_locked_it_for_reading`.
+In a folder that may not be read, a game's lock cannot be told from ours, and is taken for it.

@@ -11,6 +11,7 @@ ended with 8.
 
 **Fix.** None. Coded blocks and a player's edits both fail the hash, and nothing on the disk says which of the two this partial holds. To overwrite them unkept
 would lose [a player's work](get-deleted-saves-after-a-repair.md) in the second case. Decoded generations do carry over.
+To rename the partial aside would need more room, not less: it has the patch's whole length reserved, and the new download would reserve that again.
 
 **Test.** The expected failure below, in `crates/cli/tests/commands/shared_and_old_files.rs`.
 

@@ -16,5 +16,8 @@ when its budget for uploads is spent, which had caused the longest gaps. `/healt
 
 **Cost.** One thread.
 
+**Why not sooner.** Until the game has been checked, the download's size is unknown. An earlier `progress` could only say 0 of 0 bytes, which reads as finished,
+and E9 promises that a run which fetches nothing has none.
+
 **Still open.** An update reports no `progress` event before its first download, and so none at all if it has nothing to fetch. It repeats `phase` about once a second instead. Figures such as the number of expelled peers are known only once it has joined the swarm.
 The expected failure is `an_update_reports_progress_while_it_has_no_peer`.

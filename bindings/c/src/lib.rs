@@ -63,7 +63,7 @@ pub struct Installed {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn patchswarm_get(options: *const Options, job: *mut *mut Job) -> Code {
     // SAFETY: The caller promises the same.
-    unsafe { start(options, job, work::get) }
+    unsafe { start(options, job, work::Work::Get) }
 }
 
 /// Starts to install, update or repair the game in the folder `options->path`, or resumes that.
@@ -74,7 +74,7 @@ pub unsafe extern "C" fn patchswarm_get(options: *const Options, job: *mut *mut 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn patchswarm_update(options: *const Options, job: *mut *mut Job) -> Code {
     // SAFETY: The caller promises the same.
-    unsafe { start(options, job, work::update) }
+    unsafe { start(options, job, work::Work::Update) }
 }
 
 /// Starts to download what `patchswarm_update` would, while the game runs. It changes nothing in the
@@ -86,7 +86,7 @@ pub unsafe extern "C" fn patchswarm_update(options: *const Options, job: *mut *m
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn patchswarm_fetch(options: *const Options, job: *mut *mut Job) -> Code {
     // SAFETY: The caller promises the same.
-    unsafe { start(options, job, work::fetch) }
+    unsafe { start(options, job, work::Work::Fetch) }
 }
 
 /// Starts to find out what `patchswarm_update` would take. It fetches no block and writes nothing. The
@@ -98,7 +98,7 @@ pub unsafe extern "C" fn patchswarm_fetch(options: *const Options, job: *mut *mu
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn patchswarm_status(options: *const Options, job: *mut *mut Job) -> Code {
     // SAFETY: The caller promises the same.
-    unsafe { start(options, job, work::status) }
+    unsafe { start(options, job, work::Work::Status) }
 }
 
 /// Gives an update the ticket that it has asked for with `NEEDS_TICKET`.
@@ -126,7 +126,8 @@ unsafe fn start(options: *const Options, job: *mut *mut Job, work: work::Work) -
         unsafe {
             job.write(ptr::null_mut());
             let request = Request::read(options)?;
-            let started = Job::start(request.controls(), move |to| work(request, to))?;
+            work.check_ticket(&request)?;
+            let started = Job::start(request.controls(), move |to| work.run(request, to))?;
             job.write(Box::into_raw(Box::new(started)));
         }
         Ok(())

@@ -13,10 +13,6 @@ use patchswarm_update::Parts;
 use crate::failure::Failure;
 use crate::text;
 
-/// The slowest and the fastest rate that the command line takes, in bits a second.
-const RATE_MIN: u64 = 32_000;
-const RATE_MAX: u64 = 1_000_000_000_000;
-
 /// How to run a job. Zero it, and set `size`, `manifest`, `publisher` and `path`. In every other
 /// field, zero or NULL means the default.
 #[repr(C)]
@@ -111,7 +107,7 @@ pub(crate) struct Request {
     pub(crate) parts: Option<Parts>,
     pub(crate) product: Option<String>,
     pub(crate) state: Option<PathBuf>,
-    ticket: Option<Ticket>,
+    pub(crate) ticket: Result<Option<Ticket>, Failure>,
     listen: Option<SocketAddr>,
     goal: Goal,
     map_port: bool,
@@ -136,6 +132,9 @@ impl Request {
             let (given, mut options) = (options.cast::<u8>(), std::mem::zeroed::<Options>());
             given.copy_to_nonoverlapping((&raw mut options).cast(), size);
             let mirrors = text::optional("mirrors", options.mirrors)?.unwrap_or_default();
+            mirrors.split_whitespace().try_for_each(runtime::check_mirror)?;
+            let rates = [options.up_bits_per_s, options.down_bits_per_s, options.least_bits_per_s];
+            runtime::check_rates(&rates.map(unless_zero))?;
             Ok(Self {
                 manifest: anchored(text::required("manifest", options.manifest)?)?,
                 publisher: parsed("publisher", options.publisher, Code::Usage)?,
@@ -146,7 +145,7 @@ impl Request {
                     playing: options.playing,
                     upload_budget: unless_zero(options.upload_budget_bytes),
                 },
-                mirrors: mirrors.split_whitespace().map(mirror).collect::<Result<_, _>>()?,
+                mirrors: mirrors.split_whitespace().map(String::from).collect(),
                 disk_max: unless_zero(options.disk_max_bytes),
                 repair: options.repair,
                 allow_older: options.allow_older,
@@ -155,7 +154,7 @@ impl Request {
                 parts: parsed("parts", options.parts, Code::Usage)?,
                 product: text::optional("product", options.product)?,
                 state: text::optional("state", options.state)?.map(anchored).transpose()?,
-                ticket: parsed("ticket", options.ticket, Code::Credentials)?,
+                ticket: parsed("ticket", options.ticket, Code::Credentials),
                 listen: parsed("listen", options.listen, Code::Usage)?,
                 goal: goal(options.deadline_s, options.least_bits_per_s),
                 map_port: options.map_port,
@@ -176,7 +175,7 @@ impl Request {
             publisher: self.publisher,
             state: self.state.clone().unwrap_or(defaults.state),
             listen: self.listen,
-            ticket: self.ticket.clone(),
+            ticket: self.ticket.clone().unwrap_or_default(),
             limits: self.limits,
             map_port: self.map_port,
             manners: self.manners,
@@ -202,21 +201,12 @@ pub(crate) fn unless_zero(number: u64) -> Option<u64> {
 }
 
 pub(crate) fn limits(up: u64, down: u64) -> Limits {
-    Limits { up: rate(up), down: rate(down) }
+    Limits { up: unless_zero(up), down: unless_zero(down) }
 }
 
 pub(crate) fn goal(deadline_s: u64, least_rate: u64) -> Goal {
     let deadline = unless_zero(deadline_s).map(Duration::from_secs);
-    Goal { deadline, least_rate: rate(least_rate) }
-}
-
-fn rate(bits_per_s: u64) -> Option<u64> {
-    unless_zero(bits_per_s).map(|rate| rate.clamp(RATE_MIN, RATE_MAX))
-}
-
-fn mirror(url: &str) -> Result<String, Failure> {
-    let refusal = |why| Failure::usage(format!("{url} is no mirror's URL: {why}"));
-    patchswarm_trust::WebUrl::parse_mirror(url).map(|_| url.into()).map_err(refusal)
+    Goal { deadline, least_rate: unless_zero(least_rate) }
 }
 
 pub(crate) unsafe fn parsed<T: FromStr<Err: Display>>(

@@ -8,9 +8,38 @@ use crate::failure::Failure;
 use crate::job::Owner;
 use crate::options::Request;
 
-pub(crate) type Work = fn(Request, &Owner) -> Result<(), Failure>;
+#[derive(Clone, Copy)]
+pub(crate) enum Work {
+    Get,
+    Update,
+    Fetch,
+    Status,
+}
 
-pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
+impl Work {
+    /// A damaged ticket is refused at once, unless a half updated game must first be finished.
+    pub(crate) fn check_ticket(self, request: &Request) -> Result<(), Failure> {
+        let Err(failure) = &request.ticket else { return Ok(()) };
+        match (self, update::installed(&request.path)) {
+            (Self::Update, Ok(Some(game))) if game.condition == update::Condition::HalfUpdated => {
+                Ok(())
+            }
+            _ => Err(failure.clone()),
+        }
+    }
+
+    pub(crate) fn run(self, request: Request, owner: &Owner) -> Result<(), Failure> {
+        match (self, &request.ticket) {
+            (_, Err(failure)) => Err(finish_after(failure.clone(), &request, owner)),
+            (Self::Get, _) => get(request, owner),
+            (Self::Update, _) => update(request, owner),
+            (Self::Fetch, _) => fetch(request, owner),
+            (Self::Status, _) => status(request, owner),
+        }
+    }
+}
+
+fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
     let (state, early) = (files::with_suffix(&request.path, ".state"), owner.controls());
     let cancel =
         || runtime::cancel_download(&request.path, request.state.as_ref().unwrap_or(&state));
@@ -39,18 +68,18 @@ pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
     }
 }
 
-pub(crate) fn update(request: Request, owner: &Owner) -> Result<(), Failure> {
+fn update(request: Request, owner: &Owner) -> Result<(), Failure> {
     run_updater(update_options(request, false, owner)?, owner)
 }
 
-pub(crate) fn fetch(request: Request, owner: &Owner) -> Result<(), Failure> {
+fn fetch(request: Request, owner: &Owner) -> Result<(), Failure> {
     run_updater(
         update::Options { fetch_only: true, ..update_options(request, true, owner)? },
         owner,
     )
 }
 
-pub(crate) fn status(request: Request, owner: &Owner) -> Result<(), Failure> {
+fn status(request: Request, owner: &Owner) -> Result<(), Failure> {
     let Request { manifest, publisher, path, .. } = &request;
     let controls = owner.controls();
     let manifest = update::load_manifest_for_status(manifest, *publisher, path, &controls)?;
@@ -80,12 +109,7 @@ fn update_options(
             Err(update::Error::Stopped) => {
                 return Err(stopped(&early, || Ok(update::cancel(path)?)));
             }
-            Err(error) if !fetch_only => {
-                let tell = |report| owner.tell(Told::of_update(&report));
-                return Err(
-                    update::finish_after(error, path, request.disk_max, &early, tell).into()
-                );
-            }
+            Err(error) if !fetch_only => return Err(finish_after(error.into(), &request, owner)),
             loaded => loaded?,
         };
     let name = Release::patch_name(&loaded.manifest);
@@ -104,6 +128,11 @@ fn update_options(
         product: request.product,
         ..defaults
     })
+}
+
+fn finish_after(failure: Failure, request: &Request, owner: &Owner) -> Failure {
+    let tell = |report| owner.tell(Told::of_update(&report));
+    update::finish_after(failure, &request.path, request.disk_max, &owner.controls(), tell)
 }
 
 fn run_updater(options: update::Options, owner: &Owner) -> Result<(), Failure> {

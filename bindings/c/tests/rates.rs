@@ -27,12 +27,7 @@ fn takes(up_bits_per_s: u64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the library takes a rate that the command refuses")]
 fn a_rate_out_of_range_is_refused_as_on_the_command_line() {
-    assert!(takes(20_000_000));
-    let taken = Vec::from_iter([20, u64::MAX].into_iter().filter(|&it| takes(it)));
-    assert!(
-        taken.is_empty(),
-        "known issue: the library takes a rate that the command refuses: {taken:?}"
-    );
+    assert_eq!([0, 32_000, 20_000_000, 1_000_000_000_000].map(takes), [true; 4]);
+    assert_eq!([20, 31_999, 1_000_000_000_001, u64::MAX].map(takes), [false; 4]);
 }

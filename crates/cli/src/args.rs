@@ -7,8 +7,8 @@ use std::time::Duration;
 use clap::Args;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_runtime::{
-    Controls, Error, Goal, Limits, Loaded, Manners, Options, Part, Report, cancel_download, files,
-    load_manifest_unless_stopped, peer_key,
+    Controls, Error, Goal, Limits, Loaded, Manners, Options, Part, RATES, Report, cancel_download,
+    check_rates, files, load_manifest_unless_stopped, peer_key,
 };
 use patchswarm_trust::{Identity, PeerId};
 
@@ -316,16 +316,16 @@ impl PeerArgs {
     }
 }
 
-fn parse_mbit(text: &str) -> Result<u64, &'static str> {
+fn parse_mbit(text: &str) -> Result<u64, String> {
     bits_per_second(text.parse().unwrap_or(f64::NAN))
 }
 
-/// Below a few packets a second no link survives, so the transport keeps to no lower limit.
-pub(crate) fn bits_per_second(mbit: f64) -> Result<u64, &'static str> {
-    match (0.032..=1e6).contains(&mbit) {
-        true => Ok((mbit * 1e6).round() as u64),
-        false => Err("give a rate from 0.032 to 1000000, or leave the option out for no limit"),
-    }
+pub(crate) fn bits_per_second(mbit: f64) -> Result<u64, String> {
+    let rate = (mbit * 1e6).round() as u64;
+    check_rates(&[Some(rate)]).map(|()| rate).map_err(|_| {
+        let [min, max] = [RATES.start(), RATES.end()].map(|&it| it as f64 / 1e6);
+        format!("give a rate from {min} to {max}, or leave the option out for no limit")
+    })
 }
 
 pub(crate) fn parse_mirror(text: &str) -> Result<String, patchswarm_trust::UrlError> {

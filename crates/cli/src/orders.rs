@@ -110,11 +110,13 @@ fn obey(line: &[u8], controls: &Controls) -> Result<Value, String> {
         Order::Pause => controls.pause(),
         Order::Resume => controls.resume(),
         Order::SetLimits { up_mbit, down_mbit } => {
-            controls.set_limits(Limits { up: rate(up_mbit)?, down: rate(down_mbit)? });
+            let limits = Limits { up: rate(up_mbit)?, down: rate(down_mbit)? };
+            controls.set_limits(limits).map_err(|error| error.to_string())?;
         }
         Order::SetGoal { deadline_s, min_mbit } => {
             let deadline = deadline_s.map(Duration::from_secs);
-            controls.set_goal(Goal { deadline, least_rate: rate(min_mbit)? });
+            let goal = Goal { deadline, least_rate: rate(min_mbit)? };
+            controls.set_goal(goal).map_err(|error| error.to_string())?;
         }
         Order::SetUploading { uploading } => controls.set_uploading(uploading),
         Order::SetPlaying { playing } => controls.set_playing(playing),

@@ -58,12 +58,13 @@ fn launch() -> Result<ExitCode, Box<dyn Error>> {
 }
 
 fn obey_the_keyboard(controls: &Controls) {
+    let limit = |limits| controls.set_limits(limits).unwrap_or_else(|error| eprintln!("{error}"));
     for line in io::stdin().lines().map_while(Result::ok) {
         match line.trim() {
             "pause" => controls.pause(),
             "resume" => controls.resume(),
-            "slow" => controls.set_limits(Limits { up: Some(1_000_000), down: Some(8_000_000) }),
-            "fast" => controls.set_limits(Limits::default()),
+            "slow" => limit(Limits { up: Some(1_000_000), down: Some(8_000_000) }),
+            "fast" => limit(Limits::default()),
             "leech" => controls.set_uploading(false),
             "share" => controls.set_uploading(true),
             "stop" => controls.stop(),

@@ -8,7 +8,7 @@ use patchswarm_protocol::Afterwards;
 use patchswarm_trust::{PeerId, Ticket};
 use tokio::sync::watch;
 
-use crate::{Goal, Limits, Manners};
+use crate::{Error, Goal, Limits, Manners, check_rates};
 
 /// Steers a [`Peer`](crate::Peer) from any thread. No call waits, and after the end none matters.
 #[derive(Clone, Debug)]
@@ -84,9 +84,11 @@ impl Controls {
         self.0.send_modify(|wishes| wishes.uploading = uploading);
     }
 
-    /// Replaces the rate limits.
-    pub fn set_limits(&self, limits: Limits) {
+    /// Replaces the rate limits, unless one is outside [`RATES`](crate::RATES).
+    pub fn set_limits(&self, limits: Limits) -> Result<(), Error> {
+        check_rates(&[limits.up, limits.down])?;
         self.0.send_modify(|wishes| wishes.limits = limits);
+        Ok(())
     }
 
     /// Sets [`Manners::playing`].
@@ -119,8 +121,11 @@ impl Controls {
     }
 
     /// Replaces the goal, to which the studio's servers are paced. Its deadline counts from now.
-    pub fn set_goal(&self, goal: Goal) {
+    /// A rate outside [`RATES`](crate::RATES) is refused.
+    pub fn set_goal(&self, goal: Goal) -> Result<(), Error> {
+        check_rates(&[goal.least_rate])?;
         self.0.send_modify(|wishes| wishes.goal = (goal, Instant::now()));
+        Ok(())
     }
 
     /// Has the download end this long before any deadline, for work that must follow it.
@@ -249,6 +254,15 @@ pub fn on_stop_signal(stop: impl FnOnce() + Send + 'static) -> std::io::Result<(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_rate_out_of_range_is_refused_and_changes_nothing() {
+        let controls = Controls::default();
+        let before = controls.wishes();
+        assert!(controls.set_limits(Limits { up: Some(1_000_000), down: Some(20) }).is_err());
+        assert!(controls.set_goal(Goal { deadline: None, least_rate: Some(20) }).is_err());
+        assert_eq!(controls.wishes(), before);
+    }
 
     #[test]
     fn each_of_an_owners_peers_is_asked_once_for_a_proof() {

@@ -28,6 +28,12 @@ pub enum Error {
          a copy that you trust, or give the publisher's key with --publisher if the command takes that"
     )]
     UnpinnedUrl(String),
+    #[error("this is a release of a game, and not a plain patch; install it with `update`")]
+    IsARelease,
+    #[error("{given} bits a second is no usable rate; give one from {min} to {max}, or none")]
+    BadRate { given: u64, min: u64, max: u64 },
+    #[error("{url} is no mirror's URL: {reason}")]
+    BadMirror { url: String, reason: patchswarm_trust::UrlError },
     #[error("{url} {reason}; check the address, the connection and any proxy")]
     Fetch { url: String, reason: patchswarm_mirror::FetchError },
     #[error("stopped while the manifest was being fetched, and nothing was changed")]
@@ -108,11 +114,6 @@ pub enum Error {
     #[error("{0} already exists and is not this patch; move it away, or choose another --output")]
     OutputTaken(PathBuf),
     #[error(
-        "{0} holds other files, and of a release `get` only copies the raw objects; use `update` to \
-         install the game, or choose an empty --output"
-    )]
-    NoPlaceForObjects(PathBuf),
-    #[error(
         "{0} has been changed since it was saved, and is left as it is; add --repair to overwrite \
          the changes, or choose another --output"
     )]
@@ -181,9 +182,11 @@ impl Error {
                 Code::System
             }
             Self::Unpublishable { .. } | Self::ReservedName(_) | Self::CannotShare => Code::Usage,
-            Self::Manifest { .. } | Self::WrongPublisher { .. } | Self::UnpinnedUrl(_) => {
-                Code::Manifest
-            }
+            Self::BadRate { .. } | Self::BadMirror { .. } => Code::Usage,
+            Self::Manifest { .. }
+            | Self::IsARelease
+            | Self::WrongPublisher { .. }
+            | Self::UnpinnedUrl(_) => Code::Manifest,
             Self::KeyOrTicketFile { .. }
             | Self::NoKeyOrTicketFile(_)
             | Self::IdentityDamaged(_)
@@ -197,7 +200,6 @@ impl Error {
             | Self::Linked(_)
             | Self::OutputChanged(_)
             | Self::NotOurs(_)
-            | Self::NoPlaceForObjects(_)
             | Self::OutputTaken(_) => Code::Conflict,
             Self::StateInUse(_) | Self::OutputInUse(_) | Self::OutputHeld(_) => Code::InUse,
             Self::Network(_) | Self::Fetch { .. } => Code::Network,

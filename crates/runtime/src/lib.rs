@@ -86,7 +86,7 @@ pub use location::{
     Loaded, LoadedChannel, file_name_of, load_channel, load_manifest, load_manifest_as_published,
     load_manifest_unless_stopped,
 };
-pub use options::{Limits, Manners, Options, Part};
+pub use options::{Limits, Manners, Options, Part, RATES, check_mirror, check_rates};
 pub use patch::{PARTIAL, Selected, cancel_download, ensure_room};
 pub use patchswarm_mirror::{Miss, Reason as MirrorReason, without_password};
 pub use patchswarm_net::{abort_on_fatal_panics, is_contained_panic, raise_descriptor_limit};

@@ -1,15 +1,19 @@
 //! What a peer is started with.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::Contact;
-use patchswarm_trust::{Identity, Manifest, PeerId, Ticket};
+use patchswarm_trust::{Identity, Manifest, PeerId, Ticket, WebUrl};
 
 use crate::files::Place;
-use crate::{Asker, Host, Selected, statements};
+use crate::{Asker, Error, Host, Selected, statements};
+
+/// The bits a second that a limit or a pace may be. Below a few packets a second no link survives.
+pub const RATES: RangeInclusive<u64> = 32_000..=1_000_000_000_000;
 
 /// How to run a [`Peer`](crate::Peer).
 #[derive(Clone, Debug)]
@@ -120,7 +124,7 @@ pub enum Part {
     },
 }
 
-/// Bits a second, packet headers included. `None` takes what the link gives.
+/// Bits a second within [`RATES`], packet headers included. `None` takes what the link gives.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Limits {
     /// For everything sent.
@@ -180,6 +184,13 @@ impl Options {
         }
     }
 
+    /// Refuses values that no peer takes. Every start does this first.
+    pub fn check(&self) -> Result<(), Error> {
+        let Limits { up, down } = self.limits;
+        check_rates(&[up, down, self.goal.least_rate, Some(self.relay_limit)])?;
+        self.mirrors.iter().try_for_each(|url| check_mirror(url))
+    }
+
     /// Where statements may lie, besides on the publisher's mirrors.
     pub(crate) fn places(&self) -> Vec<patchswarm_protocol::statements::Place> {
         let via = self.manifest.via();
@@ -219,4 +230,18 @@ impl Part {
             Self::Player { .. } => Role::Player,
         }
     }
+}
+
+/// The one rule for rates, by whichever interface they come.
+pub fn check_rates(rates: &[Option<u64>]) -> Result<(), Error> {
+    match rates.iter().flatten().find(|rate| !RATES.contains(rate)) {
+        Some(&given) => Err(Error::BadRate { given, min: *RATES.start(), max: *RATES.end() }),
+        None => Ok(()),
+    }
+}
+
+/// Refuses a URL that no mirror can have.
+pub fn check_mirror(url: &str) -> Result<(), Error> {
+    let refusal = |reason| Error::BadMirror { url: crate::without_password(url), reason };
+    WebUrl::parse_mirror(url).map(drop).map_err(refusal)
 }

@@ -59,6 +59,7 @@ impl Peer {
             // A refused manifest may be a stranger's, and a folder in use has a peer that works.
             if let (Some(player), Err(error)) = (&player, &ending)
                 && !matches!(error.code(), Code::Manifest | Code::InUse)
+                && player.check().is_ok()
             {
                 report_failure(player, error.code());
             }

@@ -85,15 +85,8 @@ fn open(
     stopped: GiveUp,
     controls: &Controls,
 ) -> Result<Option<Opened>, Error> {
+    ensure_usable(options)?;
     let manifest = &options.manifest;
-    if let Some(pinned) = options.publisher.filter(|&pinned| !manifest.is_from(pinned)) {
-        return Err(Error::WrongPublisher { signer: manifest.signer(), pinned });
-    }
-    if let Part::Player { output, .. } = &options.part
-        && platform::is_reserved(output)
-    {
-        return Err(Error::ReservedName(output.clone()));
-    }
     let state = Arc::new(State::open(options.place(&options.state), manifest)?.watched_by(watcher));
     let options = &Options { manifest: state.amended_manifest()?, ..options.clone() };
     let manifest = &options.manifest;
@@ -156,6 +149,27 @@ fn open(
     };
     let kept = Kept { evidence, floods, memos: journal };
     Ok(Some(Opened { settings, state, kept, custody, found, clock, record }))
+}
+
+/// What can be refused before anything is written.
+fn ensure_usable(options: &Options) -> Result<(), Error> {
+    options.check()?;
+    let manifest = &options.manifest;
+    if let Some(pinned) = options.publisher.filter(|&pinned| !manifest.is_from(pinned)) {
+        return Err(Error::WrongPublisher { signer: manifest.signer(), pinned });
+    }
+    // A release's bytes are of use only to the updater, which selects what it needs of them.
+    if let (Part::Player { .. }, None, Some(_)) =
+        (&options.part, &options.selected, manifest.index())
+    {
+        return Err(Error::IsARelease);
+    }
+    if let Part::Player { output, .. } = &options.part
+        && platform::is_reserved(output)
+    {
+        return Err(Error::ReservedName(output.clone()));
+    }
+    Ok(())
 }
 
 /// A withdrawal is kept, since it may have come from where the next run does not find it.

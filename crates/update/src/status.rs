@@ -57,6 +57,7 @@ pub struct Named {
 /// the origins only about a step back. A channel or a release that the update would refuse is an error.
 /// `controls` can stop it while it hashes a game.
 pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
+    options.peer.check()?;
     weigh(options, controls).map_err(|error| match (error, options.peer.manifest.channel()) {
         (Error::Superseded(later), Some(read)) => {
             Error::OlderChannel { seen: later.grant().serial, offered: read.grant().serial }

@@ -202,6 +202,7 @@ fn backlog_max(report: &Report) -> usize {
 
 /// Updates to one release after another, for as long as the channel goes on before the game is ready.
 fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
+    options.peer.check()?;
     loop {
         // What was heard of one release does not hold for the next.
         let (_heartbeat, pace) =

@@ -235,12 +235,22 @@ fn a_game_can_lock_its_saved_file_for_reading_while_the_player_lingers() {
 }
 
 #[test]
-#[cfg(unix)]
-#[should_panic(expected = "known issue: a game's lock is taken for a download's")]
+#[cfg(target_os = "linux")]
 fn a_saved_file_can_be_checked_while_a_game_has_locked_it_for_reading() {
     let launch = Launch::new(MIB, "--open");
     let game = std::fs::File::open(launch.path("patch")).unwrap();
-    game.lock_shared().unwrap();
-    let (code, _) = launch.get("patch", "").end();
-    assert!(code == Some(0), "known issue: a game's lock is taken for a download's");
+    for lock in [std::fs::File::lock, std::fs::File::lock_shared] {
+        lock(&game).unwrap();
+        launch.get("patch", "").expect_success();
+    }
+
+    let mut lingering = launch.get("patch", "--linger 1h");
+    lingering.expect("saved");
+    launch.get("patch", "--state other").expect_failure(6, "another patchswarm");
+    lingering.terminate().end();
+
+    launch.edit("patch");
+    let edited = launch.read("patch");
+    launch.get("patch", "--repair").expect_failure(6, "has locked it");
+    assert!(launch.read("patch") == edited);
 }

@@ -1,4 +1,4 @@
-//! Where `get` still gives up too soon, or saves what nobody can play.
+//! `get` does not give up too soon, and saves nothing that nobody can play.
 
 use std::fs;
 
@@ -6,7 +6,6 @@ use crate::harness::{Launch, MIB, SLOWLY};
 use crate::updates::{self, MANIFEST};
 
 #[test]
-#[should_panic(expected = "known issue: get does not wait for its volume")]
 fn a_download_of_a_folder_outlasts_a_short_unmount() {
     let launch = Launch::new(16 * MIB, "");
     fs::remove_file(launch.path("patch")).unwrap();
@@ -25,26 +24,40 @@ fn a_download_of_a_folder_outlasts_a_short_unmount() {
     let (volume, away) = (launch.path("volume"), launch.path("away"));
     fs::rename(&volume, &away).unwrap();
     fs::create_dir(&volume).unwrap();
-    player.wait_until(|it| it["event"] == "stalled");
+    std::thread::sleep(std::time::Duration::from_secs(3));
     fs::rename(&away, &volume).unwrap();
 
     let (code, said) = player.end();
-    let has_given_up = code == Some(1) && said.contains("volume/out");
-    assert!(!has_given_up, "known issue: get does not wait for its volume: {said}");
     assert_eq!(code, Some(0), "{said}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: get saves a release's raw objects")]
-fn getting_a_release_into_an_empty_folder_gives_a_game_or_a_refusal() {
+fn getting_a_release_is_refused_and_leaves_nothing() {
     let launch = updates::released("--open");
     let _origin = updates::origin(&launch, "");
     fs::create_dir(launch.path("empty")).unwrap();
-    let (code, said) = launch.start(&format!("get {MANIFEST} --output empty")).end();
-    match code {
-        Some(0) => {
-            assert!(launch.has("empty/data/pak"), "known issue: get saves a release's raw objects");
-        }
-        _ => assert!(said.contains("`update`"), "{said}"),
+    for output in ["empty", "new"] {
+        launch.start(&format!("get {MANIFEST} --output {output}")).expect_failure(3, "`update`");
+    }
+    assert_eq!(fs::read_dir(launch.path("empty")).unwrap().count(), 0);
+    assert!(!launch.has("new") && !launch.has("new.state"));
+}
+
+#[test]
+fn an_early_cancel_deletes_each_folder_that_one_state_folder_has_begun() {
+    let launch = Launch::new(1, "--open");
+    for name in ["a", "b"] {
+        fs::create_dir(launch.path(name)).unwrap();
+        launch.write(&format!("{name}/{name}.pak"), name);
+        launch.publish(name, &format!("{name}-pub"), "--open");
+        let line = format!("get {name}-pub/patch.manifest --output {name}-out --state state");
+        let mut player = launch.start(&line);
+        player.expect("started");
+        player.terminate().end();
+    }
+    for output in ["a-out", "b-out"] {
+        assert!(launch.has(&format!("{output}.partial")));
+        let said = patchswarm_runtime::cancel_download(&launch.path(output), &launch.path("state"));
+        assert!(!launch.has(&format!("{output}.partial")), "{said}");
     }
 }

@@ -23,7 +23,7 @@ fn add(launch: &Launch, number: u8, options: &str) {
 }
 
 /// `game` is half way from `v1` to `v2`, which only `beta.channel` has.
-fn half_updated() -> Option<Launch> {
+pub(crate) fn half_updated() -> Option<Launch> {
     let launch = can_run("strace true").then(|| Launch::new(300_000, ""))?;
     add(&launch, 1, "");
     add(&launch, 2, "--keys r1 --from v1");

@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::{Ending, Error, Limits, Options, Part, Peer, Report, Status, files};
+use patchswarm_runtime::{
+    Code, Controls, Ending, Error, Limits, Options, Part, Peer, Report, Status, files,
+};
 
 use crate::harness::{Launch, MIB, PATIENCE};
 
@@ -49,7 +51,7 @@ fn a_limit_can_be_lifted() {
     let mut peer = start(&launch, Limits { up: None, down: Some(500_000) });
     assert!(status_when(&mut peer, |status| status.done_bytes > 0).unwrap().left_s.is_some());
     assert!(!launch.has("out"));
-    peer.controls().set_limits(Limits::default());
+    peer.controls().set_limits(Limits::default()).unwrap();
     status_when(&mut peer, |_| false);
     assert_eq!(peer.wait().unwrap(), Ending::Saved);
 }
@@ -112,4 +114,27 @@ fn a_peer_that_is_stopped_during_a_slow_sync_has_let_go_of_its_files() {
     status_when(&mut peer, |_| std::fs::exists(&syncing).unwrap());
     drop(peer);
     assert_eq!(start(&launch, Limits::default()).wait().unwrap(), Ending::Saved);
+}
+
+#[test]
+fn a_peer_and_an_update_refuse_the_values_that_the_command_refuses() {
+    let launch = crate::updates::released("--open");
+    let manifest = files::read_manifest(&launch.path(crate::updates::MANIFEST)).unwrap();
+    let mistakes: [fn(&mut Options); 4] = [
+        |it| it.limits.up = Some(20),
+        |it| it.limits.down = Some(0),
+        |it| it.goal.least_rate = Some(u64::MAX),
+        |it| it.mirrors = vec!["cdn.test/game".into()],
+    ];
+    for mistake in mistakes {
+        let mut options = patchswarm_update::Options::new(manifest.clone(), launch.path("new"));
+        mistake(&mut options.peer);
+        let peer = Peer::start(options.peer.clone()).unwrap();
+        let updater = patchswarm_update::Updater::start(options).unwrap();
+        // So that one which takes the value does not wait for an origin.
+        [peer.controls(), updater.controls()].into_iter().for_each(Controls::stop);
+        assert_eq!(peer.wait().map_err(|it| it.code()), Err(Code::Usage));
+        assert_eq!(updater.wait().map_err(|it| it.code()), Err(Code::Usage));
+        assert!(!launch.has("new"));
+    }
 }

@@ -7,12 +7,18 @@ use std::path::Path;
 use super::{
     Access, Kind, Place, SMALL_FILE_MAX, create_folder, if_present, patiently, remove_if_present,
 };
+use crate::Error;
 use crate::error::FileContext;
-use crate::{Error, platform};
+use crate::platform::{self, Presence};
 
 /// Keeps other processes out until it is dropped, or until this one ends, however it ends.
 #[derive(Debug)]
-pub struct Lock(File);
+pub struct Lock {
+    file: File,
+    /// Otherwise another program has the file's own lock, and only our processes are kept out.
+    is_exclusive: bool,
+    _presence: Option<Presence>,
+}
 
 impl Lock {
     /// Locks the file at `place`, which is made if need be and never written to. `None` if somebody
@@ -30,18 +36,32 @@ impl Lock {
 
     /// Locks what is open already. `None` if somebody else holds it.
     pub fn on(file: File) -> io::Result<Option<Self>> {
-        match file.try_lock() {
-            Ok(()) => Ok(Some(Self(file))),
-            Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(error)) => Err(error),
+        Ok(try_lock(&file)?.then(|| Self { file, is_exclusive: true, _presence: None }))
+    }
+
+    /// The same for a download at `path`. Once that `is_output`, a game may hold a lock on it, which does not
+    /// keep us from reading. Change nothing unless ours [is exclusive](Self::is_exclusive).
+    pub(crate) fn among_ours(file: File, path: &Path, is_output: bool) -> io::Result<Option<Self>> {
+        let presence = Presence::at(path);
+        // Before the lock is tried, so that of two that start at once, the winner never yields.
+        let is_alone = presence.as_ref().and_then(Presence::is_alone);
+        let is_exclusive = try_lock(&file)?;
+        if !is_alone.unwrap_or(is_exclusive) || !(is_exclusive || is_output) {
+            return Ok(None);
         }
+        presence.iter().for_each(Presence::show);
+        Ok(Some(Self { file, is_exclusive, _presence: presence }))
+    }
+
+    pub(crate) fn is_exclusive(&self) -> bool {
+        self.is_exclusive
     }
 
     /// Lets in those who only read, as some games say with a lock, and still keeps out a second
     /// one of ours. On Windows the lock is on a file of its own, and in nobody's way.
     pub(crate) fn share(&self) {
         if cfg!(unix) {
-            self.0.try_lock_shared().ok();
+            self.file.try_lock_shared().ok();
         }
     }
 }
@@ -49,7 +69,15 @@ impl Lock {
 impl Drop for Lock {
     /// Closing is not enough: a child of the launcher shares the lock from its fork until its exec.
     fn drop(&mut self) {
-        self.0.unlock().ok();
+        self.file.unlock().ok();
+    }
+}
+
+fn try_lock(file: &File) -> io::Result<bool> {
+    match file.try_lock() {
+        Ok(()) => Ok(true),
+        Err(TryLockError::WouldBlock) => Ok(false),
+        Err(TryLockError::Error(error)) => Err(error),
     }
 }
 
@@ -153,7 +181,7 @@ mod tests {
         fs::write(&path, "kept").unwrap();
         let lock = Lock::take(&path).unwrap().unwrap();
         assert!(Lock::take(&path).unwrap().is_none());
-        let _as_after_a_fork = lock.0.try_clone().unwrap();
+        let _as_after_a_fork = lock.file.try_clone().unwrap();
         drop(lock);
         assert!(Lock::take(&path).unwrap().is_some());
         assert_eq!(fs::read(&path).unwrap(), b"kept");

@@ -19,6 +19,7 @@ use super::saving::{BACKDATING, Clear, Found, Verified};
 use super::scan::GiveUp;
 use super::spool::Spool;
 use super::storage::Version;
+use super::volume::Volume;
 use super::{Attempt, Patch, open, working_len};
 use crate::Error;
 use crate::files::{self, FileContext, Place};
@@ -28,6 +29,7 @@ pub(crate) struct Download {
     pub(super) patch: Patch,
     pub(super) lent: Arc<Lent>,
     names: Names,
+    volume: Volume,
     /// The user has asked for whatever is at the listed paths to be overwritten.
     repair: bool,
     state: Arc<State>,
@@ -93,6 +95,7 @@ impl Download {
             rotten_at_start: Vec::new(),
             patch,
             lent,
+            volume: Volume::around(&names.output),
             names,
             repair,
             was_output,
@@ -163,6 +166,7 @@ impl Download {
                 Some(_) => {}
             }
 
+            self.volume.comes_back();
             // After the hashing, which may have taken minutes, and a sleep.
             let is_cleared = clear()?.is_some();
             let mut stage = self.stage();

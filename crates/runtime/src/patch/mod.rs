@@ -22,6 +22,7 @@ mod spool;
 mod storage;
 #[cfg(all(test, unix))]
 mod tests;
+mod volume;
 mod write_back;
 
 use std::sync::Arc;

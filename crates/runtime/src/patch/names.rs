@@ -122,7 +122,8 @@ impl Names {
     /// Locks what is at `path`, which is the output or will become it. `None` if that is in use.
     pub(super) fn lock(&self, path: &Path) -> Result<Option<Lock>, Error> {
         let instead = self.output.with_suffix(".patchswarm-lock");
-        instead.open_to_lock(path).and_then(Lock::on).to("lock", path)
+        let lock = |file| Lock::among_ours(file, path, path == &*self.output);
+        instead.open_to_lock(path).and_then(lock).to("lock", path)
     }
 
     /// The record that vouches for what is at `partial` now, and for nothing that takes its place.

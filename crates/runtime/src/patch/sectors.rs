@@ -5,12 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use patchswarm_trust::Digest;
-use same_file::Handle;
 
 use crate::{files, platform};
 
@@ -26,8 +24,8 @@ const BAD_MAX: usize = 16_384;
 const PROBE_DISTANCES: [u64; 5] = [64 << 10, 1 << 20, 4 << 20, 16 << 20, 64 << 20];
 
 /// A volume may be gone for so long, and is tried so often meanwhile. Then its error is ours.
-const OUTAGE_MAX: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 10 });
-const OUTAGE_PAUSE: Duration = Duration::from_millis(100);
+pub(super) const OUTAGE_MAX: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 10 });
+pub(super) const OUTAGE_PAUSE: Duration = Duration::from_millis(100);
 
 /// It gets at least so many tries. A process that was paused between two has not seen the volume stay away.
 const OUTAGE_TRIES_MIN: u32 = 10;
@@ -35,32 +33,6 @@ const OUTAGE_TRIES_MIN: u32 = 10;
 /// Those that have failed, by their offset in the patch, and how often each was written since.
 #[derive(Default)]
 pub(super) struct BadSectors(Mutex<BTreeMap<u64, u8>>);
-
-/// A server's folder is read by its path. While its volume is not mounted there, every file seems missing.
-#[derive(Default)]
-pub(super) struct Absence(Mutex<Option<Instant>>);
-
-impl Absence {
-    /// Opens a file of the folder `ours`, which should be at `path`. `None` if it is missing, or the folder stays away.
-    pub(super) fn open<T>(
-        &self,
-        (ours, path): (&Handle, &Path),
-        open: impl Fn() -> io::Result<T>,
-    ) -> io::Result<Option<T>> {
-        let since = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(file) = files::if_present(open())? {
-            return Ok(Some(file));
-        }
-        while files::if_present(Handle::from_path(path))?.as_ref() != Some(ours) {
-            if since().get_or_insert_with(Instant::now).elapsed() > OUTAGE_MAX {
-                return Ok(None);
-            }
-            std::thread::sleep(OUTAGE_PAUSE);
-        }
-        *since() = None;
-        files::if_present(open())
-    }
-}
 
 impl BadSectors {
     /// Reads part of one file, which begins at `start` in the patch. `probe` says whether the disk itself

@@ -81,3 +81,31 @@ fn blank_parts_are_refused_as_the_command_refuses_them() {
         assert.throws(() => patchswarm.update({ ...usual, manifest, parts: "\r\n" }).stop(), { code: 2 });"#;
     run(&channels::studio("--open --part hd=pak"), script);
 }
+
+#[test]
+#[ignore = "needs scripts/test-embedding"]
+fn rates_are_refused_as_the_command_refuses_them() {
+    let script = r#"
+        assert.throws(() => patchswarm.get({ ...usual, up_bits_per_s: 20 }).stop(), { code: 2 });
+        const job = patchswarm.get({ ...usual, up_bits_per_s: Infinity });
+        assert.throws(() => job.setLimits(0, 31_999), { code: 2, message: /32000/ });
+        assert.throws(() => job.setGoal(0, 2e12), { code: 2 });
+        job.setLimits(32_000, Infinity);
+        job.setGoal(Infinity, 0);
+        job.stop();"#;
+    run(&Launch::new(1, "--open"), script);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[ignore = "needs scripts/test-embedding"]
+fn a_half_updated_game_is_finished_before_a_damaged_ticket_is_refused() {
+    let Some(launch) = crate::later_runs::half_updated() else { return };
+    let script = r#"
+        const options = { ...usual, manifest: "beta.channel", path: "game", ticket: "" };
+        const read = async (job) => { for await (const _ of job.events()); };
+        await assert.rejects(read(patchswarm.update(options)), { code: 4 });
+        assert.throws(() => patchswarm.update(options), { code: 4 });"#;
+    run(&launch, script);
+    crate::updates::assert_holds(&launch, "game", "v2");
+}

@@ -116,9 +116,12 @@ impl Download {
         ensure_room(working_len(&self.patch.layout).saturating_sub(held), output)
     }
 
-    /// Opens the output, unless it is a link or another user's.
+    /// Opens the output, unless it is a link, another user's, or locked by another program.
     fn open_if_changeable(&self, is_linked: bool) -> Result<Arc<File>, Error> {
         let output = &self.names.output;
+        if self.patch.file.is_locked_by_another() {
+            return Err(Error::OutputInUse(output.to_path_buf()));
+        }
         let found = output.symlink_metadata().to("read", output)?;
         if is_linked || found.is_symlink() {
             return Err(Error::Linked(output.to_path_buf()));

@@ -78,7 +78,7 @@ impl PatchFolder {
             self.mend(root, step, false)?;
         }
         // One that is too long is cut only by a save, which first copies it aside.
-        let found = files::if_present(place.symlink_metadata())?;
+        let found = self.volume.open(|| place.symlink_metadata())?;
         if !found.is_some_and(|found| found.is_file() && found.len() > entry.size()) {
             self.mend(root, index, false)?;
         }
@@ -120,12 +120,7 @@ impl Disk for PatchFolder {
             }
         };
         for Piece { index, offset_in_file, in_range } in self.pieces(offset, buffer.len()) {
-            let open = || self.file(&root, index, false);
-            let file = match &self.absence {
-                Some(absence) => absence.open((&self.root_handle, &root), open)?,
-                None => files::if_present(open())?,
-            };
-            match file {
+            match self.volume.open(|| self.file(&root, index, false))? {
                 Some(file) => {
                     let start = offset + in_range.start as u64 - offset_in_file;
                     let read = |offset, buffer: &mut [u8]| read_or_zeros(&file, offset, buffer);

@@ -16,8 +16,9 @@ use same_file::Handle;
 
 use super::file::{probe, read_or_zeros};
 use super::open_files::OpenFiles;
-use super::sectors::{Absence, BadSectors};
+use super::sectors::BadSectors;
 use super::storage::Syncs;
+use super::volume::Volume;
 use crate::files::{self, Access, FileContext, Place};
 use crate::{Error, platform};
 pub(crate) use download::ObjectDownload;
@@ -40,7 +41,7 @@ pub(super) struct ObjectFolder {
     unsynced: Vec<AtomicBool>,
     syncs: Syncs,
     bad_sectors: BadSectors,
-    absence: Absence,
+    volume: Volume,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -67,6 +68,7 @@ impl ObjectFolder {
     ) -> Result<Self, Error> {
         let all = || 0..manifest.layout().generations();
         let folder = Self {
+            volume: Volume::of(&root),
             root_handle: Handle::from_path(&*root).to("read", &root)?,
             root,
             owner,
@@ -78,7 +80,6 @@ impl ObjectFolder {
             unsynced: all().map(|_| true.into()).collect(),
             syncs: Syncs::default(),
             bad_sectors: BadSectors::default(),
-            absence: Absence::default(),
         };
         for generation in folder.wanted().filter(|_| owner == Owner::Player) {
             if super::names::exists(&folder.place(generation, Name::Partial))? {
@@ -188,7 +189,7 @@ impl Disk for ObjectFolder {
         let (generation, in_file) = self.find(offset)?;
         let open = || self.file(generation, false);
         let file = match self.owner {
-            Owner::Source(_) => self.absence.open((&self.root_handle, &self.root), open)?,
+            Owner::Source(_) => self.volume.open(open)?,
             Owner::Player => files::if_present(open())?,
         };
         let Some(file) = file else {
