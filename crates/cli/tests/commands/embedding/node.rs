@@ -100,12 +100,14 @@ fn rates_are_refused_as_the_command_refuses_them() {
 #[cfg(target_os = "linux")]
 #[ignore = "needs scripts/test-embedding"]
 fn a_half_updated_game_is_finished_before_a_damaged_ticket_is_refused() {
-    let Some(launch) = crate::later_runs::half_updated() else { return };
     let script = r#"
-        const options = { ...usual, manifest: "beta.channel", path: "game", ticket: "" };
+        const options = { ...usual, manifest: "beta.channel", path: "game", ticket };
         const read = async (job) => { for await (const _ of job.events()); };
-        await assert.rejects(read(patchswarm.update(options)), { code: 4 });
-        assert.throws(() => patchswarm.update(options), { code: 4 });"#;
-    run(&launch, script);
-    crate::updates::assert_holds(&launch, "game", "v2");
+        await assert.rejects(read(patchswarm.update(options)), { code });
+        assert.throws(() => patchswarm.update(options), { code });"#;
+    for (ticket, code) in [("", 2), ("torn", 4)] {
+        let Some(launch) = crate::later_runs::half_updated() else { return };
+        run(&launch, &format!("const ticket = {ticket:?}, code = {code};{script}"));
+        crate::updates::assert_holds(&launch, "game", "v2");
+    }
 }
