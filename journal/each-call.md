@@ -68,3 +68,7 @@ That is what the manual promises, so in such a trial the judge now requires the 
 **The scripts that first showed the bugs** of files and of Windows: 29 of 31 say mended, and two could not set up their case. One expects a running game to pass though Windows has never
 flushed its files, which [is now refused](bugs/update-did-not-sync-unchanged-files.md). The other reads a path in the moment of the commit at which it is absent. With the game first checked under
 Wine, and that read tried again, both say mended.
+
+**Calls that only some runs make** kept the tool from ever exiting with 0. It still tries each five times and names it, but fails for it only if eight further runs with no fault all make it.
+With `--every 40`, on the programs of `c324872c`, the three updates and the two withdrawals had 7,027 trials, of which 6,957 met their fault. One broke, by the tool's own mistake: its gate passed a signal on to
+a program that had ended. That is mended.

@@ -87,5 +87,8 @@ signal.signal(signal.SIGTERM, lambda *_: os.kill(child, signal.SIGTERM))
 signal.signal(signal.SIGUSR1, lambda *_: os.kill(child, signal.SIGKILL))
 with open(log, "w") as log:
     watch(child, socket.recv_fds(ours, 1, 1)[1][0], folder, log, action, chosen)
+# Once the program has been waited for, there is nobody to pass a signal on to.
+signal.signal(signal.SIGTERM, signal.SIG_IGN)
+signal.signal(signal.SIGUSR1, signal.SIG_IGN)
 code = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
 sys.exit(code if code >= 0 else 128 - code)

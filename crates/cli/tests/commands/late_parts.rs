@@ -4,7 +4,9 @@ use std::fs;
 
 use crate::channels::{LIVE, assert_gives, origin, promote, update};
 use crate::harness::{Launch, MIB, SLOWLY};
-use crate::updates::release;
+use crate::orders::Steered;
+use crate::updates::{MANIFEST, release};
+use crate::uploads::site;
 
 /// The origin goes down once the first part is installed, and a seeder gives the rest. Returns the
 /// exit code and the message.
@@ -62,4 +64,33 @@ fn a_promotion_does_not_change_a_game_that_was_called_playable() {
     player.expect_failure(14, "once the game is closed");
     assert_eq!(launch.read("game/program"), [1]);
     assert_gives(&launch, LIVE, "v2");
+}
+
+/// See journal/bugs/a-later-part-waits-for-a-witness.md.
+#[test]
+#[should_panic(expected = "known issue: the next part waits")]
+fn a_later_part_begins_though_the_player_is_a_witness() {
+    let launch = Launch::new(MIB, "");
+    fs::create_dir(launch.path("build")).unwrap();
+    launch.copy("patch", "build/pak");
+    launch.write("build/textures", "sharper");
+    let terms = format!("--origin 127.0.0.1:{} --key-interval 20s --open", launch.port);
+    let options =
+        format!("--mirror {}/pub2/public --part base=pak --part hd=textures", site(&launch));
+    launch.succeed(&format!("release build --out pub2 {terms} {options}"));
+    let line = format!("update {MANIFEST} --install game --listen 127.0.0.1:0 --json --commands");
+    let mut player = Steered::run(&launch, &line);
+    let contact = player.process.contact();
+    player.process.expect("unconfirmed");
+    crate::witnesses::pollute(&launch, contact.trim_start_matches("--peer "));
+    player.process.expect("expelled");
+    player.order("go_on_unconfirmed", "").expect("playable");
+    // There is one a second, and a witness stays for at least 20.
+    for _ in 0..12 {
+        if launch.has("game/textures") {
+            return;
+        }
+        player.process.expect("progress");
+    }
+    panic!("known issue: the next part waits for the last one's peer");
 }

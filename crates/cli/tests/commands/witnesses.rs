@@ -17,7 +17,7 @@ use crate::update_faults::{can_run, under};
 use crate::updates::{MANIFEST, origin};
 
 /// Links to the peer at this `KEY@ADDRESS`, pushes one bad block, and waits to be cut off.
-fn pollute(launch: &Launch, contact: &str) -> PeerId {
+pub(crate) fn pollute(launch: &Launch, contact: &str) -> PeerId {
     let manifest = files::read_manifest(&launch.path(MANIFEST)).unwrap();
     let admission = files::read_key(&launch.path("pub2/admission.key")).unwrap();
     let cheat = Identity::generate(&mut rand::rng());
