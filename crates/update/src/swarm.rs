@@ -352,7 +352,14 @@ impl Supply for Swarm<'_> {
     }
 
     fn prompt_clearance(&mut self) -> Result<Cleared, Error> {
-        self.ask(Act::Commit, Duration::ZERO)
+        // That report says that the game can be played, which it cannot be yet.
+        let quiet = self.pace.telling_only(|report| {
+            !matches!(report, Report::Peer(it) if matches!(**it, runtime::Report::Unconfirmed { .. }))
+        });
+        let usual = std::mem::replace(&mut self.pace, quiet);
+        let cleared = self.ask(Act::Commit, Duration::ZERO);
+        self.pace = usual;
+        cleared
     }
 
     fn ensure_current(&mut self) -> Result<(), Error> {

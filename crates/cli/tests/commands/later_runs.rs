@@ -78,7 +78,6 @@ fn a_rewrite_that_has_changed_nothing_is_taken_back_while_the_player_is_offline(
         drop(origin);
         if has_manifest {
             let mut player = launch.start(&line);
-            player.expect("planned");
             player.expect("unconfirmed");
         } else {
             fs::remove_file(launch.path(MANIFEST)).unwrap();
@@ -105,7 +104,7 @@ fn an_update_that_has_only_added_files_is_taken_back_while_the_player_is_offline
     launch.fail("installed --install game", 5, "half updated");
     drop(origin);
     let mut player = launch.start(&line(2));
-    player.expect("planned");
+    player.expect("unconfirmed");
     launch.succeed("installed --install game");
     assert!(!launch.has("game/en"));
 }

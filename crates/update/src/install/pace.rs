@@ -115,7 +115,7 @@ impl Pace {
         Self { tell: Arc::new(drop), ..self.clone() }
     }
 
-    pub(super) fn telling_only(&self, is_told: fn(&Report) -> bool) -> Self {
+    pub(crate) fn telling_only(&self, is_told: fn(&Report) -> bool) -> Self {
         let tell = self.tell.clone();
         let tell = move |report| {
             if is_told(&report) {
