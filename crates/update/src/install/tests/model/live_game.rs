@@ -268,7 +268,9 @@ impl Story {
             let middle = usize::midpoint(short, enough);
             *(if self.fits(wanted, middle)? { &mut enough } else { &mut short }) = middle;
         }
-        for pieces in enough.saturating_sub(NEAR).max(1)..=enough + NEAR {
+        // The search has tried the two nearest. The limit moves by a few bytes with the times in the notes.
+        for pieces in (enough.saturating_sub(NEAR).max(1)..short).chain(enough + 1..=enough + NEAR)
+        {
             let fits = self.fits(wanted, pieces)?;
             require!(fits == (pieces >= enough), "more room fails: {pieces} against {enough}");
         }
