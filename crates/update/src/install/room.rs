@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use patchswarm_runtime::files::FileContext;
 
+use super::disk::Disk;
 use super::download::Download;
 use super::found::FoundFile;
 use super::freeing::WINDOW_MIN;
@@ -65,8 +66,7 @@ impl Job<'_> {
         if self.record.state.commit().is_some() {
             return self.fit_beside(None, survey, finds);
         }
-        let staged = reading::children(&self.disk.stage())?;
-        let staged = staged.iter().map(|it| reading::bytes_held(it)).sum::<Result<_, _>>()?;
+        let staged = staged_bytes(self.disk)?;
         match self.fit_beside(Some(staged), survey, finds) {
             Err(error @ Error::NoSpace { .. }) if staged > 0 && self.disk_max < u64::MAX => {
                 self.fit_beside(None, survey, finds).or(Err(error))
@@ -271,6 +271,10 @@ impl Job<'_> {
             versions.any(|version| version.size() == file.len && version.hashes() == file.pieces);
         is_ours && file.is_rewritable && self.disk.sight != Sight::Some && entry.size() > 0
     }
+}
+
+pub(super) fn staged_bytes(disk: &Disk) -> Result<u64, Error> {
+    reading::children(&disk.stage())?.iter().map(|it| reading::bytes_held(it)).sum()
 }
 
 /// How many of the file's pieces are the entry's, in the same place.

@@ -12,6 +12,7 @@ use super::disk::Disk;
 use super::download::Supply;
 use super::pace::{Pace, Report};
 use super::reading::{is_present, metadata};
+use super::room::staged_bytes;
 use super::{Job, Wishes, finish_mixed};
 use crate::format::Kind;
 use crate::{Error, Release};
@@ -51,8 +52,9 @@ struct Stages<'a> {
     wishes: &'a Wishes,
     chosen: BTreeSet<u8>,
     supply: &'a mut dyn Supply,
-    /// What the game took before the first stage. The player's limit on more disk holds for all stages together.
-    game_bytes: Option<u64>,
+    /// What the game took before the first stage, and what was staged then. The player's limit on more disk holds
+    /// for all stages together.
+    game_bytes: Option<(u64, u64)>,
 }
 
 impl Stages<'_> {
@@ -96,16 +98,23 @@ impl Stages<'_> {
         let (has_later_parts, mut wishes) = (*parts != self.chosen, self.wishes.clone());
         // Only the last stage reads the earlier parts again.
         wishes.quick |= is_played && has_later_parts;
+        let mut from_the_start = wishes.disk_max;
         if wishes.disk_max < u64::MAX {
             let now = Job::new(self.disk, self.release, self.pace)?.bytes_of_the_game()?;
-            wishes.disk_max = wishes
-                .disk_max
-                .saturating_add(*self.game_bytes.get_or_insert(now))
-                .saturating_sub(now);
+            let (before, staged) = *self.game_bytes.get_or_insert((now, staged_bytes(self.disk)?));
+            let left_above = |taken| self.wishes.disk_max.saturating_add(taken).saturating_sub(now);
+            (wishes.disk_max, from_the_start) = (left_above(before), left_above(before + staged));
         }
-        self.with_room(parts, |job, supply| {
-            Job { is_played, has_later_parts, ..job }.run(&wishes, supply)
-        })
+        let mut run = |wishes: &Wishes| {
+            self.with_room(parts, |job, supply| Job { is_played, has_later_parts, ..job }.run(wishes, supply))
+        };
+        match run(&wishes) {
+            // As when the stages were weighed, the limit then counts from what was taken at the start.
+            Err(Error::NoSpace { is_own_limit: true, .. }) if from_the_start > wishes.disk_max => {
+                run(&Wishes { disk_max: from_the_start, ..wishes })
+            }
+            ended => ended,
+        }
     }
 
     /// Does a job for these parts. If the disk is short, objects that have been applied make way.

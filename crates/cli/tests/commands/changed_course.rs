@@ -1,0 +1,62 @@
+//! Updates that turn from one release to another.
+
+use std::fs;
+
+use crate::channels::{LIVE, origin, promote, studio, update};
+use crate::harness::{Launch, MIB};
+use crate::updates::{assert_holds, release};
+
+#[test]
+fn parts_that_were_weighed_beside_another_releases_stage_all_fit() {
+    let launch = Launch::new(4 * MIB, "");
+    let (base, textures) = launch.bytes.split_at(2 * MIB);
+    for (number, keys) in [(1, ""), (2, "--keys r1")] {
+        fs::create_dir(launch.path(&format!("v{number}"))).unwrap();
+        for (name, bytes) in [("base", base), ("textures", textures), ("version", &[number])] {
+            launch.write(&format!("v{number}/{name}"), bytes);
+        }
+        let options = "--open --block-size 4KiB --part base=base --part hd=textures";
+        release(&launch, &format!("v{number}"), &format!("--out r{number} {keys} {options}"));
+    }
+    let update = |number: u8, options: &str| {
+        launch.start(&format!("update r{number}/public/release.manifest --install game {options}"))
+    };
+    // With no origin to say yes, the first part stays in the stage.
+    let mut seeder = launch.start("seed r1/public/release.manifest r1/public --state seeder");
+    assert_eq!(update(1, &format!("--ask-for 1s {}", seeder.contact())).end().0, Some(13));
+    let _origin = origin(&launch, "r2/public", "");
+    update(2, "--max-disk 3500000").expect_success();
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn a_rollback_to_the_installed_release_needs_a_ticket_only_for_a_repair() {
+    for is_damaged in [false, true] {
+        let launch = studio("");
+        let key = launch.succeed("identity --state state");
+        let write_ticket = || {
+            let ticket = launch.succeed(&format!("ticket {LIVE} {key} --key r1/admission.key"));
+            launch.write("ticket", ticket);
+        };
+        let start = |number| {
+            promote(&launch, number, "");
+            write_ticket();
+            update(&launch, LIVE, "--state state --ticket ticket --ask-for 20s")
+        };
+        let first = origin(&launch, "r1/public", "");
+        start(1).expect_success();
+        drop(first);
+        let mut player = start(2);
+        player.expect("started");
+        is_damaged.then(|| launch.write("game/pak", "lost"));
+        promote(&launch, 1, "");
+        if is_damaged {
+            player.expect("needs_ticket");
+            write_ticket();
+        }
+        let _origin = origin(&launch, "r1/public", "");
+        player.expect_success();
+        assert_eq!(player.count("needs_ticket"), usize::from(is_damaged));
+        assert_holds(&launch, "game", "v1");
+    }
+}
