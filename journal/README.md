@@ -139,6 +139,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 ## Testing
 
 - [What the random launches found](what-the-simulator-found.md)
+- [Suspicions that did not hold](suspicions-that-did-not-hold.md)
 - [An independent check](an-independent-check.md)
 - [Reading the replaced tests](reading-the-replaced-tests.md)
 - [Attacking the yes, the spool and the install's state](attacking-the-yes.md)

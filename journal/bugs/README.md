@@ -643,6 +643,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A right pattern needs `--force` for each new file](a-right-pattern-needs-force-every-week.md) | new | mended |
 | S3 | [A rollback after a move by release gets no warning](a-rollback-after-a-move-by-release-gets-no-warning.md) | new | mended |
 | S3 | [A rollback forgot a new player's parts](a-rollback-forgets-a-new-players-parts.md) | new | mended |
+| S3 | [A rollback in mid-download demanded a ticket for the installed release](a-rollback-to-the-installed-release-needs-a-ticket.md) | new | mended |
 | S3 | [A rollback was refused for a player of a new part](a-rollback-is-refused-for-a-player-of-a-new-part.md) | new | mended |
 | S3 | [A rotating name server gave dials the same dead address again and again](a-rotating-name-server-gave-dials-a-dead-address.md) | new | mended |
 | S3 | [A second run deleted a whole download, and fetched the same change from another payload](a-rerun-gave-up-a-whole-download.md) | new | mended |
@@ -698,6 +699,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An update was silent while it waited for a ticket](an-update-is-silent-while-it-waits-for-a-ticket.md) | new | mended |
 | S3 | [An update's last look is sent on top of `--up-mbit`](a-last-look-is-sent-on-top-of-the-limit.md) | new | mended |
 | S3 | [Another release reset the budget for uploads](another-release-resets-the-upload-budget.md) | new | mended |
+| S3 | [Another release's stage made a later part fail `--max-disk`](a-leftover-stage-fails-a-later-part.md) | new | mended |
 | S3 | [Asking for the key voided a moved game's ticket](asking-for-the-key-voids-a-moved-games-ticket.md) | new | mended |
 | S3 | [Commands with two copies of a key take no turns](commands-with-two-copies-of-a-key-take-no-turns.md) | new | mended |
 | S3 | [Counters fall while an update runs](counters-fall-while-an-update-runs.md) | new | mended |

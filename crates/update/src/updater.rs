@@ -203,21 +203,17 @@ fn backlog_max(report: &Report) -> usize {
 /// Updates to one release after another, for as long as the channel goes on before the game is ready.
 fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
     options.peer.check()?;
+    // The channel has gone back to the installed release, which needs a ticket only if something is to be fetched.
+    let mut has_skipped_a_ticket = false;
     loop {
         // What was heard of one release does not hold for the next.
         let (_heartbeat, pace) =
             &Heartbeat::start(&Pace::new(pace.controls.clone(), pace.tell.clone()))?;
         let (error, manifest) = match update_or_finish(&options, pace) {
             Ok(served) => return served,
-            // The ticket may be for the release that is live, and our copy of the channel stale.
-            Err(error @ Error::Runtime(runtime::Error::BadTicket { .. })) => {
-                let later = options.wishes(&pace.controls).latest.is_confirmed().err();
-                (
-                    later.filter(|it| matches!(it, Error::Superseded(_))).unwrap_or(error),
-                    &options.peer.manifest,
-                )
+            Err(error) => {
+                (overtaken(&error, &options, pace).unwrap_or(error), &options.peer.manifest)
             }
-            Err(error) => (error, &options.peer.manifest),
         };
         let playable = pace.playable.get();
         let next = match (&error, manifest.via()) {
@@ -227,6 +223,11 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
             }
             (Error::Superseded(seen), Some(via)) => {
                 switching::await_release(via, seen, options.ask_for, pace)
+            }
+            (Error::Runtime(runtime::Error::NoTicket(_) | runtime::Error::BadTicket { .. }), _)
+                if has_skipped_a_ticket =>
+            {
+                Ok(manifest.clone())
             }
             _ if error.code() == runtime::Code::Withdrawn && playable.is_none() => {
                 switching::successor(manifest, pace).ok_or(error)
@@ -238,13 +239,41 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
                 return Err(error);
             }
         };
-        match next.and_then(|it| switching::options_for(it, &options.peer, options.ask_for, pace)) {
+        has_skipped_a_ticket = next
+            .as_ref()
+            .is_ok_and(|it| it.id() != manifest.id() && holds(&options.install, it.id()));
+        let peer_for = |manifest| match has_skipped_a_ticket {
+            true => Ok(runtime::Options { manifest, ..options.peer.clone() }),
+            false => switching::options_for(manifest, &options.peer, options.ask_for, pace),
+        };
+        match next.and_then(peer_for) {
             Err(Error::Stopped) if pace.controls.is_cancelled() => {
                 return cancel(&options.install).and(Err(Error::Stopped));
             }
             peer => options.peer = peer?,
         }
     }
+}
+
+/// [`Error::Superseded`], if an origin shows that this `error` comes only of a stale copy of the channel.
+fn overtaken(error: &Error, options: &Options, pace: &Pace) -> Option<Error> {
+    let later = || match options.wishes(&pace.controls).latest.is_confirmed() {
+        Err(Error::Superseded(later)) => Some(later),
+        _ => None,
+    };
+    let later = match error {
+        // The ticket may be for the release that is live.
+        Error::Runtime(runtime::Error::BadTicket { .. }) => later(),
+        // An earlier run has gone by the later copy, and only fetched or begun its release.
+        Error::OlderChannel { seen, .. } => later()
+            .filter(|it| it.grant().serial == *seen && !holds(&options.install, it.live().patch)),
+        _ => None,
+    };
+    later.map(Error::Superseded)
+}
+
+fn holds(install: &Path, release: patchswarm_trust::PatchId) -> bool {
+    installed(install).ok().flatten().is_some_and(|it| it.release == release)
 }
 
 /// How the serving has ended that follows an update's success.

@@ -93,5 +93,7 @@ fn a_fetch_with_nothing_to_fetch_hears_of_the_live_release() {
         let mut fetch = update(&launch, "cache/live.channel", "--fetch-only");
         assert_eq!(fetch.expect("fetched")["version"], "v2");
         fetch.expect_success();
+        assert_gives(&launch, "cache/live.channel", "v2");
+        update(&launch, "cache/live.channel", "").expect_failure(3, "a cache may be behind");
     }
 }

@@ -9,7 +9,7 @@ use patchswarm_runtime::{self as runtime, Code};
 
 use super::choice::Choice;
 use super::disk::Disk;
-use super::download::Supply;
+use super::download::{Download, Supply};
 use super::pace::{Pace, Report};
 use super::reading::{is_present, metadata};
 use super::room::staged_bytes;
@@ -52,7 +52,7 @@ struct Stages<'a> {
     wishes: &'a Wishes,
     chosen: BTreeSet<u8>,
     supply: &'a mut dyn Supply,
-    /// What the game took before the first stage, and what was staged then. The player's limit on more disk holds
+    /// What the game took before the first stage, and any stage and its objects then. The player's limit on more disk holds
     /// for all stages together.
     game_bytes: Option<(u64, u64)>,
 }
@@ -101,12 +101,23 @@ impl Stages<'_> {
         let mut from_the_start = wishes.disk_max;
         if wishes.disk_max < u64::MAX {
             let now = Job::new(self.disk, self.release, self.pace)?.bytes_of_the_game()?;
-            let (before, staged) = *self.game_bytes.get_or_insert((now, staged_bytes(self.disk)?));
+            let leftovers = match staged_bytes(self.disk)? {
+                0 => 0,
+                staged => {
+                    staged
+                        + Download::new(self.release.manifest(), 0, Vec::new())
+                            .bytes_of_all_else(self.disk)?
+                }
+            };
+            let (before, leftovers) = *self.game_bytes.get_or_insert((now, leftovers));
             let left_above = |taken| self.wishes.disk_max.saturating_add(taken).saturating_sub(now);
-            (wishes.disk_max, from_the_start) = (left_above(before), left_above(before + staged));
+            (wishes.disk_max, from_the_start) =
+                (left_above(before), left_above(before + leftovers));
         }
         let mut run = |wishes: &Wishes| {
-            self.with_room(parts, |job, supply| Job { is_played, has_later_parts, ..job }.run(wishes, supply))
+            self.with_room(parts, |job, supply| {
+                Job { is_played, has_later_parts, ..job }.run(wishes, supply)
+            })
         };
         match run(&wishes) {
             // As when the stages were weighed, the limit then counts from what was taken at the start.
