@@ -147,9 +147,9 @@ impl Budget {
     }
 
     /// Makes room for a handshake, or says how long until there is some.
-    pub(crate) fn begin_handshake(&mut self, is_repeat: bool) -> Result<(), Duration> {
+    pub(crate) fn begin_handshake(&mut self, is_favoured: bool) -> Result<(), Duration> {
         let (time, debt) = (self.handshake_time(), self.bucket.debt(self.now));
-        self.handshakes.begin((time, is_repeat), (debt, CONTROL_OVERDRAFT), self.now)?;
+        self.handshakes.begin((time, is_favoured), (debt, CONTROL_OVERDRAFT), self.now)?;
         // Half in advance, which is the first packet. The meter finds the rest.
         self.pay(HANDSHAKE_BYTES as usize / 2);
         Ok(())
@@ -262,7 +262,7 @@ mod tests {
         for _ in 0..1_000 {
             now += Duration::from_millis(10);
             uplink.advance(0, 0, now);
-            let dialled = uplink.begin_handshake(false).is_ok();
+            let dialled = uplink.begin_handshake(true).is_ok();
             dials += usize::from(dialled);
             uplink.advance(usize::from(dialled) * HANDSHAKE_BYTES as usize, 0, now);
             assert_eq!(uplink.wait(Lane::Control, now), Duration::ZERO);
@@ -271,7 +271,7 @@ mod tests {
     }
 
     #[test]
-    fn ceaseless_control_and_ceaseless_dialling_share_the_line() {
+    fn ceaseless_control_and_ceaseless_newcomers_share_the_line() {
         let mut now = Instant::now();
         let (mut uplink, mut control, mut handshakes) = (Budget::new(now), 0, 0);
         uplink.set_limit(Some(480_000), now);
@@ -283,8 +283,8 @@ mod tests {
                 uplink.advance(1_200, 0, now);
                 control += 1_200;
             }
-            assert!(uplink.begin_handshake(true).is_err());
-            if uplink.begin_handshake(false).is_ok() {
+            assert!(uplink.begin_handshake(false).is_err());
+            if uplink.begin_handshake(true).is_ok() {
                 uplink.advance(HANDSHAKE_BYTES as usize, 0, now);
                 handshakes += HANDSHAKE_BYTES as usize;
             }

@@ -349,11 +349,11 @@ impl Pacer {
     /// See [`Budget::begin_handshake`].
     pub(crate) fn begin_handshake(
         &mut self,
-        is_repeat: bool,
+        is_favoured: bool,
         now: Instant,
     ) -> Result<(), Duration> {
         self.advance_budget(now);
-        self.budget.begin_handshake(is_repeat)
+        self.budget.begin_handshake(is_favoured)
     }
 
     /// Whether answering another caller would keep Control from the links that we have.

@@ -21,8 +21,9 @@ const ADDRESS_PARTS: u32 = 4;
 /// While control messages keep an uplink full, handshakes still get one part in so many of it.
 const PARTS_BESIDE_CONTROL: u32 = 4;
 
-/// That part is for our own dials, and for addresses that we have not answered for this long. Culprits
-/// who return under new keys would otherwise take it, and bring yet more control messages.
+/// That part is for a source's answers to addresses that it has not answered for this long. Culprits
+/// who return under new keys would otherwise take it, and bring yet more control messages. So would a
+/// slow player's further links.
 pub const CALLER_REMEMBERED: Duration = Duration::from_secs(30);
 
 /// What one handshake costs, and how much of that callers may owe.
@@ -78,18 +79,18 @@ impl<T: Reading> HandshakeRoom<T> {
     }
 
     /// Begins one that takes this `time`, or says how long it must wait. The uplink is so far in `debt`,
-    /// and control messages can follow any handshake that begins within the `overdraft`. Beyond that, one
-    /// that `is_repeat` gets no room: see [`CALLER_REMEMBERED`].
+    /// and control messages can follow any handshake that begins within the `overdraft`. Beyond that, only
+    /// one that `is_favoured` gets room: see [`CALLER_REMEMBERED`].
     pub fn begin(
         &mut self,
-        (time, is_repeat): (Duration, bool),
+        (time, is_favoured): (Duration, bool),
         (debt, overdraft): (Duration, Duration),
         now: T,
     ) -> Result<(), Duration> {
         let beyond_control = debt.saturating_sub((overdraft + time) * 2);
         let for_turn = (self.turn_at.max(now) - now).max(beyond_control);
         let wait =
-            debt.saturating_sub(overdraft).min(if is_repeat { Duration::MAX } else { for_turn });
+            debt.saturating_sub(overdraft).min(if is_favoured { for_turn } else { Duration::MAX });
         if !wait.is_zero() {
             return Err(wait);
         }

@@ -188,9 +188,10 @@ impl Door {
         // Only a known rate is worth waiting for. A guess would hold up a seeder's first callers.
         let is_paced = host.pacer().is_at_limit();
         let answered_at = lock(&self.state).answered_at.peek(&path.source()).copied();
-        let is_repeat = answered_at.is_some_and(|it| it.elapsed() < CALLER_REMEMBERED);
+        let is_favoured = host.config.serve_relay.is_some()
+            && answered_at.is_none_or(|it| it.elapsed() >= CALLER_REMEMBERED);
         if is_paced
-            && timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(host, is_repeat)).await.is_err()
+            && timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(host, is_favoured)).await.is_err()
         {
             host.transport.on_turned_away(None);
             return None;

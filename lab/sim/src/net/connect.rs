@@ -84,8 +84,11 @@ impl Net {
 
     pub(super) fn start_handshakes(&mut self, now: Nanos) {
         while let Some(&(since, ref handshake)) = self.handshakes.front() {
-            let is_repeat = matches!(*handshake, Handshake::Answer(from, _) if self.has_lately_answered(from, now));
-            let wait = self.uplink.begin_handshake(is_repeat, now);
+            let is_source = self.map.plan.peers[self.host].role != Role::Player;
+            let is_new = |from| !self.has_lately_answered(from, now);
+            let is_favoured =
+                is_source && matches!(*handshake, Handshake::Answer(from, _) if is_new(from));
+            let wait = self.uplink.begin_handshake(is_favoured, now);
             let give_up_at = since + HANDSHAKE_WAIT_MAX;
             if wait > 0 && now < give_up_at {
                 return self.agenda.add(give_up_at.min(now + wait), Due::StartHandshakes);
