@@ -1,6 +1,6 @@
 # A restarted seeder's proofs
 
-> **Not in the product.** These changes to the protocol's rules were [taken out again](rules-taken-out-again.md).
+> These changes were [taken out](rules-taken-out-again.md) for a time, and are [back in the product](seeders-before-crowds.md).
 
 In [a run of 25,000 players](fifty-thousand.md), some seeders got their keys up to 4 s late for half a minute after another region's servers had failed.
 

@@ -9,11 +9,11 @@ Found as B20, B88. Severity S2. Partly mended.
 **Cause.** [Inferred from four seeders' records and the code](../a-restarted-seeders-proofs.md). An origin named only the few seeders that had called it, among them those that had just restarted.
 A restarted seeder read each proof that it was asked for from its disk, and its loop waited meanwhile.
 
-**Fix.** The loop no longer waits for those reads, and a source keeps what it has read. An origin that names any listed seeder was [tried](../rules-taken-out-again.md).
+**Fix.** The loop no longer waits for those reads, and a source keeps what it has read. With a list of over 128 seeders, an origin names any of them, whether or not it has called.
 
-**Test.** `a_restarted_source_goes_on_while_it_reads_a_proof_that_is_asked_for`.
+**Test.** `a_restarted_source_goes_on_while_it_reads_a_proof_that_is_asked_for`, and `an_origin_spreads_a_crowd_over_the_list_and_not_over_the_few_seeders_that_have_called_it`.
 
-**Cost.** None.
+**Cost.** An origin may name listed seeders that are down.
 
-**Still open.** After half of a large launch's servers had failed at once, expulsion took up to four key intervals. One of two likely causes is mended. In a trial with both mended, ten players of 25,000 were late in fetching a proof.
-Today's rules have not run at that size. The expected failure is `an_origin_spreads_a_crowd_over_the_list_and_not_over_the_few_seeders_that_have_called_it`.
+**Still open.** After half of a large launch's servers had failed at once, expulsion took up to four key intervals. Both likely causes are mended, but in a trial with those mends ten players of 25,000 were late in fetching a proof.
+Today's rules have not run at that size. No test shows it, since it has come only in a run of that size.

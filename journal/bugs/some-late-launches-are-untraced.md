@@ -24,7 +24,7 @@ Found as B17, B93, B95, B100, B101. Severity S2. Open.
 
 We did not check that those stamps answered the peer's own seals.
 
-`slow-last` also [breaks 4a on one seed of three](../five-changes-together.md#what-got-worse), which is untraced and has no test. [It now does on all three](room-for-handshakes-slows-a-slow-witness.md). [Another page](../bytes-before-timers.md#before-and-after) has the latest sweeps.
+[Another page](../bytes-before-timers.md#before-and-after) has the latest sweeps.
 Seed 120002537, in which colluders pose as near seeders, is late under three salts of four. Listed seeders that let one entry of a log through in each `T/3` are [not noticed](../a-list-of-seeders.md).
 
 **Fix.** Only 44001082 has since been [traced and mended](../seeds-after-tripwires.md). [A later sweep](../short-ids.md#late-stress-launches) sorts 26 more by their slow steps, and has eight trials that did little.

@@ -1,6 +1,6 @@
 # Players that are short of processor time collect proofs at full speed
 
-Found as B16, B87. Severity S2. Open.
+Found as B16, B87. Severity S2. Partly mended.
 
 **Found by.** [A run of 50,000 real players](../fifty-thousand.md#50000-peers-do-not-fit-on-2048-cores) on machines that were too few.
 
@@ -8,12 +8,14 @@ Found as B16, B87. Severity S2. Open.
 
 **Cause.** Inferred from sixteen peers' records. A player collected the proofs that nobody waits for, one after another, while neither its downlink nor the giver's uplink was full (`justice/proofs/collecting.rs`).
 Without processor time no line is ever full, so collecting took the little that there was.
+In the simulator, starved players also read each message up to 11 s late, and banned its sender for the silence.
 
-**Fix.** None yet. Collecting only within the small share while timers are late was [tried](../rules-taken-out-again.md).
+**Fix.** A peer counts as starved when a timer is late, or when most neighbours' statuses are seconds old as it reads them. It then collects only within the small share.
+That time does not count as a sender's silence, unless no block at all has come for a minute. Forty simulated players that were starved for 90 s had cut 264 honest links. In two runs with the fix they cut one and five, and all finished.
 
-**Test.** The expected failure below, which passes with commit `5a8875e9`.
+**Test.** `culprits_without_end_take_little_of_a_starved_processor`, `silence_is_excused_for_a_minute_while_our_own_timers_are_late` and `starved_players_keep_nearly_all_their_honest_links_and_finish`.
 
-**Cost.** None.
+**Cost.** A staller keeps its link for longer beside a starved player, or one whose neighbours mostly collude. Its requests are still cancelled after 5 s.
 
-**Still open.** When most players lacked processor time while a thousand polluters were convicted, a swarm of 50,000 collapsed: it cut 282,000 honest links, 53 players had saved after 348 s, and expulsions took up to 7.7 key intervals.
-The expected failure is `culprits_without_end_take_little_of_a_starved_processor`.
+**Still open.** While most players lack processor time, expulsions and proofs are late by many key intervals, and a few honest links are still cut. The run of 50,000 real players that collapsed in this way has not been repeated.
+The expected failure is `starved_players_cut_no_honest_link`.

@@ -270,6 +270,25 @@ mod tests {
         assert!(dials > 50, "{dials}");
     }
 
+    /// See journal/bugs/a-full-slow-uplink-begins-no-handshake.md.
+    #[test]
+    #[should_panic(expected = "known issue: control leaves a player no handshake")]
+    fn a_player_dials_beside_ceaseless_control() {
+        let mut now = Instant::now();
+        let mut uplink = Budget::new(now);
+        uplink.set_limit(Some(200_000), now);
+        let has_dialled = (0..1_000).any(|_| {
+            now += Duration::from_millis(10);
+            uplink.advance(0, 0, now);
+            while uplink.wait(Lane::Control, now).is_zero() {
+                uplink.pay(1_200);
+                uplink.advance(1_200, 0, now);
+            }
+            uplink.begin_handshake(false).is_ok()
+        });
+        assert!(has_dialled, "known issue: control leaves a player no handshake");
+    }
+
     #[test]
     fn ceaseless_control_and_ceaseless_newcomers_share_the_line() {
         let mut now = Instant::now();

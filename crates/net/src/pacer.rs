@@ -330,6 +330,12 @@ impl Pacer {
         }
     }
 
+    pub(crate) fn favour(&mut self, link: u64) {
+        if self.links.contains_key(&link) {
+            self.scheduler.favour(link);
+        }
+    }
+
     pub(crate) fn recall(&mut self, link: u64) {
         if let Some(frames) = self.change(link, |state| state.channel.recall(Lane::Bulk)) {
             self.shared.reporter.report(Event::Recalled { link, frames });

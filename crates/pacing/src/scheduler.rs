@@ -4,10 +4,12 @@
 mod fair;
 #[cfg(test)]
 mod tests;
+mod turns;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use self::fair::FairQueue;
+use self::turns::Turns;
 use crate::{Cap, PACKET};
 
 /// For each byte that Control sends while Evidence waits, Evidence may send this many: a crowd of
@@ -44,13 +46,13 @@ pub struct Sent {
 
 /// Shares one uplink among the lanes of many links.
 ///
-/// Links take equal turns in Control and Evidence. In Bulk each has a share, and its receiver's cap.
+/// Links take equal turns in Control and Evidence, unless [favoured](Self::favour). In Bulk each has a
+/// share, and its receiver's cap.
 #[derive(Debug, Default)]
 pub struct Scheduler {
-    /// For Control and Evidence, the links with something to send, in the order of their turns.
-    turns: [VecDeque<u64>; 2],
-    /// The links and lanes that are in `turns`.
-    queued: BTreeSet<(u64, Lane)>,
+    /// For Control and Evidence.
+    turns: [Turns; 2],
+    favoured: BTreeSet<u64>,
     bulk: FairQueue,
     /// Bytes that Evidence and Bulk may send on the terms of the lane above.
     owed: [f64; 2],
@@ -60,7 +62,7 @@ impl Scheduler {
     /// The link has something to send in this lane.
     pub fn wake(&mut self, link: u64, lane: Lane) {
         match self.turns.get_mut(lane as usize) {
-            Some(turns) => turns.extend(self.queued.insert((link, lane)).then_some(link)),
+            Some(turns) => turns.wake(link, self.favoured.contains(&link)),
             None => self.bulk.wake(link),
         }
     }
@@ -68,11 +70,7 @@ impl Scheduler {
     /// The link has nothing to send in this lane after all.
     pub fn sleep(&mut self, link: u64, lane: Lane) {
         match self.turns.get_mut(lane as usize) {
-            Some(turns) if self.queued.remove(&(link, lane)) => {
-                // It is nearly always the one whose turn it was.
-                turns.iter().position(|&other| other == link).map(|at| turns.remove(at));
-            }
-            Some(_) => {}
+            Some(turns) => _ = turns.sleep(link),
             None => self.bulk.sleep(link),
         }
     }
@@ -81,6 +79,12 @@ impl Scheduler {
     pub fn remove(&mut self, link: u64) {
         Lane::ALL.into_iter().for_each(|lane| self.sleep(link, lane));
         self.bulk.remove(link);
+        self.favoured.remove(&link);
+    }
+
+    /// Such links have half of the turns in Control and Evidence between them, however many others wait.
+    pub fn favour(&mut self, link: u64) {
+        self.favoured.insert(link);
     }
 
     /// Sets the link's share of a full uplink's Bulk frames, where 1 is the usual.
@@ -107,7 +111,7 @@ impl Scheduler {
 
     /// Whether any link has something to send in this lane.
     pub fn is_waiting(&self, lane: Lane) -> bool {
-        self.turns.get(lane as usize).map_or(self.bulk.is_waiting(), |turns| !turns.is_empty())
+        self.turns.get(lane as usize).map_or(self.bulk.is_waiting(), Turns::is_waiting)
     }
 
     /// How many links could send Bulk now, if the uplink had room.
@@ -157,7 +161,7 @@ impl Scheduler {
         if lane == Lane::Bulk {
             return self.bulk.sent(now, link, sent);
         }
-        self.sleep(link, lane);
+        self.turns[index].end_turn(link);
         if sent.has_more {
             self.wake(link, lane);
         }
@@ -168,7 +172,7 @@ impl Scheduler {
 
     fn first(&self, lane: Lane, ready: &mut impl FnMut(u64, Lane) -> bool) -> Option<(u64, Lane)> {
         let link = match self.turns.get(lane as usize) {
-            Some(turns) => turns.iter().copied().find(|&link| ready(link, lane)),
+            Some(turns) => turns.in_order().find(|&link| ready(link, lane)),
             None => self.bulk.in_order().find(|&link| ready(link, lane)),
         };
         Some((link?, lane))

@@ -31,6 +31,8 @@ pub(crate) struct Context {
     /// See [`crate::Input::DownlinkLimit`].
     pub(crate) downlink_limit: Option<u64>,
     pub(crate) now: Time,
+    /// When timers or messages last came so late that the machine can have had no time to spare.
+    pub(crate) starved_at: Option<Time>,
     pub(crate) wall_ms: u64,
     pub(crate) record_us: u64,
     pub(crate) rng: ChaCha12Rng,
@@ -64,6 +66,7 @@ impl Context {
             uplink_speed: None,
             downlink_limit: None,
             now: now.monotonic,
+            starved_at: None,
             wall_ms: now.wall_ms,
             record_us: now.record_us,
             rng: ChaCha12Rng::from_seed(settings.seed),
@@ -115,6 +118,12 @@ impl Context {
     /// Origins and seeders: servers, with more links and more memory than a player's machine.
     pub(crate) fn is_source(&self) -> bool {
         self.role != Role::Player
+    }
+
+    /// Whether work that can wait should. Lines that are not full say nothing of that: without
+    /// processor time, none ever is.
+    pub(crate) fn lacks_processor(&self) -> bool {
+        self.starved_at.is_some_and(|at| self.now - at < self.interval)
     }
 
     /// Whether the publisher's list has this seeder.

@@ -7,10 +7,14 @@ use blake3::CHUNK_LEN;
 use patchswarm_coding::Coefficients;
 use serde::{Deserialize, Serialize};
 
+use crate::batch::Leaf;
 use crate::domain::Derive;
 use crate::proof::{COLUMN_LEN, Place, first_wrong_column, true_payload};
 use crate::tree::Subtree;
-use crate::{BatchSignature, Conviction, Manifest, Opening, PeerId, Proof, SignedHeader, Ticket};
+use crate::{
+    BatchSignature, Conviction, Manifest, Opening, PeerId, Proof, SignedHeader, Ticket,
+    VerifiedBatches,
+};
 
 /// The chunks in the largest block.
 pub const PRINTS_MAX: usize = crate::layout::BLOCK_LEN_MAX / CHUNK_LEN;
@@ -82,6 +86,22 @@ impl Excerpt {
             chunk,
             payload: Subtree::whole(payload.len() as u64).open(payload, at),
         })
+    }
+
+    /// Whether this is a chunk of the sketched block, as a ticket's holder signed it. If the sketch is
+    /// wrong there, it then convicts. This takes no bytes of the patch.
+    pub fn bears_out(&self, manifest: &Manifest, sketch: &Sketch) -> bool {
+        let is_signed = |payload_hash| {
+            let leaf = Leaf::new(self.generation, &self.coefficients, payload_hash);
+            self.signature.verify(manifest, &self.signer, leaf, &VerifiedBatches::default()).is_ok()
+        };
+        let column = self.chunk.checked_mul((CHUNK_LEN / COLUMN_LEN) as u32);
+        let place = column.and_then(|it| Place::new(manifest, self.generation, it));
+        let sketched = sketch.prints.get(self.chunk as usize);
+        (self.generation, self.coefficients) == (sketch.generation, sketch.coefficients)
+            && sketched.is_some_and(|&it| prints(&self.payload.chunk, sketch.salt).eq([it]))
+            && place.and_then(|it| it.payload_hash(&self.payload)).is_some_and(is_signed)
+            && self.ticket.makes_answerable(manifest, &self.signer)
     }
 
     /// Adds the other half, from the true bytes of the `generation`. The proof is verified like a

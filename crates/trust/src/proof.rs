@@ -15,7 +15,7 @@ pub use self::quote::Quote;
 use crate::batch::Leaf;
 use crate::tree::Subtree;
 use crate::{
-    BatchSignature, Grant, Manifest, Opening, PeerId, SignedHeader, Ticket, VerifiedBatches,
+    BatchSignature, Digest, Grant, Manifest, Opening, PeerId, SignedHeader, Ticket, VerifiedBatches,
 };
 
 /// Bytes that each source block takes from one chunk of the file.
@@ -130,10 +130,7 @@ impl Proof {
         if !quotes_the_file {
             return Err(ProofError::FileChunk);
         }
-        let payload_hash = place
-            .payload
-            .value_from(&self.payload, place.in_payload)
-            .ok_or(ProofError::PayloadChunk)?;
+        let payload_hash = place.payload_hash(&self.payload).ok_or(ProofError::PayloadChunk)?;
 
         // Both chunks are now known to have the lengths that their places give. The coder's
         // smallest generation has two columns; the second stays zero, as do bytes past the end.
@@ -214,6 +211,11 @@ impl Place {
             file: Subtree::generation(layout, generation),
             in_file: Some(column * CHUNK_LEN).filter(|&at| at < layout.file_len(generation)),
         })
+    }
+
+    /// The hash of the payload that has this chunk here.
+    pub(crate) fn payload_hash(&self, chunk: &Opening) -> Option<Digest> {
+        self.payload.value_from(chunk, self.in_payload)
     }
 
     /// `file` is the generation's part of the file, without padding.

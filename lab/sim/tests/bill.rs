@@ -95,6 +95,16 @@ fn neighbours_who_give_nothing_hold_no_player_to_a_pace_or_from_the_seeders() {
 }
 
 #[test]
+fn a_trickle_from_withholders_does_not_pass_for_a_full_downlink() {
+    let (_, alone) = late(&launch("", "up_mbit = 5, linger_s = 0", "", ""));
+    (0..8).into_par_iter().for_each(|salt| {
+        let early = "up_mbit = 5, attack = 'withhold'";
+        let (_, wait) = late(&salted(salt, ["", early, ", upload_copies = 0", ""]));
+        assert!(wait < 1.1 * alone + 1.0, "salt {salt}: {wait} against {alone}");
+    });
+}
+
+#[test]
 fn random_launches_with_a_pace_keep_every_promise() {
     let launch = |seed| {
         let scenario = random::scenario_with_a_pace(seed);

@@ -66,10 +66,9 @@ fn a_huge_crowd_of_culprits_is_shut_out_in_time_on_a_slow_line() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: handshakes crowded out a slow witness")]
 fn slow_players_in_a_large_swarm_get_their_evidence_out_in_time() {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/slow-last.toml");
     let scenario = Scenario { deadline_s: 37.0, ..Scenario::load(&path).unwrap() };
     let slowest = simulate(&scenario, Options::default()).unwrap().expel_max_intervals;
-    assert!(slowest < 2.0, "known issue: handshakes crowded out a slow witness");
+    assert!(slowest < 2.0, "{slowest}");
 }

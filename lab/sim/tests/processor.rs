@@ -50,3 +50,41 @@ fn a_starved_origin_falls_behind_and_the_launch_recovers() {
         assert_eq!(expelled_by(&starved), expelled_by(&fed));
     }
 }
+
+const STARVED_CROWD: &str = r#"
+    name = "starved-crowd"
+    seed = 1
+    patch_mib = 16
+    key_interval_s = 4
+    max_skew_s = 0.5
+    deadline_s = 400
+    group = [
+        { name = "origin", role = "origin", count = 1, up_mbit = 10, down_mbit = 100 },
+        { name = "seeder", role = "seeder", count = 2, up_mbit = 20, down_mbit = 100 },
+        { name = "home", role = "player", count = 40, up_mbit = 1, down_mbit = 4 },
+        { name = "vandal", role = "player", count = 2, up_mbit = 10, down_mbit = 20, attack = "burn", tickets = 200, attack_from_s = 5, attack_per_s = 10 },
+    ]
+    fault = [{ at_s = 5, for_s = 90, kind = "starve", group = "home", cores = 0.004 }]
+"#;
+
+fn honest_links_cut(salt: u8) -> u64 {
+    let options = Options { salt, ..Options::default() };
+    let report = simulate(&STARVED_CROWD.parse().unwrap(), options).unwrap();
+    assert!(report.charged["home"].behind_max_s > 60.0, "{report}");
+    assert_eq!(report.players_saved, report.players_scored, "{report}");
+    report.link_faults.values().map(|it| it.honest).sum()
+}
+
+/// They once cut over 250.
+#[test]
+fn starved_players_keep_nearly_all_their_honest_links_and_finish() {
+    assert!(honest_links_cut(0) < 25);
+}
+
+/// See journal/bugs/starved-players-collect-proofs-at-full-speed.md.
+#[test]
+#[should_panic(expected = "known issue: a starved player cut an honest link")]
+fn starved_players_cut_no_honest_link() {
+    let cuts_none = (0..8).all(|salt| honest_links_cut(salt) == 0);
+    assert!(cuts_none, "known issue: a starved player cut an honest link");
+}

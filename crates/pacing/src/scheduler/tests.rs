@@ -98,3 +98,13 @@ fn a_new_link_with_a_small_share_waits_its_turn() {
     scheduler.wake(2, Lane::Bulk);
     assert_eq!(scheduler.next(10.0, Lane::Bulk, |_, _| true), Some((1, Lane::Bulk)));
 }
+
+#[test]
+fn favoured_links_and_the_others_have_half_of_the_turns_each() {
+    for lane in [Lane::Control, Lane::Evidence] {
+        let mut scheduler = Scheduler::default();
+        scheduler.favour(0);
+        let lanes = Vec::from_iter((0..101).map(|link| (link, lane)));
+        assert_eq!(run(&mut scheduler, &lanes)[..2], [5_000, 50]);
+    }
+}

@@ -33,6 +33,8 @@ pub enum Memo {
 pub(crate) struct Culprits {
     proven: PeerSet,
     listed: PeerSet,
+    /// How many are proven and not listed.
+    unlisted: usize,
     /// Those that were proven until the proof rotted. They are suspended like the listed.
     lost: BTreeSet<PeerId>,
     /// Of those that are listed and not proven: when each that has called is let in, and who is.
@@ -52,6 +54,7 @@ impl Culprits {
         let mut culprits = Self {
             proven: PeerSet::new(&cx.register),
             listed: PeerSet::new(&cx.register),
+            unlisted: 0,
             lost,
             lapses_at,
             reprieved,
@@ -139,6 +142,11 @@ impl Culprits {
         self.listed.contains(peer)
     }
 
+    /// Whether we hold a proof that may not have reached any origin.
+    pub(crate) fn has_unlisted(&self) -> bool {
+        self.unlisted > 0
+    }
+
     pub(crate) fn is_known(&self, peer: &PeerId) -> bool {
         self.knows_key(peer) || self.is_surplus(peer)
     }
@@ -190,6 +198,7 @@ impl Culprits {
     pub(crate) fn lose_proof(&mut self, cx: &mut Context, culprit: PeerId) -> bool {
         self.surplus.remove(cx, culprit);
         let was_proven = self.proven.remove(&culprit);
+        self.unlisted -= usize::from(was_proven && !self.is_listed(&culprit));
         self.lost.extend(was_proven.then_some(culprit));
         was_proven
     }
@@ -240,14 +249,16 @@ impl Culprits {
     /// Says whether the key is new.
     fn add_listed(&mut self, peer: PeerId) -> bool {
         let is_new = self.add_to_tally(peer);
-        self.listed.insert(peer);
+        self.unlisted -= usize::from(self.listed.insert(peer) && self.proven.contains(&peer));
         is_new
     }
 
     /// Says whether the proof is new.
     fn add_proven(&mut self, peer: PeerId) -> bool {
         self.add_to_tally(peer);
-        self.proven.insert(peer)
+        let is_new = self.proven.insert(peer);
+        self.unlisted += usize::from(is_new && !self.is_listed(&peer));
+        is_new
     }
 
     /// Says whether the key is new.

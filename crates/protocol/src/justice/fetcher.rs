@@ -41,6 +41,7 @@ pub(super) struct Fetcher<K> {
     /// Answers are long, so even urgent ones are asked for only as fast as they come. In a queue they
     /// would seem late, and be fetched again from others over the same full downlink.
     pub(super) avoids_queues: bool,
+    pub(super) is_downlink_full: bool,
 }
 
 struct Supplier<K> {
@@ -84,7 +85,7 @@ struct Flight {
 impl<K> Default for Fetcher<K> {
     fn default() -> Self {
         let (links, ready, flights, timers, pool) = Default::default();
-        Self { links, ready, flights, timers, pool, avoids_queues: false }
+        Self { links, ready, flights, timers, pool, avoids_queues: false, is_downlink_full: false }
     }
 }
 
@@ -167,6 +168,14 @@ impl<K: Copy + Ord> Fetcher<K> {
     /// Whether it has never answered, though it has had time to. Nobody else then waits for it.
     pub(super) fn is_mute(&self, cx: &Context, link: LinkId) -> bool {
         self.links.get(&link).is_some_and(|it| it.is_mute(cx))
+    }
+
+    /// Whether neighbours that have lately delivered owe us several more.
+    fn is_backed_up(&self, cx: &Context) -> bool {
+        let is_delivering =
+            |it: &&Supplier<K>| it.delivered > 0 && cx.now - it.moved_at < cx.interval;
+        let owed = self.links.values().filter(is_delivering).map(|it| it.owed.len());
+        owed.sum::<usize>() >= WINDOW_FIRST
     }
 
     /// Oldest first.
@@ -283,6 +292,7 @@ impl<K: Copy + Ord> Fetcher<K> {
 
     /// Says whether there is anybody left to ask or to wait for.
     fn ask_more(&mut self, cx: &Context, key: K, patience: Duration) -> bool {
+        let is_queued = self.is_downlink_full && self.is_backed_up(cx);
         let Some(flight) = self.flights.get_mut(&key) else { return false };
         // One that keeps answering has it in a queue, which may be our own downlink's. But it may
         // also be dripping its answers, so this excuse soon runs out.
@@ -290,6 +300,10 @@ impl<K: Copy + Ord> Fetcher<K> {
         if cx.now - flight.since < cx.interval / 4
             && flight.asked.iter().filter_map(|link| self.links.get(link)).any(is_busy)
         {
+            return true;
+        }
+        // Further copies would only lengthen the queue that has made this one late.
+        if is_queued && cx.now - flight.since < cx.interval * 3 / 4 {
             return true;
         }
         flight.permits = 2 * flight.asked.len();

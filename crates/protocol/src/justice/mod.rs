@@ -1,6 +1,7 @@
 //! From a failed check to an expulsion everywhere (promises 3 and 4).
 //!
 //! 1. A witness takes the block that failed to a holder of its generation: [`Accusations`].
+//!    A neighbour that lacks the generation first tries with the sketch alone: [`SketchRelay`].
 //! 2. The holder finds the wrong chunk and builds a proof: [`Inquiries`].
 //! 3. The proof goes up to an origin, and to everyone if no origin lists its culprit: [`Proofs`].
 //! 4. The origin signs the culprit into its log, which every peer copies: [`LogWriter`], [`Logs`].
@@ -21,6 +22,7 @@ mod logs;
 mod pool;
 mod proofs;
 mod reviews;
+mod sketch_relay;
 mod surplus;
 mod suspects;
 
@@ -36,4 +38,5 @@ pub(crate) use log_writer::LogWriter;
 pub(crate) use logs::Logs;
 pub(crate) use proofs::Proofs;
 pub(crate) use reviews::Reviews;
+pub(crate) use sketch_relay::SketchRelay;
 pub(crate) use suspects::Suspects;

@@ -262,8 +262,9 @@ impl Proofs {
         cx: &mut Context,
         culprits: &Culprits,
         routes: &Routes,
-        patience: Duration,
+        (patience, is_downlink_full): (Duration, bool),
     ) {
+        self.fetcher.is_downlink_full = is_downlink_full;
         self.run_proxy_fetches(cx, culprits, routes);
         let wanted = &self.wanted;
         for (link, names) in self.fetcher.poll(cx, patience, |it| is_needed(wanted, culprits, it)) {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use patchswarm_trust::{PeerId, Ticket};
 use rand::seq::{IndexedRandom, index};
 
+use super::listed::{self, TOP_SEEDERS};
 use super::nearness;
 use super::places::Priority;
 use crate::context::Context;
@@ -141,12 +142,14 @@ impl Directory {
         ticket: &Ticket,
         count: usize,
     ) -> Vec<Contact> {
-        let mut ranked: Vec<_> = self.seeders.present().collect();
+        let mut ranked: Vec<_> = self.seeders.present().copied().collect();
+        let listed = best_listed(cx, ticket, count * 2).into_iter();
+        ranked.extend(listed.filter(|it| !self.seeders.numbers.contains_key(&it.peer)));
         if ranked.len() > count * 2 {
             ranked.select_nth_unstable_by_key(count * 2, |it| Priority::of(ticket, &it.peer));
             ranked.truncate(count * 2);
         }
-        ranked.sample(&mut cx.rng, count).map(|&&contact| contact).collect()
+        ranked.sample(&mut cx.rng, count).copied().collect()
     }
 
     /// Up to so many recent players in a random order, each with the payload that it fetches.
@@ -179,6 +182,20 @@ impl Directory {
     pub(super) fn contacts(&self) -> impl Iterator<Item = Contact> {
         self.seeders.present().chain(self.players.present().rev()).take(SEEDERS_MAX).copied()
     }
+}
+
+/// Only the top of a tree of seeders calls the origins. If they named just those, a crowd that had
+/// lost its own seeders would all call the same few.
+fn best_listed(cx: &Context, ticket: &Ticket, count: usize) -> Vec<Contact> {
+    let list =
+        cx.manifest.seeders().filter(|it| cx.role == Role::Origin && it.count() > TOP_SEEDERS);
+    let listed = list.into_iter().flat_map(|it| it.regions().iter().flatten());
+    let best = listed::best(listed, count, |key| Priority::of(ticket, key));
+    Vec::from_iter(best.iter().map(|it| Contact {
+        peer: it.key,
+        address: it.address.into(),
+        seeder: true,
+    }))
 }
 
 impl List {

@@ -23,7 +23,7 @@ use crate::wire::{Address, CloseReason, Message};
 use crate::{LinkId, Role};
 
 /// The seeders that call the origins, and how many times as many each further level of the tree has.
-const TOP_SEEDERS: usize = 128;
+pub(super) const TOP_SEEDERS: usize = 128;
 const FAN_OUT: usize = 8;
 
 /// A region with no live link to us is down once so many of its seeders are silent. Those are tried again.
@@ -83,7 +83,7 @@ fn top_of(list: &SeederList, region: usize) -> usize {
 }
 
 /// So many of the `seeders`, best first.
-fn best<'a>(
+pub(super) fn best<'a>(
     seeders: impl IntoIterator<Item = &'a ListedSeeder>,
     count: usize,
     priority: impl Fn(&PeerId) -> Priority,

@@ -9,7 +9,7 @@ use crate::freshness::Upstream;
 use crate::mesh::Neighbour;
 use crate::transfer::Sender;
 use crate::wire::{Contact, Hello, Lane, Message, StampReply, Status};
-use crate::{Fault, LinkId, Role};
+use crate::{Fault, LinkId, Output, Role};
 
 /// Messages that are kept for a hello, from one link and from all, and the size of each.
 const EARLY_MAX: (usize, usize) = (8, 64);
@@ -104,8 +104,7 @@ impl Node {
                 self.on_inquiry(link, (neighbour.peer, signer), *sketch, hops_left)
             }
             Message::WrongChunk { signer, salt, chunk } => {
-                self.evidence.accusations.send_excerpt(cx, link, (signer, salt), chunk);
-                self.send_accusations();
+                self.on_wrong_chunk(link, (signer, salt), chunk);
             }
             Message::GetSuspect(signer) => self.on_ask_suspect(link, signer),
             Message::HaveSuspect(signer) => {
@@ -142,6 +141,10 @@ impl Node {
     fn on_hello(&mut self, link: LinkId, hello: &Hello) {
         self.on_caller(link);
         let Some(neighbour) = self.mesh.hello(&mut self.cx, link, hello) else { return };
+        // Hundreds of players have their tag pages through one source, and evidence goes up through it.
+        if neighbour.role != Role::Player {
+            self.cx.outputs.push_back(Output::Favour(link));
+        }
         self.download.linked(&self.cx, link, neighbour);
         self.upload.linked(&mut self.cx, link, neighbour.peer, neighbour.rank);
         self.routes.linked(link, neighbour);
@@ -158,6 +161,12 @@ impl Node {
         }
     }
 
+    fn on_wrong_chunk(&mut self, link: LinkId, sketch: (PeerId, [u8; 8]), chunk: u32) {
+        self.evidence.relay.named(&mut self.cx, link, sketch, chunk);
+        self.evidence.accusations.send_excerpt(&mut self.cx, link, sketch, chunk);
+        self.send_accusations();
+    }
+
     fn on_ask_suspect(&mut self, link: LinkId, signer: PeerId) {
         self.evidence.accusations.block_wanted(link, signer, self.routes.is_origin(link));
         self.send_accusations();
@@ -171,6 +180,9 @@ impl Node {
     fn on_status(&mut self, link: LinkId, neighbour: Neighbour, status: &Status) {
         let is_first = self.clock.poll.uptime_of(&self.cx, link).is_none();
         let may_have_frozen = self.clock.poll.heard(&self.cx, link, neighbour.role, status);
+        if self.clock.poll.is_read_late(link) {
+            self.cx.starved_at = Some(self.cx.now);
+        }
         // Only now can we give an origin a vote that it will count. Later it may ask for another.
         if (is_first || status.your_uptime_ms.is_none()) && neighbour.role == Role::Origin {
             self.send_status_on(link, self.status());

@@ -1,5 +1,6 @@
 //! Colluders who send audits of their own, to have an honest peer banned or a true audit go unanswered.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use patchswarm_protocol::Fault;
@@ -237,4 +238,15 @@ fn a_parent_that_colludes_does_not_get_all_the_audits_that_go_up() {
     claim_route(&mut rig, HONEST, 3);
     (0..2).for_each(|number| rig.say(TAKER, made_up(number, 8)));
     assert_eq!([ATTACKER, HONEST].map(|name| audits(&mut rig, name).len()), [1, 1]);
+}
+
+#[test]
+fn every_seeder_is_soon_asked_about_every_generation_however_many_wait() {
+    let mut rig = victim_in(12);
+    link_seeders(&mut rig, 100..108);
+    rig.wait(INTERVAL * 3 / 4);
+    for name in 100..108 {
+        let asked = BTreeSet::from_iter(audits(&mut rig, name).iter().map(|it| it.generation));
+        assert_eq!(asked.len(), 12);
+    }
 }

@@ -159,3 +159,18 @@ fn a_polluter_that_hangs_up_before_the_key_is_banned_while_its_proof_is_pending(
     rig.key_round(ORIGIN);
     assert!(!rig.link(ATTACKER));
 }
+
+/// Its answer may be waiting for our loop. But a staller must not hold its room for ever.
+#[test]
+fn silence_is_excused_for_a_minute_while_our_own_timers_are_late() {
+    let mut rig = keyed_player(3);
+    rig.link_holder(HONEST);
+    assert_eq!(rig.offer(HONEST, 1).len(), 1);
+    for (intervals, fault) in [(60, None), (30, Some(Fault::Stalled))] {
+        for _ in 0..intervals {
+            rig.pause(INTERVAL / 2);
+            rig.wait(INTERVAL / 2);
+        }
+        assert_eq!(rig.fault_of(HONEST), fault);
+    }
+}

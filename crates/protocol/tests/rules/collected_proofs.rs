@@ -160,14 +160,10 @@ fn culprits_without_end_take_little_of_a_full_downlink() {
 
 /// Its downlink is never full, but its loop stands still for half of the twenty intervals.
 #[test]
-#[should_panic(expected = "known issue: a starved player collects at full speed")]
 fn culprits_without_end_take_little_of_a_starved_processor() {
     assert_eq!(beside_culprits_while(|_| {}).proofs.len(), 400);
     let rig = beside_culprits_while(|rig| rig.pause(INTERVAL / 4));
-    assert!(
-        (32..=32 + 3 * 20).contains(&rig.proofs.len()),
-        "known issue: a starved player collects at full speed"
-    );
+    assert!((32..=32 + 3 * 20).contains(&rig.proofs.len()), "{}", rig.proofs.len());
 }
 
 /// It has only the eager ones: 32 at first, and then one in each interval.

@@ -4,6 +4,7 @@ use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{CloseReason, Message, Status};
 use patchswarm_trust::Digest;
 
+use crate::pairs::claim_route;
 use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, Rig, id};
 use crate::{HONEST, TAKER, keyed_player};
 
@@ -90,4 +91,21 @@ fn seals_that_go_unanswered_are_sent_again_one_at_a_time() {
     rig.wait(INTERVAL * 2);
     let seals = rig.stamp_seals(ORIGIN).len();
     assert!((4..=12).contains(&seals), "{seals}");
+}
+
+#[test]
+fn a_newcomer_behind_forwarders_asks_for_blocks_once_it_has_a_stamp_or_has_waited_in_vain() {
+    for is_stamped in [true, false] {
+        let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+        rig.link_holder(HONEST);
+        claim_route(&mut rig, HONEST, 3);
+        rig.wait(INTERVAL / 4);
+        assert_eq!(rig.offer(HONEST, 1), []);
+        if is_stamped {
+            rig.stamp_for_an_interval(HONEST)
+        } else {
+            rig.wait(INTERVAL * 2)
+        }
+        assert_eq!(rig.offer(HONEST, 1).len(), 1);
+    }
 }

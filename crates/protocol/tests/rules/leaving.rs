@@ -2,7 +2,7 @@
 
 use patchswarm_protocol::wire::Message;
 
-use crate::rig::{Flaw, ORIGIN, id};
+use crate::rig::{Flaw, INTERVAL, ORIGIN, id};
 use crate::{ATTACKER, keyed_player};
 
 #[test]
@@ -38,4 +38,21 @@ fn a_proof_that_rots_begins_a_whole_new_suspension() {
         (0..14).for_each(|_| rig.key_round(ORIGIN));
         assert!(!rig.link(ATTACKER));
     }
+}
+
+#[test]
+fn a_proof_that_no_log_lists_keeps_a_node_however_old_it_is_and_after_a_restart() {
+    let mut rig = keyed_player(1);
+    let proof = rig.proof_against(ATTACKER);
+    rig.say(ORIGIN, Message::Proof(Box::new(proof)));
+    rig.hang_up(ORIGIN);
+    rig.wait(INTERVAL * 5);
+    assert!(!rig.node.stay_as_witness().is_zero());
+    rig.restart();
+    assert!(!rig.node.stay_as_witness().is_zero());
+    rig.link(ORIGIN);
+    rig.list(ORIGIN, [ATTACKER]);
+    assert!(rig.node.stay_as_witness().is_zero());
+    rig.restart();
+    assert!(rig.node.stay_as_witness().is_zero());
 }

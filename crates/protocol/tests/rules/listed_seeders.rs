@@ -227,7 +227,6 @@ fn with_no_origin_every_player_finds_the_only_seeder_that_is_up() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an origin names the same few seeders")]
 fn an_origin_spreads_a_crowd_over_the_list_and_not_over_the_few_seeders_that_have_called_it() {
     let mut rig = Rig::new(&launch(), Role::Origin);
     for name in NEAR.take(4) {
@@ -244,8 +243,5 @@ fn an_origin_spreads_a_crowd_over_the_list_and_not_over_the_few_seeders_that_hav
     }
     named.sort_unstable();
     let most = named.chunk_by(PartialEq::eq).map(<[_]>::len).max();
-    assert!(
-        named.len() >= 400 && most <= Some(10),
-        "known issue: an origin names the same few seeders"
-    );
+    assert!(named.len() >= 400 && most <= Some(10), "{most:?} of {}", named.len());
 }

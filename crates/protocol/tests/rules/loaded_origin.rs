@@ -290,3 +290,13 @@ fn a_new_origin_that_is_behind_with_its_pages_still_convicts_a_polluter_in_time(
     }
     assert!(witness.has_expelled(INJECTOR));
 }
+
+/// Hundreds of players may be behind each.
+#[test]
+fn the_links_of_seeders_are_favoured_and_not_those_of_players() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    assert!(rig.link(10));
+    rig.connect(11, false);
+    rig.say(11, Message::Hello(rig.hello(Some(rig.launch.ticket(11)), true)));
+    assert_eq!(rig.favoured, [11]);
+}

@@ -194,6 +194,12 @@ fn a_slow_forwarder_passes_every_audit_on_but_to_fewer_holders() {
 /// Each of twelve children accuses another signer, and sends the block if it is asked to.
 fn blocks_taken_over(uplink_speed: u64, is_downlink_full: bool) -> usize {
     let mut rig = witness(0..0, HONEST, uplink_speed);
+    // The first few sketches that convict nobody are relayed without their blocks.
+    assert!(rig.link(300));
+    for signer in 301..305 {
+        let block = rig.mix(signer, 0, Flaw::None);
+        rig.say(300, rig.launch.inquiry(signer, &block));
+    }
     let takes_over = |(injector, child): &(Name, Name)| {
         assert!(rig.link(*child));
         is_downlink_full.then(|| rig.give(Input::DownlinkFull));
@@ -282,4 +288,24 @@ fn a_holders_answer_counts_once_though_the_schedule_has_begun_again() {
     assert!(asked.contains(&FORWARDERS.start) && !asked.contains(&last), "{asked:?}, {last}");
     (0..2).for_each(|_| rig.say(last, Message::WrongChunk { signer: id(100), salt, chunk: 0 }));
     assert_eq!(rig.take(last, |it| matches!(it, Message::Excerpt(_)).then_some(())).len(), 1);
+}
+
+#[test]
+fn proofs_that_queue_on_a_full_downlink_are_not_soon_asked_of_others() {
+    for is_full in [true, false] {
+        let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+        for name in [HONEST, TAKER] {
+            rig.link(name);
+            rig.say(name, Message::HaveProofs((100..105).map(id).collect()));
+        }
+        let proof = rig.proof_against(100);
+        rig.say(HONEST, Message::Proof(Box::new(proof)));
+        rig.say(HONEST, Message::HaveProofs(vec![id(105)]));
+        let mut is_asked_again = || {
+            is_full.then(|| rig.give(Input::DownlinkFull));
+            rig.wait(INTERVAL * 5 / 8);
+            rig.proofs_asked_of(TAKER).contains(&id(101))
+        };
+        assert_eq!([is_asked_again(), is_asked_again()], [!is_full, is_full]);
+    }
 }

@@ -221,6 +221,10 @@ impl Links {
         self.actions.push(action);
     }
 
+    pub(super) fn favour(&self, link: LinkId) {
+        self.network.favour(link.0);
+    }
+
     pub(super) fn set_share(&self, link: LinkId, share: f64) {
         self.network.set_share(link.0, share);
     }

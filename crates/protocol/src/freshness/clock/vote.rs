@@ -27,7 +27,7 @@ pub(super) struct Vote {
     /// It says that the neighbours behind it agree.
     pub(super) is_seconded: bool,
     pub(super) heard_at: Time,
-    round_trip: Duration,
+    pub(super) round_trip: Duration,
     /// When it began to tell another time than ours, if it still did with its last word.
     pub(super) dissented_at: Option<Time>,
     /// It has been asked to vote again, and has not yet.

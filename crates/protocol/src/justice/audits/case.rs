@@ -105,6 +105,11 @@ impl Case {
         let mut extras = reviewers.split_off(reviewers.len().min(FIRST));
         // Stamps show where a parent leads, whereas any colluder can say that it is a holder.
         reviewers.extend(extras.extract_if(.., |it| it.is_parent && (has_failed || !is_early)));
+        // Seeders are few, so a few that lie must not use up the budget ahead of one that does not.
+        let is_seeder = |it: &mut Reviewer| it.is_holder && it.role == Role::Seeder;
+        if !is_early {
+            reviewers.extend(extras.extract_if(.., is_seeder));
+        }
         extras.retain(|it| !is_early && is_due(it));
         reviewers.retain(is_due);
         extras.shuffle(&mut cx.rng);

@@ -2,7 +2,7 @@
 //! can make it let a culprit in again.
 //!
 //! Both ends give this a small share of their lines, and every other proof comes out of that share
-//! first. Where neither line has anything else to do, proofs also follow each other one at a time.
+//! first. Where both lines and our processor have room, proofs also follow each other one at a time.
 //! A few new proofs cannot wait for that, since so few disks hold them. They are collected eagerly.
 //! A request is only a wish: nothing is owed or searched for on its account.
 
@@ -88,13 +88,14 @@ impl Proofs {
 
     /// Asks a neighbour for some of the proofs that we lack. Those that it does not send come up
     /// again later, for another. Our downlink has lately carried so many `blocks` in an interval.
+    /// If that or our processor `is_busy`, we keep to the share.
     pub(crate) fn collect(
         &mut self,
         cx: &mut Context,
         culprits: &Culprits,
         routes: &Routes,
         blocks: u32,
-        is_downlink_full: bool,
+        is_busy: bool,
     ) {
         let is_eager = self.collection.is_eager(cx);
         let Collection {
@@ -109,7 +110,7 @@ impl Proofs {
             ..
         } = &mut self.collection;
         downlink.set_carried(cx, blocks);
-        let goes_on = *is_answered && (is_eager || !is_downlink_full) && self.wanted.is_empty();
+        let goes_on = *is_answered && (is_eager || !is_busy) && self.wanted.is_empty();
         if (cx.now < *ask_at && !goes_on) || culprits.count_proven() >= COLLECTED_MAX {
             return;
         }

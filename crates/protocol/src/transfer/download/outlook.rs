@@ -98,6 +98,8 @@ impl Outlook {
     pub(super) fn rough_capacity(&self, now: Time) -> Option<f64> {
         let speed = self.speed.rate();
         let rate = self.sampled.map_or(speed, |it| it.max(speed * CAPACITY_OF_SPEED));
+        // A sample that was taken while sources were spared is too low, and would keep them spared.
+        let rate = rate.max(self.speed_max.min(self.line));
         self.was_full_within(now, ROUGH_CAPACITY_LIFE).then_some(rate)
     }
 

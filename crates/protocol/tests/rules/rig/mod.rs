@@ -43,6 +43,7 @@ pub(crate) struct Rig {
     pub(crate) sent: Vec<(Name, Message)>,
     pub(crate) events: Vec<Event>,
     pub(crate) orders: Vec<Order>,
+    pub(crate) favoured: Vec<Name>,
     /// How often it has dialled each peer.
     pub(crate) dials: BTreeMap<PeerId, u32>,
     /// The direct address of each of those dials that had one.
@@ -118,6 +119,7 @@ impl Rig {
             sent: Vec::new(),
             events: Vec::new(),
             orders: Vec::new(),
+            favoured: Vec::new(),
             dials: BTreeMap::new(),
             dialled_addresses: Vec::new(),
             proofs: BTreeMap::new(),
@@ -231,6 +233,7 @@ impl Rig {
                 Output::SendUrgentProof(link, culprit) => {
                     self.post(link, Message::UrgentProof(Box::new(self.proofs[&culprit].clone())));
                 }
+                Output::Favour(link) => self.favoured.extend(self.links.get(&link)),
                 Output::Share(link, share) => self.scheduler.set_share(link.0, share),
                 Output::Recall(link) => {
                     let is_block = |it: &Message| matches!(it, Message::Block(_)).then_some(());

@@ -1,0 +1,101 @@
+//! A forwarder first passes on only the sketch of a failed block, which it cannot check.
+
+use patchswarm_protocol::wire::Message;
+use patchswarm_trust::{Block, Excerpt};
+
+use crate::pairs::{claim_route, holder, pump};
+use crate::rig::{Flaw, INTERVAL, Name, ORIGIN, Rig, id};
+use crate::{ATTACKER, HONEST, TAKER, keyed_player};
+
+const SIGNER: Name = 50;
+
+fn inquiries(rig: &mut Rig, name: Name) -> Vec<[u8; 8]> {
+    rig.take(name, |it| match it {
+        Message::Inquiry { sketch, .. } => Some(sketch.salt),
+        _ => None,
+    })
+}
+
+fn is_asked_for_its_block(rig: &mut Rig, accuser: Name, signer: Name, block: &Block) -> bool {
+    rig.say(accuser, rig.launch.inquiry(signer, block));
+    !rig.take(accuser, |it| matches!(it, Message::GetSuspect(_)).then_some(())).is_empty()
+}
+
+#[test]
+fn a_polluter_is_convicted_through_a_forwarder_that_never_has_the_block() {
+    let mut rig = keyed_player(1);
+    rig.hang_up(ORIGIN);
+    rig.link(TAKER);
+    rig.link_holder(HONEST);
+    let mut holder = holder(&rig.launch, SIGNER..SIGNER + 1);
+    let block = rig.mix(SIGNER, 0, Flaw::Bit(0));
+    assert!(!is_asked_for_its_block(&mut rig, TAKER, SIGNER, &block));
+    pump((&mut rig, HONEST), (&mut holder, TAKER));
+    let named =
+        |it: &_| if let Message::WrongChunk { chunk, .. } = it { Some(*chunk) } else { None };
+    assert_eq!(rig.take(TAKER, named), [0]);
+    rig.say(TAKER, rig.launch.excerpt(SIGNER, &block, 0));
+    pump((&mut rig, HONEST), (&mut holder, TAKER));
+    assert!(holder.has_expelled(SIGNER));
+}
+
+#[test]
+fn a_witness_gives_a_neighbour_that_relays_a_few_chunks_and_no_more() {
+    let mut rig = keyed_player(1);
+    rig.link_holder(SIGNER);
+    assert_eq!(rig.upload(SIGNER, 1, rig.forgery()), 1);
+    rig.key_round(ORIGIN);
+    let (signer, salt) = (id(SIGNER), inquiries(&mut rig, ORIGIN)[0]);
+    rig.say(ORIGIN, Message::HaveSuspect(signer));
+    (0..9).for_each(|_| rig.say(ORIGIN, Message::WrongChunk { signer, salt, chunk: 0 }));
+    assert_eq!(rig.take(ORIGIN, |it| matches!(it, Message::Excerpt(_)).then_some(())).len(), 3);
+}
+
+/// The holder would ban the forwarder for it.
+#[test]
+fn an_excerpt_that_would_not_convict_is_not_passed_on() {
+    let is_passed_on = |alter: fn(&mut Rig, &Block, &mut Excerpt)| {
+        let mut rig = keyed_player(1);
+        rig.link(ATTACKER);
+        let block = rig.mix(SIGNER, 0, Flaw::Bit(0));
+        rig.say(ATTACKER, rig.launch.inquiry(SIGNER, &block));
+        let salt = inquiries(&mut rig, ORIGIN)[0];
+        rig.say(ORIGIN, Message::WrongChunk { signer: id(SIGNER), salt, chunk: 0 });
+        let Message::Excerpt(mut excerpt) = rig.launch.excerpt(SIGNER, &block, 0) else { panic!() };
+        alter(&mut rig, &block, &mut excerpt);
+        rig.say(ATTACKER, Message::Excerpt(excerpt));
+        rig.sent.iter().any(|it| matches!(it.1, Message::Excerpt(_)))
+    };
+    assert!(is_passed_on(|_, _, _| {}));
+    assert!(!is_passed_on(|rig, _, it| it.ticket = rig.launch.ticket(HONEST)));
+    assert!(!is_passed_on(|rig, _, it| it.signature = rig.mix(SIGNER, 0, Flaw::None).signature));
+    assert!(!is_passed_on(|rig, block, it| {
+        let good = rig.sign(SIGNER, 0, block.coefficients, Flaw::None);
+        let Message::Excerpt(good) = rig.launch.excerpt(SIGNER, &good, 0) else { panic!() };
+        *it = *good;
+    }));
+}
+
+#[test]
+fn a_false_sketch_hides_a_true_one_only_until_its_accuser_asks_again() {
+    let mut rig = keyed_player(1);
+    assert!(rig.link(ATTACKER) && rig.link(TAKER));
+    let [good, bad] = [Flaw::None, Flaw::Bit(0)].map(|flaw| rig.mix(SIGNER, 0, flaw));
+    for is_asked in [false, true] {
+        is_asked_for_its_block(&mut rig, ATTACKER, SIGNER, &good);
+        assert_eq!(is_asked_for_its_block(&mut rig, TAKER, SIGNER, &bad), is_asked);
+        rig.wait(INTERVAL / 2);
+    }
+}
+
+#[test]
+fn few_false_sketches_are_relayed_and_only_towards_the_origins() {
+    let mut rig = keyed_player(1);
+    assert!(rig.link(ATTACKER) && rig.link(TAKER));
+    claim_route(&mut rig, TAKER, 9);
+    for signer in 100..120 {
+        let block = rig.mix(signer, 0, Flaw::None);
+        assert_eq!(is_asked_for_its_block(&mut rig, ATTACKER, signer, &block), signer >= 104);
+    }
+    assert_eq!([ORIGIN, TAKER].map(|name| inquiries(&mut rig, name).len()), [4, 0]);
+}
