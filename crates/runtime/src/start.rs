@@ -17,7 +17,7 @@ use crate::patch::{
 };
 use crate::record::Record;
 use crate::report::Reports;
-use crate::state::{Kept, State};
+use crate::state::{Kept, State, is_any_unlisted};
 use crate::workers::joined;
 use crate::{Act, Controls, Ending, Error, Options, Part, Report, ask_without_a_peer, platform};
 
@@ -56,9 +56,11 @@ pub(crate) async fn run(
 
     let options = Options { manifest: Manifest::clone(&opened.settings.manifest), ..options };
     let is_empty = options.manifest.layout().size() == 0;
+    let is_witness = || is_any_unlisted(opened.settings.convicted.iter(), &opened.settings.memos);
     match options.part {
         Part::Player { linger, .. }
-            if matches!(opened.found, Found::Output(_)) && (linger.is_zero() || is_empty) =>
+            if matches!(opened.found, Found::Output(_))
+                && (is_empty || (linger.is_zero() && !is_witness())) =>
         {
             end_offline(opened, &reports)
         }

@@ -3,6 +3,7 @@
 use std::io;
 use std::num::NonZero;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
@@ -54,6 +55,8 @@ struct Heard {
     /// Since when the peer has heard the origins' keys, and no block.
     starving_since: Arc<Mutex<Option<Instant>>>,
     key_interval: Duration,
+    /// Whether a peer has reported its progress.
+    has_reported: Arc<AtomicBool>,
 }
 
 impl Heard {
@@ -61,6 +64,7 @@ impl Heard {
         match report {
             runtime::Report::Unconfirmed { reason, .. } => *self.unconfirmed() = Some(*reason),
             runtime::Report::Progress(status) => {
+                self.has_reported.store(true, Ordering::Relaxed);
                 let key_age = status.detail.key_age_ms.map(Duration::from_millis);
                 let is_starving = status.stalled == Some(runtime::Stall::NoBlocks)
                     && key_age.is_some_and(|it| it < 3 * self.key_interval);
@@ -201,6 +205,21 @@ impl Swarm<'_> {
             (None, None) if has_expired => Err(Error::ChannelExpired),
             (None, None) => Err(runtime::Error::Unconfirmed.into()),
         }
+    }
+
+    /// Runs a peer that wants no blocks, if an earlier run has left a proof that no origin may have.
+    /// [`Self::finish`] then waits out its stay as a witness.
+    pub(crate) fn testify(&mut self, output: &Path) -> Result<(), Error> {
+        let state = self.options.place(&self.options.state);
+        if self.running.is_none() && runtime::holds_unlisted_proof(state, &self.options.manifest)? {
+            self.heard.has_reported.store(false, Ordering::Relaxed);
+            self.start(&Download::empty(&self.options.manifest), output)?;
+            // A peer that is told to leave while it starts does not stay.
+            while self.is_running() && !self.heard.has_reported.load(Ordering::Relaxed) {
+                thread::sleep(POLL);
+            }
+        }
+        Ok(())
     }
 
     /// Ends the peer, and says why if it had failed. Only the user's stop cuts short its stay as a witness.

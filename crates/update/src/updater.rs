@@ -503,6 +503,9 @@ fn serve(
 ) -> Result<(), Error> {
     let since = Instant::now();
     swarm.note_ready();
+    if linger.is_zero() {
+        return swarm.testify(&Download::folder(disk));
+    }
     let lasts = || since.elapsed() < linger && !pace.controls.is_stopped();
     let wait_while = |condition: &dyn Fn() -> bool| {
         while lasts() && condition() {
@@ -513,7 +516,7 @@ fn serve(
         if !swarm.is_running() {
             let Some(download) = Download::leftover(disk, manifest)? else {
                 (pace.tell)(Report::NothingToShare);
-                return Ok(());
+                return swarm.testify(&Download::folder(disk));
             };
             swarm.finish()?;
             swarm.start(&download, &Download::folder(disk))?;
@@ -521,7 +524,7 @@ fn serve(
         wait_while(&|| swarm.is_running());
         swarm.finish()
     };
-    let mut served: Result<(), Error> = if linger.is_zero() { Ok(()) } else { serve_once() };
+    let mut served: Result<(), Error> = serve_once();
     for pause in RESTART_PAUSES_S.map(Duration::from_secs) {
         if served.as_ref().is_err_and(|it| it.code() != runtime::Code::Withdrawn) {
             let failed_at = Instant::now();

@@ -28,7 +28,7 @@ pub(crate) fn convict_in_release(launch: &Launch, out: &str, state: &str) {
     keep_proof_for((manifest, &bytes, out), launch, &Identity::generate(&mut rand::rng()), state);
 }
 
-fn keep_proof(launch: &Launch, cheat: &Identity, state: &str) -> String {
+pub(crate) fn keep_proof(launch: &Launch, cheat: &Identity, state: &str) -> String {
     let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
     keep_proof_for((manifest, &launch.bytes, "pub"), launch, cheat, state)
 }

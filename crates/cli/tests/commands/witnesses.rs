@@ -10,7 +10,7 @@ use patchswarm_runtime::files;
 use patchswarm_trust::{Block, Identity, PeerId, Ticket};
 use rustix::process::Signal;
 
-use crate::evidence::convict;
+use crate::evidence::{convict, convict_in_release, keep_proof};
 use crate::harness::{Launch, MIB, PATIENCE};
 use crate::statements::stranger;
 use crate::update_faults::{can_run, under};
@@ -93,4 +93,31 @@ fn a_suspension_is_kept_on_a_disk_that_filled_before_the_first_start() {
     let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"];
     // It says so only once that is synced.
     assert_eq!(under(&unshare, &launch.command(line)).expect("suspended")["culprits"][0], culprit);
+}
+
+#[test]
+fn an_update_with_nothing_to_fetch_hands_over_the_proof_of_an_earlier_run() {
+    let launch = Launch::new(MIB, "");
+    fs::create_dir(launch.path("build")).unwrap();
+    launch.copy("patch", "build/pak");
+    let terms = format!("--origin 127.0.0.1:{} --key-interval 20s --open", launch.port);
+    launch.succeed(&format!("release build --out pub2 {terms}"));
+    let mut origin = origin(&launch, "");
+    let update = format!("update {MANIFEST} --install game");
+    launch.succeed(&update);
+    convict_in_release(&launch, "pub2", "game/.patchswarm/state");
+    launch.succeed(&update);
+    origin.expect("expelled");
+}
+
+#[test]
+fn so_does_a_get_that_has_saved() {
+    let launch = Launch::new(MIB, "--open");
+    let mut origin = launch.origin();
+    let get = "get pub/patch.manifest --output copy --state state";
+    launch.succeed(get);
+    let cheat = Identity::generate(&mut rand::rng());
+    keep_proof(&launch, &cheat, "state");
+    launch.succeed(get);
+    assert_eq!(origin.expect("expelled")["culprit"], cheat.id().to_string());
 }

@@ -15,6 +15,7 @@ mod resume;
 mod room;
 mod statements;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
@@ -96,6 +97,27 @@ pub fn proofs(state: &Path, manifest: &Manifest) -> Result<Vec<(PeerId, PathBuf)
     let evidence = Evidence::at(&Place::named_folder(state), manifest);
     let files = [evidence.files()?, evidence.late().files()?].concat();
     Ok(files.into_iter().map(|(culprit, place)| (culprit, place.to_path_buf())).collect())
+}
+
+/// Whether a state folder that no peer is using holds a proof that no origin is known to have. A peer
+/// that runs on it stays to pass that on.
+pub fn holds_unlisted_proof(state: impl Into<Place>, manifest: &Manifest) -> Result<bool, Error> {
+    let state = state.into();
+    let proofs = Evidence::at(&state, manifest).files()?;
+    let memos = || State::open(state, manifest)?.memos();
+    Ok(!proofs.is_empty() && is_any_unlisted(proofs.iter().map(|it| &it.0), &memos()?.1))
+}
+
+pub(crate) fn is_any_unlisted<'a>(
+    mut culprits: impl Iterator<Item = &'a PeerId>,
+    memos: &[Memo],
+) -> bool {
+    let listed = memos.iter().flat_map(|memo| match memo {
+        Memo::Log(part) => part.culprits.as_slice(),
+        _ => &[],
+    });
+    let listed = BTreeSet::from_iter(listed);
+    culprits.any(|it| !listed.contains(it))
 }
 
 /// The peers that the last run for this patch knew of.

@@ -94,7 +94,6 @@ pub(crate) struct News {
 }
 
 impl Download {
-    #[cfg(test)]
     pub(crate) fn empty(manifest: &Manifest) -> Self {
         Self::new(manifest, 0, Vec::new())
     }
