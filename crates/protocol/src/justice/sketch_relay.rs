@@ -15,7 +15,7 @@ use crate::wire::Message;
 use crate::{LinkId, Time};
 
 /// A holder counts these sketches as ours. So half of what it reads in vain is kept for our own.
-const CASES_MAX: usize = OPEN_MAX.0 / 2;
+const CASES_MAX: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct SketchRelay {
