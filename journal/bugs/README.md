@@ -25,6 +25,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | partly mended |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
 | S2 | [A dropped file that the game wrote again was set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | partly mended |
+| S2 | [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) | B9 | partly mended |
 | S2 | [A gap in a peer's copy of a log hides the later culprits from its neighbours](a-gap-in-a-log-hides-later-culprits.md) | new | open |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | open |
@@ -45,15 +46,15 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [On an open patch, proofs filled disks without limit](proofs-filled-disks-on-an-open-patch.md) | K19i | partly mended |
 | S2 | [On slow lines, or among colluders, a bad block can take too long to reach a holder](evidence-is-late-to-reach-a-holder.md) | K15, H3 | partly mended |
 | S2 | [One origin whose clock went wrong got right clocks refused](one-wrong-origin-refuses-right-clocks.md) | H4, C7, B41, B105 | open |
-| S2 | [Players that are short of processor time collect proofs at full speed](starved-players-collect-proofs-at-full-speed.md) | B16, B87 | open |
+| S2 | [Players that are short of processor time collect proofs at full speed](starved-players-collect-proofs-at-full-speed.md) | B16, B87 | partly mended |
 | S2 | [Some faults of real runs were seen once, and not traced](some-faults-of-real-runs-never-came-again.md) | B89, B97, B98, B104, B110 | open |
 | S2 | [Some stress launches miss a deadline, for causes that have not been traced](some-late-launches-are-untraced.md) | B17, B93, B95, B100, B101 | open |
 | S2 | [The only bridge across a cut died before its link had opened](a-bridge-dies-before-its-link-opens.md) | new | partly mended |
-| S2 | [The room for handshakes makes expulsions late among slow players](room-for-handshakes-slows-a-slow-witness.md) | B92 | open |
 | S2 | [When a crowd of attackers turns at once, evidence queues on slow lines](evidence-waits-on-slow-lines.md) | K15 | partly mended |
 | S2 | [When a region's servers fail, its players mob some of the others](a-regions-players-mob-the-surviving-seeders.md) | B20, B88 | partly mended |
 | S2 | [While control messages filled a line, no block left it](control-messages-stopped-every-block.md) | new | partly mended |
 | S2 | [While no keys come, a few colluders could keep an audit from an honest holder](liars-slow-an-audit.md) | new | partly mended |
+| S2 | [Whole failed blocks wander among slow forwarders](whole-blocks-wandered-among-forwarders.md) | new | partly mended |
 | S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3, B42 | open |
 | S2 | [With no origin in reach, an update never installs](an-update-waits-for-an-origin.md) | B107 | no fix is possible |
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16, B43 | open |
@@ -343,6 +344,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A change of release made a player forget its seeders](a-hotfix-makes-a-player-forget-its-seeders.md) | new | mended |
 | S2 | [A channel on an absent share stranded a half updated game](an-absent-share-strands-a-half-updated-game.md) | new | mended |
 | S2 | [A colluder could keep a witness from every holder, by giving a forwarder the case first](a-planted-case-swallowed-the-true-one.md) | J9 | mended |
+| S2 | [A crowd at an origin held up its seeders' tag pages](a-crowd-at-an-origin-held-up-its-seeders-pages.md) | new | mended |
 | S2 | [A damaged amendment's file stopped `withdraw`](a-damaged-amendment-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A damaged statement in a read-only folder stopped a withdrawal](a-damaged-file-in-a-read-only-folder-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A damaged ticket kept a game half updated, in the C library](a-damaged-ticket-strands-a-half-updated-game-in-the-library.md) | new | mended |
@@ -360,8 +362,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A folder on another disk, or a link on exFAT, left the game half updated on every run](commit-that-could-never-end.md) | F13 | mended |
 | S2 | [A folder's download that was replaced by a copy was fetched over and over](a-copied-partial-was-fetched-for-ever.md) | new | mended |
 | S2 | [A forged source address took over a new link](a-forged-address-took-over-a-link.md) | T3 | mended |
+| S2 | [A full downlink fetched each proof many times](a-full-downlink-fetched-each-proof-many-times.md) | new | mended |
 | S2 | [A full or read-only folder kept `withdraw` from telling anybody](a-full-disk-stopped-a-withdrawal.md) | new | mended |
-| S2 | [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) | B9 | mended |
 | S2 | [A game that was started while its update was paused was updated all the same](a-game-started-during-a-pause-was-not-seen.md) | new | mended |
 | S2 | [A generation was refetched while a mirror's copy of it was being written](refetch-during-an-import.md) | J6, L7 | mended |
 | S2 | [A half fetched hotfix destroyed what a half updated game needed](a-hotfix-destroys-what-a-half-updated-game-needs.md) | new | mended |
@@ -421,6 +423,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A release under `--also` ran on a closed port](also-went-deaf.md) | new | mended |
 | S2 | [A remembered withdrawal keeps the port](a-remembered-withdrawal-keeps-the-port.md) | new | mended |
 | S2 | [A repair took the game away and then had no room to copy a whole file](a-whole-copy-took-a-repairs-room.md) | new | mended |
+| S2 | [A restarted update never handed over its proof](a-restarted-update-never-hands-over-its-proof.md) | new | mended |
 | S2 | [A rewrite in place began on bytes that nobody had read](a-rewrite-begins-on-a-source-that-nobody-read.md) | new | mended |
 | S2 | [A rewrite in place began without the room to finish](a-rewrite-began-without-room-to-finish.md) | new | mended |
 | S2 | [A rewrite in place of a pak with holes filled the disk](a-pak-with-holes-filled-the-disk.md) | new | mended |
@@ -479,6 +482,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An update left with the only proof against a polluter](an-update-leaves-with-the-only-proof.md) | new | mended |
 | S2 | [An update left without judging a bad block](an-update-leaves-without-judging-a-bad-block.md) | B96 | mended |
 | S2 | [An update that only added files stayed half updated while the player was offline](an-update-that-only-adds-stays-half-updated-offline.md) | new | mended |
+| S2 | [An update took its yes, and left with the only proof](an-update-takes-its-yes-and-leaves-with-the-only-proof.md) | new | mended |
 | S2 | [An upgraded seeder did not go on with a repair](an-upgrade-ended-a-killed-repair.md) | new | mended |
 | S2 | [Any device in the home could hang a player that maps a port](a-device-hung-a-player.md) | A5 | mended |
 | S2 | [Any device in the home could make a player that maps a port take all memory](a-device-filled-a-player.md) | A4 | mended |
@@ -496,6 +500,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Large clusters, or too few inodes, stopped a commit halfway](large-clusters-and-few-inodes-stopped-a-commit.md) | new | mended |
 | S2 | [Liars could push an isolated peer out of its place as soon as it had got one](a-guest-was-pushed-out-at-once.md) | new | mended |
 | S2 | [Links of dropped releases fill an origin for good](links-of-dropped-releases-fill-an-origin-for-good.md) | new | mended |
+| S2 | [Lying seeders used up a witness's audits](lying-seeders-used-up-the-audits.md) | new | mended |
 | S2 | [Moving a dead origin leaves the earlier releases behind](moving-a-dead-origin-leaves-the-earlier-releases-behind.md) | new | mended |
 | S2 | [Neighbours that invented culprits could take a source past its stated memory](invented-names-filled-a-source.md) | new | mended |
 | S2 | [Neighbours that made a downlink seem full could sit on its requests for ever](false-full-downlink-stops-timeouts.md) | new | mended |
@@ -542,6 +547,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Terminating a Node worker aborted the whole launcher](terminating-a-worker-aborts-the-node-launcher.md) | new | mended |
 | S2 | [The library said `DOWNLOADING` of a game that was being rewritten](the-library-says-downloading-while-it-rewrites.md) | new | mended |
 | S2 | [The pin remembered a release that was never installed](a-pin-kept-a-release-that-was-taken-back.md) | new | mended |
+| S2 | [The room for handshakes made expulsions late among slow players](room-for-handshakes-slows-a-slow-witness.md) | B92 | mended |
 | S2 | [Throttled UDP keeps a player from TCP](throttled-udp-keeps-a-player-from-tcp.md) | new | mended |
 | S2 | [Two copies of one game closed each other's links, and crawled](copies-of-a-game-closed-each-others-links.md) | new | mended |
 | S2 | [Two failed reads in a row spoiled a rewrite in place](a-passing-read-error-spoiled-a-rewrite.md) | new | mended |
@@ -718,6 +724,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [If the disk was still full when `get` ended, later rot needed `--repair`](disk-that-stayed-full-left-the-save-unnoted.md) | new | mended |
 | S3 | [In Node, an undefined `publisher` meant no pin](node-took-undefined-for-no-pin.md) | O16 | mended |
 | S3 | [In a flood of throwaway proofs, honest peers banned each other](honest-peers-banned-each-other-in-a-flood-of-proofs.md) | new | mended |
+| S3 | [Newcomers' blocks held up their first stamps](a-newcomers-blocks-held-up-its-first-stamp.md) | new | mended |
 | S3 | [News of a stranded peer aimed dials at a third party, and nobody paid](news-of-the-stranded-aimed-at-a-former-address.md) | new | mended |
 | S3 | [No alert fires for an origin that lacks the release](no-alert-fires-for-an-origin-that-lacks-the-release.md) | new | mended |
 | S3 | [No event came while a manifest was fetched](a-slow-manifest-is-fetched-in-silence.md) | new | mended |
@@ -818,3 +825,4 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`update` failed at its last step if a folder of the game became a link](update-synced-through-a-new-link.md) | new | mended |
 | S3 | [`withdraw URL` told nobody if an earlier upload was cut short](a-cut-upload-stopped-a-withdrawal.md) | new | mended |
 | S3 | [`withdraw` and `amend` blamed the manifest for a wrong key](a-wrong-key-was-blamed-on-the-manifest.md) | new | mended |
+| S4 | [A trickle from withholders passed for a full downlink](a-trickle-passed-for-a-full-downlink.md) | new | mended |

@@ -30,9 +30,9 @@ Seed 120002537, in which colluders pose as near seeders, is late under three sal
 **Fix.** Only 44001082 has since been [traced and mended](../seeds-after-tripwires.md). [A later sweep](../short-ids.md#late-stress-launches) sorts 26 more by their slow steps, and has eight trials that did little.
 
 **Test.** The expected failures below, in `lab/sim/tests/untraced/main.rs`. 44010982 runs as it was drawn. 44001082 runs with its wrong clocks only 20 s ahead, since a slow stamp still puts off their refusal.
-44011744 now holds by chance: 4 of the next 96 streams break 4c in their first 30 s, and the expected failure searches up to 200 for one that does. The streams that no longer fail stay, as tests that pass.
+44011744 is [traced and mended](a-full-downlink-fetched-each-proof-many-times.md), and its 200 streams stay as a test that passes.
 
 **Cost.** None.
 
 **Still open.** In 23 of 3,000 of the simulator's harshest random launches, an expulsion (7) or the judgement of a clock (16) comes late, at times by several key intervals. With a long list of seeders it is 4 of 120. Most are not traced. No bad block passed in those launches, and every player finished.
-The expected failures are `the_last_player_expels_a_polluter_in_time`, `whole_blocks_and_copies_of_proofs_leave_a_bridge_room_for_evidence`, `a_wrong_clock_that_gets_stamps_is_refused_in_time` and `an_outvoted_origin_doubts_its_wrong_clock_in_time`.
+The expected failures are `whole_blocks_and_copies_of_proofs_leave_a_bridge_room_for_evidence`, `a_wrong_clock_that_gets_stamps_is_refused_in_time` and `an_outvoted_origin_doubts_its_wrong_clock_in_time`.

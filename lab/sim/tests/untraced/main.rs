@@ -4,6 +4,7 @@
 
 use patchswarm_scenario::Scenario;
 use patchswarm_sim::{Options, simulate};
+use rayon::prelude::*;
 
 fn breaks(promise: &str, scenario: Scenario) -> bool {
     let report = simulate(&scenario, Options::stressed(scenario.seed)).unwrap();
@@ -40,14 +41,13 @@ fn a_launch_whose_last_player_was_once_late_expels_in_time() {
     }
 }
 
-/// About one stream in 25 shows it, and each change to the protocol makes those others.
+/// About one stream in 25 was late while a full downlink fetched each proof many times.
 #[test]
-#[should_panic(expected = "known issue: one player expelled a polluter late")]
 fn the_last_player_expels_a_polluter_in_time() {
     let drawn: Scenario = include_str!("random-44011744.toml").parse().unwrap();
-    let is_late = (44_011_777..44_011_977)
-        .any(|seed| breaks("4c", Scenario { seed, deadline_s: 30.0, ..drawn.clone() }));
-    assert!(!is_late, "known issue: one player expelled a polluter late");
+    (44_011_777..44_011_977).into_par_iter().for_each(|seed| {
+        assert!(!breaks("4c", Scenario { seed, deadline_s: 30.0, ..drawn.clone() }), "seed {seed}");
+    });
 }
 
 #[test]
