@@ -5,7 +5,7 @@
 //! late suspect or log breaks the deadline for an expulsion, so those never wait. For the rest
 //! the links take turns: a newcomer's greeting waits for one input of each, however much they sent.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Input, LinkId};
@@ -25,8 +25,8 @@ pub struct Backlog {
     /// The keys of `waiting`, in the order of their turns.
     turns: VecDeque<Option<LinkId>>,
     bytes: usize,
-    /// Links whose hello is waiting. A message that overtook it would be ignored.
-    greeting: BTreeSet<LinkId>,
+    /// For each link, how many of its opening and its hello are waiting. A message that overtook either would be ignored.
+    greeting: BTreeMap<LinkId, usize>,
 }
 
 impl Backlog {
@@ -48,10 +48,12 @@ impl Backlog {
                 | Message::LogLengths(_)
                 | Message::GetLog(..)
                 | Message::Log(_),
-            ) if !self.greeting.contains(&link) => {
+            ) if !self.greeting.contains_key(&link) => {
                 return Some(input);
             }
-            Input::Message(link, Message::Hello(_)) => _ = self.greeting.insert(link),
+            Input::Linked { link, .. } | Input::Message(link, Message::Hello(_)) => {
+                *self.greeting.entry(link).or_default() += 1
+            }
             _ => {}
         }
         let link = link_of(&input);
@@ -75,8 +77,10 @@ impl Backlog {
             self.turns.push_back(link);
         }
         self.bytes -= bytes;
-        if let Input::Message(link, Message::Hello(_)) = &input {
-            self.greeting.remove(link);
+        if let Input::Linked { link, .. } | Input::Message(link, Message::Hello(_)) = &input
+            && let Some(count @ 2..) = self.greeting.remove(link)
+        {
+            self.greeting.insert(*link, count - 1);
         }
         Some(input)
     }
@@ -121,6 +125,17 @@ mod tests {
         assert!(matches!(backlog.pop(), Some(Input::Message(_, Message::Hello(_)))));
         assert!(backlog.push(seal(1), 0).is_some());
         assert!(backlog.pop().is_some() && backlog.has_room());
+    }
+
+    #[test]
+    fn a_strangers_seal_does_not_overtake_its_link() {
+        let (mut backlog, link) = (Backlog::default(), LinkId(1));
+        let peer = patchswarm_trust::PeerId([1; 32]);
+        backlog.push(Input::Linked { link, peer, seen_at: None, dialled: false }, 0);
+        let seal = || Input::Message(link, Message::Seal(Digest([0; 32])));
+        assert!(backlog.push(seal(), 0).is_none());
+        assert!(matches!(backlog.pop(), Some(Input::Linked { .. })));
+        assert!(backlog.push(seal(), 0).is_some());
     }
 
     #[test]
