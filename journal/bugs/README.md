@@ -60,6 +60,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16, B43 | open |
 | S3 | [A day-one patch gives every player a sealed release's new part](a-day-one-patch-loses-a-sealed-releases-part.md) | new | partly mended |
 | S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
+| S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
 | S3 | [A housemate's link has an upload limit of its own](a-housemates-link-has-an-upload-limit-of-its-own.md) | new | open |
 | S3 | [A later part waits while the last part's peer stays as a witness](a-later-part-waits-for-a-witness.md) | new | open |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | B44 | open |
@@ -67,6 +68,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | open |
 | S3 | [A pre-load outlived the fix of its release](a-pre-load-outlives-the-fix-of-its-release.md) | new | partly mended |
+| S3 | [A rerun deletes the whole build that it had turned to](a-rerun-deletes-the-whole-build-that-it-had-turned-to.md) | new | open |
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
 | S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | B45 | open |
@@ -338,6 +340,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A `cancel` after a `stop` said that it had deleted the download](cancel-after-stop-says-deleted.md) | new | mended |
 | S2 | [A bad sector in a shared object is never repaired](a-bad-sector-in-a-shared-object-is-never-repaired.md) | new | mended |
 | S2 | [A bad sector or a damaged identity ended every run](rot-needed-a-manual-step.md) | F14 | mended |
+| S2 | [A call back by UDP undid the turn to TCP](a-call-back-by-udp-undoes-the-turn-to-tcp.md) | new | mended |
 | S2 | [A call through an origin's relay ended the player's link by TCP to that origin](a-relayed-call-ended-a-link-by-tcp.md) | new | mended |
 | S2 | [A caller aims a player's probes at any IPv6 address](a-caller-aims-probes-at-any-ipv6-address.md) | new | mended |
 | S2 | [A caller with no ticket could stop a peer from dialling anyone but origins](stranger-says-full.md) | L4 | mended |
@@ -472,6 +475,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An earlier statement that could not be read stopped `withdraw`](an-unreadable-statement-stopped-a-withdrawal.md) | new | mended |
 | S2 | [An empty file on a mirror stopped an update whose neighbour was behind a NAT](a-mirror-stopped-an-update-behind-a-nat.md) | new | mended |
 | S2 | [An empty file on a mirror stops a later run of an update whose neighbour is behind a NAT](a-mirror-stops-a-later-run-behind-a-nat.md) | new | mended |
+| S2 | [An origin lost a player's question](an-origin-loses-a-players-question.md) | new | mended |
 | S2 | [An origin or a seeder that found rot while its disk was full ended, and could not start again](source-that-found-rot-on-a-full-disk-ended.md) | new | mended |
 | S2 | [An origin that starts to follow forgets its culprits](an-origin-that-starts-to-follow-forgets-its-culprits.md) | new | mended |
 | S2 | [An origin with `--also` went back to the port of a withdrawn release](also-listened-on-a-withdrawn-releases-port.md) | new | mended |
@@ -606,7 +610,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A following server ignores `pause` and `set_limits`](a-following-server-ignores-pause-and-set-limits.md) | new | mended |
 | S3 | [A following server's memory grows with promotions](a-following-servers-memory-grows-with-promotions.md) | new | mended |
 | S3 | [A game is called ready with the empty folders of an update that was cut short](finishing-first-calls-a-game-ready-with-stray-folders.md) | new | mended |
-| S3 | [A game kept the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | mended |
 | S3 | [A game that saved ended its own install](a-game-that-saves-ends-its-own-install.md) | new | mended |
 | S3 | [A half updated game could not finish once its URL gave an older release](a-rolled-back-url-left-a-game-half-updated.md) | new | mended |
 | S3 | [A hotfix is refused for a sealed release's parts](a-hotfix-is-refused-for-a-later-releases-parts.md) | new | mended |
@@ -682,6 +685,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A wrong beta fails every server's health](a-wrong-beta-fails-every-servers-health.md) | new | mended |
 | S3 | [A wrong clock deleted a pre-load](a-wrong-clock-deletes-a-pre-load.md) | new | mended |
 | S3 | [Acknowledgements pass a low upload limit](acknowledgements-pass-a-low-upload-limit.md) | new | mended |
+| S3 | [After a moment of jitter, playing mode filled the line](after-a-moment-of-jitter-playing-mode-fills-the-line.md) | new | mended |
 | S3 | [After a save on a full disk, later rot needed `--repair`](a-save-on-a-full-disk-was-never-noted.md) | new | mended |
 | S3 | [After a withdrawal, thousands of seeders would keep an origin busy with their calls](seeders-keep-calling-after-a-withdrawal.md) | new | mended |
 | S3 | [An `--exclude` with a space is refused for a clean build](an-idle-exclude-with-a-space-is-refused.md) | new | mended |
@@ -743,6 +747,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Parts changed the game before the disk was weighed](parts-change-the-game-before-the-disk-is-weighed.md) | new | mended |
 | S3 | [Players whose only source was one slow line missed the random launches' deadline](late-behind-a-thin-source.md) | thin-source | mended |
 | S3 | [Playing mode held a mirror to 4 Mbit/s](playing-mode-holds-a-mirror-to-4-mbit.md) | new | mended |
+| S3 | [Playing mode kept a trickle's speed on TCP](playing-mode-keeps-the-trickles-speed-on-tcp.md) | new | mended |
 | S3 | [Publishing the same file with the same keys gave the withdrawn patch again](publishing-again-gave-the-withdrawn-patch.md) | new | mended |
 | S3 | [Redirects led from HTTPS to HTTP](redirects-led-from-https-to-http.md) | new | mended |
 | S3 | [Rot in an earlier release fails an origin's health](rot-in-an-earlier-release-fails-an-origins-health.md) | new | mended |

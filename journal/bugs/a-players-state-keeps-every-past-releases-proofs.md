@@ -1,15 +1,15 @@
-# A game kept the proofs of every past release
+# A game keeps the proofs of every past release
 
-Found as new. Severity S3. Mended.
+Found as new. Severity S3. Open.
 
 **Found by.** An independent test of the core.
 
-**How it showed.** With 300 polluters in each release, a game's state folder grew by 1 MB with each. At the brief's scale that is up to 50 MB.
+**How it showed.** With 300 polluters in each release, a game's state folder grew by 1 MB with each.
 
-**Cause.** Nothing deleted them.
+**Cause.** Nothing deletes them.
 
-**Fix.** An update keeps the proofs of the last two other releases that it ran. It deletes older ones, and keeps their lists of culprits, so that a rollback lets nobody back in.
+**What was tried.** Deleting the proofs of all but the last three releases. An independent test then resumed a beta after three hotfixes, with no origin in reach, and its culprit was let in again: a list without proofs lapses. That breaks promise 4b, so the change was undone.
 
-**Test.** `only_the_last_releases_keep_their_proofs`.
+**What to try.** Keep the keys of the proven in place of proofs that an origin has listed. A withdrawn release's proofs can simply go.
 
-**Cost.** After a rollback of over two releases, a player fetches the proofs again. Each list of culprits stays, at 32 bytes a culprit.
+**Still open.** A game's state folder keeps the proofs of every release that it has fetched, up to 50 MB for each heavily attacked one. The expected failure is `the_proofs_of_old_releases_do_not_pile_up`.

@@ -54,7 +54,7 @@ pub(crate) struct Link {
     orders: Orders,
 }
 
-/// Gives the link to its pacer, and reports it. `None` if its swarm has left, or in the rare case that
+/// Gives the link to its pacer, and reports it. `None` if its swarm has left, if we want this peer by TCP, or in the rare case that
 /// another link's packets have the same id.
 pub(crate) fn open(
     host: &Host,
@@ -63,6 +63,10 @@ pub(crate) fn open(
     let Agreement { peer, alpn, secret, round_trip } = agreement;
     let (line, dialled, seen_at, now) =
         (host.line_of(&path), last_flight.is_some(), path.udp_address(), Instant::now());
+    // Its call would take the place of our dial by TCP.
+    if !dialled && seen_at.is_some() && host.nat.falls_back(&peer) {
+        return None;
+    }
     let link = host.reporter.link_number(&alpn, host.next_serial(line))?;
     let packet_max =
         DATAGRAM_MAX - if seen_at.is_some_and(|it| it.is_ipv6()) { IPV6_EXTRA } else { 0 };

@@ -142,6 +142,12 @@ impl Downlink {
         self.governor.set_playing(now, is_playing, PLAYING_SPEED_FIRST);
     }
 
+    /// Forgets what has been measured, since that was not the line.
+    pub fn start_anew(&mut self, now: f64) {
+        let is_playing = std::mem::take(self).governor.is_playing();
+        self.set_playing(now, is_playing);
+    }
+
     /// The most that is to arrive while a game is played, once the downlink has been measured.
     pub fn ceiling(&self) -> Option<f64> {
         self.governor.ceiling()

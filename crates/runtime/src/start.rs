@@ -122,7 +122,7 @@ fn open(
             resume.contacts.extend(seeders);
         }
         if let Err(error) = state.forget_old_releases() {
-            tracing::warn!(%error, "the proofs of old releases were not deleted");
+            tracing::warn!(%error, "the notes of old releases were not deleted");
         }
     }
     let waited = match stored {

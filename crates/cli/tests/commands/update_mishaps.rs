@@ -178,6 +178,19 @@ fn an_update_waits_for_its_delta_if_the_whole_build_does_not_fit() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: it plans the lost delta again")]
+fn a_rerun_keeps_to_the_whole_build_that_it_had_begun() {
+    let launch = released("--open");
+    let _origin = origin_with_a_rotten_delta(&launch);
+    let mut first = Process::spawn(update(&launch, "--json --fetch-only --down-mbit 1"));
+    (0..2).for_each(|_| _ = first.expect("planned"));
+    while first.expect("progress")["done_bytes"] == 0 {}
+    first.terminate().end();
+    let planned = Process::spawn(update(&launch, "--json --fetch-only")).expect("planned");
+    assert_ne!(planned["from"], "v1", "known issue: it plans the lost delta again");
+}
+
+#[test]
 fn an_update_whose_delta_nobody_has_takes_the_whole_build() {
     let launch = released("--open");
     let _origin = origin_with_a_rotten_delta(&launch);

@@ -161,7 +161,7 @@ impl Dial<'_> {
         if let Some(at) = self.public(remote) {
             trickle::found(self.host, link, self.id, at).await;
             self.host.nat.on_udp_throttled(self.id);
-            self.host.pacer_of(link).remove(link);
+            self.host.pacer_of(link).remove_throttled(link, Instant::now());
         }
         pending().await
     }

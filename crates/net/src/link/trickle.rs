@@ -20,11 +20,13 @@ use crate::{
 };
 
 /// A link is judged over this long. After TCP has proved no better, the time doubles.
-const TRICKLE_SPAN: Duration = Duration::from_secs(4);
+const TRICKLE_SPAN: Duration = Duration::from_secs(3);
+/// It must be a trickle so many times in a row. A slow line loses packets too, until its speed is found.
+const SPANS: u32 = 3;
 /// A trickle brings fewer bytes a second than this.
 const TRICKLE_RATE: u64 = 125_000;
 /// It misses at least so many packets, and one for every so many full ones that come.
-const MISSED_MIN: (u64, u64) = (8, 20);
+const MISSED_MIN: (u64, u64) = (4, 20);
 /// With a twentieth of all packets lost, fewer than one run in ten of so many exchanges loses none.
 const EXCHANGES: usize = 24;
 /// TCP takes longer than this to repair a loss.
@@ -33,12 +35,14 @@ const SPREAD_MAX: Duration = Duration::from_millis(150);
 /// Returns once the link would be better off on TCP.
 pub(super) async fn found(host: &Host, link: u64, peer: Key, at: SocketAddr) {
     let traffic = || host.pacer_of(link).channel(link).map(Channel::traffic);
-    let mut span = TRICKLE_SPAN;
+    let (mut span, mut in_a_row) = (TRICKLE_SPAN, 0);
     while let Some(before) = traffic() {
         sleep(span).await;
         let is_trickle = traffic().is_some_and(|after| is_trickle(before, after, span));
         // Our own limit drops packets too.
-        if is_trickle && !host.pacer_of(link).has_dropped_within(span, Instant::now()) {
+        let counts = is_trickle && !host.pacer_of(link).has_dropped_within(span, Instant::now());
+        in_a_row = if counts { in_a_row + 1 } else { 0 };
+        if in_a_row >= SPANS {
             // Boxed, or every link would keep room for it.
             if Box::pin(is_tcp_clean(peer, at)).await {
                 return;

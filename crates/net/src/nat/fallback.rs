@@ -98,7 +98,7 @@ impl Nat {
         lock(&self.fallback).0.pop(peer);
     }
 
-    pub(super) fn falls_back(&self, peer: &Key) -> bool {
+    pub(crate) fn falls_back(&self, peer: &Key) -> bool {
         lock(&self.fallback).holds(peer, Instant::now())
     }
 }

@@ -45,6 +45,12 @@ impl Pacer {
         self.dropped_at.is_some_and(|at| now - at <= span)
     }
 
+    /// Ends a link whose speed was a firewall's, and not the line's.
+    pub(crate) fn remove_throttled(&mut self, link: u64, now: Instant) {
+        self.remove(link);
+        self.downlink.start_anew(self.budget.seconds(now));
+    }
+
     /// Reads one link's packets, which came together.
     pub(crate) fn receive<'a>(
         &mut self,

@@ -56,6 +56,14 @@ async fn a_player_whose_udp_is_throttled_to_a_trickle_turns_to_tcp() {
         }
     };
     assert!(timeout(PATIENCE * 3 / 4, turns_to_tcp).await.is_ok(), "the player stays on UDP");
+    while player.events.try_recv().is_some() {}
+    origin
+        .network
+        .dial(player.network.id(), Address { direct: public(3).parse().ok(), home: None });
+    assert!(
+        timeout(Duration::from_secs(4), player.linked()).await.is_err(),
+        "a call by UDP is taken"
+    );
 }
 
 #[tokio::test]

@@ -12,6 +12,8 @@ const JITTER_MAX: f64 = 0.1;
 /// Packets that follow each other closely wait alike, since none overtakes. So what a quieter moment
 /// has shown fades only over so many seconds.
 const MEMORY: f64 = 300.0;
+/// And over so many lost packets. A buffer that is shorter than the jitter would otherwise never seem full.
+const LOSSES: f64 = 4.0;
 
 /// One link's.
 #[derive(Debug, Default)]
@@ -33,8 +35,8 @@ impl Jitter {
         }
     }
 
-    pub(super) fn age(&mut self, seconds: f64) {
-        self.reach = self.reach.map(|it| it * (-seconds / MEMORY).exp());
+    pub(super) fn age(&mut self, seconds: f64, lost_packets: f64) {
+        self.reach = self.reach.map(|it| it * (-seconds / MEMORY - lost_packets / LOSSES).exp());
     }
 
     /// The most that it adds to a wait.

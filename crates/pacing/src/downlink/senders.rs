@@ -97,11 +97,12 @@ impl Senders {
         grants: &Grants,
     ) -> f64 {
         let (weight, mut total) = (1.0 - (-length / RATE_MEMORY).exp(), 0.0);
+        let all_lost = self.0.values().map(|it| it.lost).sum();
         self.0.retain(|_, sender| {
             let (bytes, lost) =
                 (std::mem::take(&mut sender.bytes), std::mem::take(&mut sender.lost));
             total += bytes;
-            sender.jitter.age(length);
+            sender.jitter.age(length, all_lost);
             sender.loss.record(now, bytes / PACKET + lost, lost);
             sender.rate += (bytes / length - sender.rate) * weight;
             let allowed = grants.at(now - sender.round_trip - length).each;

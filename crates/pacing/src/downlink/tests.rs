@@ -258,6 +258,30 @@ fn playing_mode_takes_no_jitter_for_a_queue() {
 }
 
 #[test]
+fn playing_mode_does_not_fill_a_short_buffer_after_a_moment_of_jitter() {
+    thread_local!(static DRAW: std::cell::Cell<f64> = const { std::cell::Cell::new(0.0) });
+    let mut model = Model { buffer: 0.04, ..Model::new(5.0, &[(1000.0, 0.04); 4]) };
+    model.shown = |_, queue| queue + 0.06 * DRAW.replace((DRAW.get() + 0.618).fract());
+    model.downlink.set_playing(0.0, true);
+    model.run(10.0);
+    model.shown = |_, queue| queue;
+    model.run(20.0);
+    let (used, queue) = model.run(60.0);
+    assert!(used < 0.7 && queue < 0.01, "{used} {queue}");
+}
+
+#[test]
+fn playing_mode_measures_a_new_path_at_once() {
+    let mut model = Model::new(0.25, &[(1000.0, 0.04)]);
+    model.downlink.set_playing(0.0, true);
+    model.run(60.0);
+    model.capacity = 8.0 * MBIT;
+    model.downlink.start_anew(60.0);
+    model.run(5.0);
+    assert!(model.run(20.0).0 > 0.3);
+}
+
+#[test]
 fn playing_mode_follows_a_downlink_that_shrinks_or_grows() {
     let mut model = Model::new(40.0, &[(1000.0, 0.04); 4]);
     model.downlink.set_playing(0.0, true);

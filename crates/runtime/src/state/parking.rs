@@ -11,8 +11,7 @@ use patchswarm_trust::PatchId;
 use super::{LABELS, Labelled, RESUME, RESUME_SYNCED, Resume, State, for_patch, read_labelled};
 use crate::files::{self, Place};
 
-/// A game keeps the proofs of so many releases besides the one that runs, and the notes and labels of so many.
-const PROOFS_KEPT: usize = 2;
+/// A game keeps the notes and labels of so many releases besides the one that runs.
 const NOTES_KEPT: usize = 8;
 
 /// Puts the last patch's notes and labels under its own name, and takes out this one's labels.
@@ -40,24 +39,14 @@ impl State {
         self.parked().into_iter().map(seeders).find(|it| !it.is_empty()).unwrap_or_default()
     }
 
-    /// Their lists of culprits and their statements stay. If one runs again, the swarm brings its proofs.
+    /// Their proofs, lists of culprits and statements stay, so that no rollback undoes an expulsion.
     pub(crate) fn forget_old_releases(&self) -> io::Result<()> {
-        let patches = Vec::from_iter(self.parked().iter().map(|it| it.patch));
-        let old =
-            Vec::from_iter(patches.iter().skip(PROOFS_KEPT).map(|it| format!(".{it:.16}.proof")));
-        let evidence = self.folder.join("evidence");
-        for name in files::if_present(evidence.children())?.into_iter().flatten() {
-            if old.iter().any(|it| name.to_string_lossy().ends_with(it)) {
-                evidence.join(name).remove_file()?;
-            }
-        }
-        for (age, &patch) in patches.iter().enumerate().skip(PROOFS_KEPT) {
+        for Labelled { patch, .. } in self.parked().into_iter().skip(NOTES_KEPT) {
             let named = |name| self.folder.join(for_patch(name, patch));
             let is_blank = files::read_own(named("culprits"))
                 .is_ok_and(|it| it.iter().flatten().all(|&byte| byte == 0));
             // The note goes last, so that the next run finishes this.
-            let rest = [LABELS, RESUME].into_iter().filter(|_| age >= NOTES_KEPT);
-            for name in is_blank.then_some("culprits").into_iter().chain(["proofs"]).chain(rest) {
+            for name in is_blank.then_some("culprits").into_iter().chain([LABELS, RESUME]) {
                 files::remove_if_present(&named(name))?;
             }
         }
@@ -137,9 +126,22 @@ mod tests {
     }
 
     #[test]
-    fn only_the_last_releases_keep_their_proofs() {
+    fn only_the_last_releases_keep_their_labels_and_all_their_proofs() {
         let folder = tempfile::tempdir().unwrap();
-        let proofs = [1, 2, 3, 4, 5, 6].map(|it| run(folder.path(), it));
-        assert_eq!(proofs.map(|it| it.exists()), [false, false, false, true, true, true]);
+        let proofs = Vec::from_iter((1..=12).map(|it| run(folder.path(), it)));
+        assert!(proofs.iter().all(|it| it.exists()));
+        let is_parked = |it: &&std::path::PathBuf| it.to_string_lossy().contains("labels.");
+        assert_eq!(
+            files::children(folder.path()).unwrap().iter().filter(is_parked).count(),
+            NOTES_KEPT
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: every release's proofs stay")]
+    fn the_proofs_of_old_releases_do_not_pile_up() {
+        let folder = tempfile::tempdir().unwrap();
+        let proofs = Vec::from_iter((1..=50).map(|it| run(folder.path(), it)));
+        assert!(!proofs[0].exists(), "known issue: every release's proofs stay");
     }
 }
