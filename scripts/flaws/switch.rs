@@ -21,6 +21,11 @@ impl Flaw {
         self.is_on() && CHANCES.fetch_add(1, Ordering::Relaxed) % n == n - 1
     }
 
+    /// Strikes at the first chance that any peer has.
+    pub(crate) fn once(&self) -> bool {
+        self.is_on() && CHANCES.fetch_add(1, Ordering::Relaxed) == 0
+    }
+
     /// Strikes one key in `n`, and always the same ones.
     pub(crate) fn picks(&self, key: &PeerId, n: u8) -> bool {
         self.is_on() && key.0[0] % n == 0
