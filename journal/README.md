@@ -153,6 +153,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Checking pre-loads, lists of seeders and deadlines on real processes](checking-pre-loads-and-lists.md)
 - [Checking paced scans and graded shares on real processes](checking-scans-and-shares.md)
 - [Settling the promises](settling-the-promises.md)
+- [Tests that were made strict again](tests-made-strict-again.md)
 - [Failing each call, and cutting the power at each step](each-call.md)
 - [Do the tests guard the eleven rules?](the-eleven-rules.md)
 - [A specification that a stranger can follow](a-specification.md)

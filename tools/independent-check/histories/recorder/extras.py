@@ -4,9 +4,10 @@ import asyncio
 import shutil
 import time
 from pathlib import Path
+from random import Random
 from typing import TYPE_CHECKING
 
-from . import publisher
+from . import faults, publisher
 from .network import PORT, Place
 from .peer import Peer
 
@@ -44,11 +45,18 @@ async def list_seeders(launch: "Launch", seeders: list[Peer]) -> None:
     await launch.command("list-seeders", launch.patch.manifest, launch.work / "seeders.txt", "--key", launch.patch.keys / "publisher.key")
 
 
+async def miss_the_unlock(origin: Peer, rng: Random, span: float) -> None:
+    await publisher.miss_the_first_try(origin, rng, span, "unlock")
+
+
 async def unlock(launch: "Launch") -> None:
     """The key goes to the origins and to the mirror."""
     await asyncio.sleep(0.35 * launch.seconds)
     key = launch.patch.keys / "unlock.key"
     launch.note("unlock_key", bytes=key.read_text().strip().rpartition(":")[2])
+    for origin in [it for it in launch.peers if it.role == "origin" and it.alive and not it.busy][:1]:
+        launch.spawn(faults.strike(origin, miss_the_unlock, launch.stream("unlock"), RECOVERY_S))
+        await asyncio.sleep(0.5)
     # By default it needs every origin, which may be only once the faults have ended.
     options, end = ["--origins-down"] * ("origins-down" in launch.extras), time.monotonic() + 0.65 * launch.seconds + RECOVERY_S
     while not await publisher.state(launch, "unlock", "--key", key, *options):

@@ -40,6 +40,7 @@ async def bring(launch: "Launch") -> list[Peer]:
 
     await launch.cut([it.place for it in peers])
     await asyncio.gather(*map(hold, peers))
+    await asyncio.sleep(1)  # Or the last one's change could be put down to a yes from after the cut.
     await launch.cut([])
     return peers
 

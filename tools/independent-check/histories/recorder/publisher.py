@@ -29,14 +29,14 @@ async def add_origin(launch, place, after_s):
         await cast.add_origin(launch, place, copy)
 
 
-async def miss_the_first_try(origin, rng, span):
-    """An origin is down or paused until `withdraw` has ended once."""
+async def miss_the_first_try(origin, rng, span, verb="withdraw"):
+    """An origin is down or paused until that command has ended once."""
     launch, how = origin.launch, rng.choice(["kill", "power", "pause"])
     if how == "pause":
         origin.signal("STOP")
     else:
         await (origin.end() if how == "kill" else origin.cut_power())
-    await launch.until(lambda: launch.commands_run["withdraw"], span)
+    await launch.until(lambda: launch.commands_run[verb], span)
     if how == "pause":
         origin.signal("CONT")
     else:

@@ -1,0 +1,51 @@
+# Tests that were made strict again
+
+An independent review listed the tests that had been loosened up to fea3be8c, and the checkers' excuses. A reader who had written none of them went through that list,
+and through every later change to `tools/` and `lab/checker`.
+
+## Changes since fea3be8c
+
+| change | verdict |
+| --- | --- |
+| Histories always gave `--web-confirms` and `--origins-down`. | **Looser, mended.** The seed draws each, and `scripts/test-history` has neither. By default one held-back player has a true mirror, whose statement must be no yes. The programs of fea3be8c break 8a in that history, as they should. An origin also misses the first `unlock`, which by default must then give nobody the key. |
+| Short ids left both checkers. | As strict. The product has none, and whole keys are judged as before. |
+| Two situations release with `--web-confirms`. | Needed: they install from a mirror with no origin up. |
+| The situations' web server ignores a query, and strangers speak version 4. | Needed, and as strict. |
+| `each-call` no longer runs `withdraw` again after a warning. | Stricter. |
+
+**U4 in history 841021.** The judge was wrong. A game with no record had a player's file at a dropped path, with no piece of the old one in it. That may be a save, so it
+[must stay](bugs/a-played-copy-with-no-record-sets-saves-aside.md). The judge now asks that such a file be set aside or reported as `left`.
+
+## Tests that had been loosened before
+
+| test | now |
+| --- | --- |
+| Blocks wait for the MAC | **Replaced** by `waiting_for_the_mac.rs`. In a download that takes no time, each block that no generation's hash covers is served to nobody before the key, and then gets the MAC's verdict. Each of its tests failed with its rule taken out. The old test also had whole generations wait, which the product no longer does: their hash is the stronger check. |
+| The flaw `skips-a-check` | Its old form, one block in twenty with tripwires at work, let no bad block pass in three launches, since tripwires leave the MAC so few. **Replaced** by `overlooks-one-mac`, which passes a single bad block in a launch. |
+| The judge's U2 | **Restored.** A sealed history now breaks U2, by [an open bug](bugs/a-played-copy-with-no-record-pre-loads-the-whole-build.md). |
+| `a_few_whole_answers…` | **Partly restored.** The server's own count has its limit of 1.2 again, but for answers on which the player hangs up. What those put into a socket's buffer depends on the scheduler. |
+| `stampede-10k` | **Restored** to the launch with no list of seeders. It has not been run again. |
+| `injectors` | Accepted. It only gained an attacker, and every promise is judged for both. What had failed was the proof that an attack of that kind reached somebody. Why it did not is still not traced. |
+| The judge's 8a, after history 88510 | Accepted. It no longer dates a download by the hashing that follows `saved`. |
+| `…slow_to_reach`, and the dead addresses | Left as [an earlier reader](reading-the-replaced-tests.md) judged them. |
+
+## The checkers' excuses
+
+- **A withdrawal after the deadline** no longer excuses a late player.
+- **A witness that leaves by itself** must have handed on its evidence. The lab's checker asked that already, and the histories' judge now does.
+- **The others stay,** and [the checker's page](../lab/checker/README.md#where-the-checker-asks-for-less) lists them. Most stand for an open bug. Four may hide one, and we did not try to remove them:
+  an open link between two NATs, a first bad block that nobody asked for, a player that is wiped after its save, and a yes that outlasts a freeze.
+
+## Every history that was run for this
+
+All ran on full cores, with at most 50 s of faults. The last two have a pause of a second before the held-back players' cut ends: without it, an altered history showed that a change with no yes could pass.
+
+| seed | extras | broke |
+| --- | --- | --- |
+| 88009 | none | X10 once. It was not kept, and is not traced. |
+| 88009, with no faults, on fea3be8c | none | 8a, as intended |
+| 841021 | sealed | U2 |
+| 88009 | sealed, and both options | U2 |
+| 841021, with only the origins down | sealed | U2, and E3 once: the key began a new download, which ended a reported stall one second before the first block came. |
+| 841021 | sealed | U2 |
+| 88009 | sealed, and both options | U2 |
