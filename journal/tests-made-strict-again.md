@@ -38,7 +38,7 @@ and through every later change to `tools/` and `lab/checker`.
 
 ## Every history that was run for this
 
-All ran on full cores, with at most 50 s of faults. The last two have a pause of a second before the held-back players' cut ends: without it, an altered history showed that a change with no yes could pass.
+All ran on full cores, with at most 50 s of faults. From the sixth on, they have a pause of a second before the held-back players' cut ends: without it, an altered history showed that a change with no yes could pass.
 
 | seed | extras | broke |
 | --- | --- | --- |
@@ -49,3 +49,4 @@ All ran on full cores, with at most 50 s of faults. The last two have a pause of
 | 841021, with only the origins down | sealed | U2, and E3 once: the key began a new download, which ended a reported stall one second before the first block came. |
 | 841021 | sealed | U2 |
 | 88009 | sealed, and both options | U2 |
+| 88009 | none | Nothing, but no attacker had started: the new refusal of a release by `get` had stopped the lab's attackers too. That is mended, and such a history now fails. |

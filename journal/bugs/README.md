@@ -779,6 +779,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The judge of histories missed an amendment that a player had kept just before a kill](the-judge-missed-an-amendment-before-a-kill.md) | new | mended |
 | S3 | [The judge of histories took an `update` that had no peer for on line](the-judge-counted-an-update-without-a-peer.md) | new | mended |
 | S3 | [The lab blamed a player for rot that it had put into the finished output](the-lab-blamed-a-player-for-rot-after-its-save.md) | new | mended |
+| S3 | [The lab's attackers refused a release](the-labs-attackers-refused-a-release.md) | new | mended |
 | S3 | [The lab's commentary said that expulsions took minutes, when the checker said seconds](the-labs-commentary-ignored-suspensions.md) | R4 | mended |
 | S3 | [The live release's ticket is refused behind a stale cache](the-live-releases-ticket-is-refused-behind-a-stale-cache.md) | new | mended |
 | S3 | [The next release gives an added origin another key](the-next-release-gives-an-added-origin-another-key.md) | new | mended |

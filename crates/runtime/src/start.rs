@@ -163,6 +163,7 @@ fn ensure_usable(options: &Options) -> Result<(), Error> {
     // A release's bytes are of use only to the updater, which selects what it needs of them.
     if let (Part::Player { .. }, None, Some(_)) =
         (&options.part, &options.selected, manifest.index())
+        && !options.takes_any_patch
     {
         return Err(Error::IsARelease);
     }

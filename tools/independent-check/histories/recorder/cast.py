@@ -84,5 +84,7 @@ async def attackers_at(launch, place, kinds):
         await peer.enrol(argv, attack=attack, turns=turns)
         await peer.start()
         await asyncio.sleep(turns - time.monotonic() + rng.uniform(10, 22))
+        if not peer.alive and not (launch.out / "records" / peer.name / "record.jsonl").exists():
+            raise RuntimeError(f"{peer.name} could not start, so this history would have no attack")
         await peer.end()
         await peer.retire()
