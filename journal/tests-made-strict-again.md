@@ -50,3 +50,4 @@ All ran on full cores, with at most 50 s of faults. From the sixth on, they have
 | 841021 | sealed | U2 |
 | 88009 | sealed, and both options | U2 |
 | 88009 | none | Nothing, but no attacker had started: the new refusal of a release by `get` had stopped the lab's attackers too. That is mended, and such a history now fails. |
+| 88009 | none | nothing, with 14 injectors |
