@@ -491,6 +491,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Any device in the home could hang a player that maps a port](a-device-hung-a-player.md) | A5 | mended |
 | S2 | [Any device in the home could make a player that maps a port take all memory](a-device-filled-a-player.md) | A4 | mended |
 | S2 | [Asking again and again for a short log filled a source's control lane](repeated-requests-for-a-log.md) | K13 | mended |
+| S2 | [Beside a following origin, a lost delta stalled an update for ever](beside-a-following-origin-a-lost-delta-stalls-for-ever.md) | new | mended |
 | S2 | [Beside three origins that could not hear it, a witness asked no seeder](a-third-origin-kept-audits-from-the-seeders.md) | new | mended |
 | S2 | [Blocks that took over five seconds each were all thrown away, and slower senders were banned](slow-blocks-thrown-away.md) | L5 | mended |
 | S2 | [Callers could push out the honest holder before its turn, again and again](callers-push-out-a-waiting-holder.md) | new | mended |
@@ -609,6 +610,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A following seeder's identity had no spare](a-following-seeders-identity-has-no-spare.md) | new | mended |
 | S3 | [A following server ignores `pause` and `set_limits`](a-following-server-ignores-pause-and-set-limits.md) | new | mended |
 | S3 | [A following server's memory grows with promotions](a-following-servers-memory-grows-with-promotions.md) | new | mended |
+| S3 | [A full line was taken for a firewall](a-full-line-is-taken-for-a-firewall.md) | new | mended |
 | S3 | [A game is called ready with the empty folders of an update that was cut short](finishing-first-calls-a-game-ready-with-stray-folders.md) | new | mended |
 | S3 | [A game that saved ended its own install](a-game-that-saves-ends-its-own-install.md) | new | mended |
 | S3 | [A half updated game could not finish once its URL gave an older release](a-rolled-back-url-left-a-game-half-updated.md) | new | mended |

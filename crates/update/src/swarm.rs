@@ -66,10 +66,7 @@ impl Heard {
             runtime::Report::Progress(status) => {
                 self.has_reported.store(true, Ordering::Relaxed);
                 let key_age = status.detail.key_age_ms.map(Duration::from_millis);
-                let is_starving = status.stalled == Some(runtime::Stall::NoBlocks)
-                    && key_age.is_some_and(|it| it < 3 * self.key_interval);
-                let mut since = self.starving_since();
-                *since = is_starving.then(|| since.unwrap_or_else(Instant::now));
+                self.note_stall(status.stalled, key_age);
             }
             runtime::Report::Unlocked { key } => {
                 *self.key.lock().unwrap_or_else(PoisonError::into_inner) = Some(*key);
@@ -79,6 +76,14 @@ impl Heard {
             }
             _ => {}
         }
+    }
+
+    /// Only a block ends the starving, and no moment without links does.
+    fn note_stall(&self, stalled: Option<runtime::Stall>, key_age: Option<Duration>) {
+        let is_starving = stalled == Some(runtime::Stall::NoBlocks)
+            && key_age.is_some_and(|it| it < 3 * self.key_interval);
+        let mut since = self.starving_since();
+        *since = stalled.and(since.or(is_starving.then(Instant::now)));
     }
 
     fn starving_since(&self) -> MutexGuard<'_, Option<Instant>> {
@@ -418,5 +423,16 @@ mod tests {
         let Running { controls, thread, .. } = swarm.running.take().unwrap();
         thread.join().unwrap().ok();
         assert!(controls.is_stopped() && !controls.is_cancelled());
+    }
+
+    #[test]
+    fn a_lost_link_does_not_begin_the_wait_for_a_delta_anew() {
+        let heard = Heard { key_interval: Duration::from_secs(5), ..Heard::default() };
+        heard.note_stall(Some(runtime::Stall::NoBlocks), Some(Duration::ZERO));
+        let since = heard.starving_since().unwrap();
+        heard.note_stall(Some(runtime::Stall::NoPeers), None);
+        assert_eq!(*heard.starving_since(), Some(since));
+        heard.note_stall(None, None);
+        assert_eq!(*heard.starving_since(), None);
     }
 }
