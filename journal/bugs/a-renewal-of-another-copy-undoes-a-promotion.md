@@ -10,11 +10,11 @@ Found as B75. Severity S1. Partly mended.
 
 **Fix.** `renew`, and a `promote` of a channel onto itself, ask the live release's origins, and refuse if one follows a later copy. A live release that cannot be read stops the renewal; `--live-at` says where it is.
 
-If no origin answers, `renew` needs another witness: the channel on a mirror or at `--live-at`, or the note that `promote` leaves beside the key, which names the very file that it wrote. It refuses if any of these is later, and if there is none. So a job's own copy is never renewed unchecked.
+If no origin answers, `renew` needs another witness: the channel on a mirror or at `--live-at`, or the note that `promote` leaves beside the key, which names the very file that it wrote. It refuses if any of these is later, and if there is none. A later witness stops it [even if an origin answers](an-origin-that-follows-nothing-lets-renew-undo-a-promotion.md).
 
 **Test.** `an_old_copy_of_a_channel_is_neither_renewed_nor_signed_again`, `a_channel_is_not_renewed_unless_its_live_release_can_be_read`, `an_old_copy_of_a_channel_is_not_renewed_while_the_origins_are_down` and `a_mirror_that_has_the_channel_tells_the_job_whether_its_copy_is_the_latest`.
 
 **Cost.** `renew` takes 8 s while an origin is down. A job that has only the channel's file needs `--live-at`. With every origin down and no witness it exits with 7, unless it has `--origins-down`. The tests of stored channels, which run no origin at that point, now give that option.
 
-**Still open.** If two machines each promote their own copy of a channel, and neither an origin nor a copy on the web answers, the first machine still renews its old copy. Uploading that puts the replaced release back. That machine has the same files and hears the same silence as on the day before a first launch, when `renew` must work, so no check can tell the two apart. Give the job `--live-at`.
+**Still open.** If two machines each promote their own copy of a channel, and neither an origin that follows it nor a copy on the web answers, the first machine still renews its old copy. Uploading that puts the replaced release back. That machine has the same files and hears the same silence as on the day before a first launch, when `renew` must work, so no check can tell the two apart. Give the job `--live-at`.
 The expected failure is `a_channel_that_another_machine_has_promoted_since_is_not_renewed_while_nothing_answers`.

@@ -4,7 +4,8 @@ use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::{Error, files};
-use patchswarm_trust::{Identity, Manifest, PeerId};
+use patchswarm_trust::{Identity, Manifest, Origin, PeerId};
+use patchswarm_update::Release;
 
 use crate::failure::Failure;
 use crate::statement_files::amended_in;
@@ -55,11 +56,7 @@ impl<'a> EarlierKeys<'a> {
         replaced: &[usize],
         publisher: &Identity,
     ) -> Result<Vec<(&'b String, Option<OriginKey>)>, Failure> {
-        let mut indexes = Vec::new();
-        for address in addresses {
-            let index = self.manifest.as_ref().and_then(|it| index_of(it, address));
-            indexes.push(index.filter(|_| !indexes.contains(&index)));
-        }
+        let mut indexes = self.indexes_of(addresses)?;
         let (mut origins, mut numbers) = (Vec::new(), Vec::new());
         for (place, address) in addresses.iter().enumerate() {
             let added = match indexes[place] {
@@ -71,10 +68,13 @@ impl<'a> EarlierKeys<'a> {
             }
             let number = indexes[place].unwrap_or(place);
             numbers.push(number);
-            let key = match indexes[place] {
+            let own = indexes[place].map_or(Ok(false), |it| self.has_origin(it))?.then_some(number);
+            // This folder's origins, then those that run for another release, and the new ones last.
+            let rank = (own.unwrap_or(usize::MAX), added.as_ref().map_or(u8::MAX, |it| it.0));
+            let key = match own {
                 _ if replaced.contains(&number) => None,
-                Some(index) if self.has_origin(index)? => Some(self.origin(index, publisher)?),
-                _ => added.map(|key| (key, Some(publisher.id()))),
+                Some(index) => Some(self.origin(index, publisher)?),
+                None => added.map(|(_, key)| (key, Some(publisher.id()))),
             };
             let key = match key {
                 None => None,
@@ -84,13 +84,44 @@ impl<'a> EarlierKeys<'a> {
                 }
                 Some(_) => return Err(Failure::DerivedOriginKey(number)),
             };
-            origins.push((indexes[place].unwrap_or(usize::MAX), (address, key)));
+            origins.push((rank, (address, key)));
         }
         if let Some(number) = replaced.iter().find(|it| !numbers.contains(it)) {
             return Err(Failure::NoSuchServer(format!("origin {number}")));
         }
-        origins.sort_by_key(|(index, _)| *index);
+        origins.sort_by_key(|(rank, _)| *rank);
         Ok(origins.into_iter().map(|(_, origin)| origin).collect())
+    }
+
+    /// For each address, the origin that is there, or else one that was published there and is at none of the others.
+    fn indexes_of(&self, addresses: &[String]) -> Result<Vec<Option<usize>>, Error> {
+        let mut indexes = vec![None; addresses.len()];
+        let Some(manifest) = self.manifest_of_these_keys()? else { return Ok(indexes) };
+        for list in [&manifest.terms().origins[..], manifest.published_origins()] {
+            for (place, address) in addresses.iter().enumerate() {
+                let index = index_of(list, address);
+                indexes[place] = indexes[place].or(index.filter(|_| !indexes.contains(&index)));
+            }
+        }
+        Ok(indexes)
+    }
+
+    /// The folder's own, or else the latest beside it whose origins have this folder's keys.
+    fn manifest_of_these_keys(&self) -> Result<Option<Manifest>, Error> {
+        if self.manifest.is_some() {
+            return Ok(self.manifest.clone());
+        }
+        let mut keys = Vec::new();
+        while let Some(key) = id_in(&self.origin_file(keys.len()))? {
+            keys.push(key);
+        }
+        for (out, relative) in self.relatives()? {
+            let relative = amended(out, relative.clone())?;
+            if relative.terms().origins.iter().map(|it| &it.key).eq(&keys) {
+                return Ok(Some(relative));
+            }
+        }
+        Ok(None)
     }
 
     /// Its file may merely have been moved to its server.
@@ -131,24 +162,33 @@ impl<'a> EarlierKeys<'a> {
         Ok((key, source))
     }
 
-    /// The key of an origin that `amend` has added to another release than this folder's.
+    /// The index and the key of an origin that `amend` has added to another release than this folder's. The
+    /// latest release with this address decides. A withdrawal is how a leaked key is retired, so that ends it.
     fn added_elsewhere(
         &self,
         address: &str,
         publisher: &Identity,
-    ) -> Result<Option<Identity>, Error> {
+    ) -> Result<Option<(u8, Identity)>, Error> {
+        let all = self.relatives()?.iter().map(|(out, it)| amended(out, it.clone()));
+        let all = all.collect::<Result<Vec<_>, _>>()?;
+        let mut lists = all.iter().map(|it| &it.terms().origins);
+        let Some(key) = lists.find_map(|it| Some(it[index_of(it, address)?].key)) else {
+            return Ok(None);
+        };
+        let has_it = |it: &&Manifest| it.terms().origins.iter().any(|it| it.key == key);
         // One that this folder's release has too has been moved since.
-        let listed = || self.manifest.iter().flat_map(|it| &it.terms().origins);
-        for (out, relative) in self.relatives()? {
-            let relative = amended(out, relative.clone())?;
-            if let Some(index) = index_of(&relative, address)
-                && let Some(key) = relative.spare_origin(publisher, index as u8)
-                && listed().all(|it| it.key != key.id())
-            {
-                return Ok(Some(key));
-            }
+        if self.manifest.iter().any(|it| has_it(&it)) {
+            return Ok(None);
+        } else if all.iter().filter(has_it).any(|it| it.withdrawal().is_some()) {
+            tracing::warn!(
+                "{address} does not get the key that it had in a withdrawn release; start its origin with this release's"
+            );
+            return Ok(None);
         }
-        Ok(None)
+        Ok(all.iter().filter(has_it).find_map(|it| {
+            let index = it.origin_index(&key)?;
+            Some((index, it.spare_origin(publisher, index)?))
+        }))
     }
 
     /// A key's file has no checksum, so it is compared with the key that a manifest has `listed`.
@@ -170,16 +210,13 @@ impl<'a> EarlierKeys<'a> {
     }
 
     /// The launches in and beside this folder that have its admission key or its first origin's, with
-    /// their folders. There may be hundreds, so they are read only when one is needed.
+    /// their folders, the latest first. There may be hundreds, so they are read only when one is needed.
     fn relatives(&self) -> Result<&[(PathBuf, Manifest)], Error> {
         if let Some(known) = self.relatives.get() {
             return Ok(known);
         }
-        let id = |path: PathBuf| match files::read_key(&path) {
-            Err(error @ Error::File { .. }) => Err(error),
-            key => Ok(key.ok().map(|it| it.id())),
-        };
-        let (admission, first) = (id(self.folder.join("admission.key"))?, id(self.origin_file(0))?);
+        let (admission, first) =
+            (id_in(&self.folder.join("admission.key"))?, id_in(&self.origin_file(0))?);
         let is_related = |it: &Manifest| {
             Some(it.terms().admission) == admission || Some(it.published_origins()[0].key) == first
         };
@@ -187,6 +224,10 @@ impl<'a> EarlierKeys<'a> {
         for out in folders_around(self.folder)? {
             found.extend(manifest_in(&out)?.filter(is_related).map(|it| (out, it)));
         }
+        found.sort_by_cached_key(|(_, it)| {
+            Release::maybe_sealed(it.clone(), None).ok().map(|it| it.index().number)
+        });
+        found.reverse();
         Ok(self.relatives.get_or_init(|| found))
     }
 }
@@ -204,10 +245,14 @@ fn amended(out: &Path, manifest: Manifest) -> Result<Manifest, Error> {
     }
 }
 
-/// That of the origin which is at this address, or else was published there.
-fn index_of(manifest: &Manifest, address: &str) -> Option<usize> {
-    let lists = [&manifest.terms().origins[..], manifest.published_origins()];
-    lists
-        .iter()
-        .find_map(|list| list.iter().position(|it| it.address.eq_ignore_ascii_case(address)))
+/// `None` if the key's file is absent or damaged.
+fn id_in(path: &Path) -> Result<Option<PeerId>, Error> {
+    match files::read_key(path) {
+        Err(error @ Error::File { .. }) => Err(error),
+        key => Ok(key.ok().map(|it| it.id())),
+    }
+}
+
+fn index_of(origins: &[Origin], address: &str) -> Option<usize> {
+    origins.iter().position(|it| it.address.eq_ignore_ascii_case(address))
 }

@@ -197,6 +197,10 @@ pub(crate) enum Failure {
     )]
     RetiredRenewer(PathBuf),
     #[error(
+        "the game's other channels have different renewal keys; name this one's with --renewal-key"
+    )]
+    WhichRenewer,
+    #[error(
         "`amend` made the key of origin {0} from an earlier publisher's key, so whoever has that key has this \
          one too; add --new-origin-key {0}, and start that origin with the key that is then written"
     )]
@@ -322,6 +326,7 @@ impl Failure {
             Self::KeyHasChanged(_) | Self::NotOurChoice(_) | Self::MoveNeedsOldKey(_) => {
                 Code::Credentials
             }
+            Self::WhichRenewer => Code::Usage,
             Self::AddressTaken { .. } => Code::Conflict,
             Self::CopyOutOfReach(_) | Self::NoOriginCanTell | Self::MaybeOldCopy(_) => {
                 Code::Network

@@ -15,17 +15,26 @@ const HANDOVERS_MAX: usize = 64;
 /// not copied, since it may sign other games too.
 pub(crate) fn note(previous: &Path, (new, new_file): (PeerId, &Path)) {
     let Ok(previous) = previous.canonicalize() else { return };
-    let (path, text) = (new_file.with_file_name(name(new)), format!("{}\n", previous.display()));
-    if let Err(error) = files::write_durably(path, text.as_bytes(), Readers::OwnerOnly) {
+    let text = format!("{}\n", previous.display());
+    let write = |beside: &Path| {
+        files::write_durably(beside.with_file_name(name(new)), text.as_bytes(), Readers::OwnerOnly)
+    };
+    // Later releases have copies of the new key, and lie beside the old one's folder. That may be read-only.
+    write(&previous).ok();
+    if let Err(error) = write(new_file) {
         tracing::warn!(%error, "`withdraw` and `amend` will need to be given the old key for its releases");
     }
 }
 
 /// The `wanted` key and its file, if it has handed over to the `given` one, and still lies where it did.
 pub(crate) fn find(wanted: PeerId, given: (PeerId, &Path)) -> Option<(Identity, PathBuf)> {
+    all(given).find(|(key, _)| key.id() == wanted)
+}
+
+/// All those keys, the latest first.
+pub(crate) fn all(given: (PeerId, &Path)) -> impl Iterator<Item = (Identity, PathBuf)> {
     std::iter::successors(previous(given), |(key, file)| previous((key.id(), file)))
         .take(HANDOVERS_MAX)
-        .find(|(key, _)| key.id() == wanted)
 }
 
 fn previous((key, file): (PeerId, &Path)) -> Option<(Identity, PathBuf)> {

@@ -1,5 +1,6 @@
 //! The keys that a promotion signs into a channel.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
@@ -14,6 +15,7 @@ use crate::retired_keys;
 use crate::screen::print;
 use crate::site::channels_in;
 use crate::statement_files::take_turn_beside;
+use crate::studio::folders_around;
 
 #[derive(Debug, Args)]
 pub(super) struct KeyArgs {
@@ -98,9 +100,16 @@ impl KeyArgs {
         })
     }
 
-    pub(super) fn record_of(&self, channel: &Path) -> Result<Record, Error> {
-        let keys = self.previous_key.iter().chain([&self.publisher_key]);
-        Record::of(channel, &Vec::from_iter(keys.map(PathBuf::as_path)))
+    pub(super) fn record_of(
+        &self,
+        path: &Path,
+        channel: &Channel,
+        publisher: PeerId,
+    ) -> Result<Record, Error> {
+        let own = (publisher, &*self.publisher_key);
+        let retired = Vec::from_iter(retired_keys::all(own).map(|(_, file)| file));
+        let keys = self.previous_key.iter().chain([&self.publisher_key]).chain(&retired);
+        Record::of((path, channel), &Vec::from_iter(keys.map(PathBuf::as_path)))
     }
 
     /// Notes beside the publisher's key that this `channel` has been written at `path`.
@@ -121,6 +130,18 @@ impl KeyArgs {
             held if held == product => Ok(Some(other.lineage().clone())),
             held => Err(Failure::OtherChannel { held: held.clone(), offered: product.into() }),
         }
+    }
+
+    /// Of the keys that the game's channels use, the only one, or the only one that `promote` has made unasked.
+    fn usual_renewer(&self, mut used: BTreeSet<PeerId>) -> Result<PeerId, Failure> {
+        if used.len() > 1 {
+            let folders = folders_around(&self.publisher_key.with_file_name(""))?;
+            let made = Vec::from_iter(
+                folders.iter().flat_map(|it| files::read_key(&it.join("renewal.key"))),
+            );
+            used.retain(|key| made.iter().any(|it| it.id() == *key));
+        }
+        used.pop_first().filter(|_| used.is_empty()).ok_or(Failure::WhichRenewer)
     }
 
     /// Whoever has stolen a publisher's key may have the renewal key that lay beside it, so that one is
@@ -146,9 +167,9 @@ impl KeyArgs {
         };
         if self.renewal_key.is_none()
             && siblings().all(|it| Some(it.renewer) != found)
-            && let Some(latest) = siblings().max_by_key(|it| it.serial)
+            && siblings().next().is_some()
         {
-            return Ok((latest.renewer, None));
+            return Ok((self.usual_renewer(siblings().map(|it| it.renewer).collect())?, None));
         }
         let Some(found) = found else {
             let key = Identity::generate(&mut rand::rng());

@@ -80,14 +80,16 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
         } else {
             location
         };
-        keys.ensure_may_choose(source, old, || args.keys.record_of(file))?;
-        if let Some(own) = promotion.old.as_ref().filter(|it| it.channel == *source)
-            && !ensure_latest(own, manifest)?
-        {
-            if args.keys.record_of(file)?.has_a_later_than(source) {
+        keys.ensure_may_choose(source, old, || args.keys.record_of(file, source, publisher.id()))?;
+        if let Some(own) = promotion.old.as_ref().filter(|it| it.channel == *source) {
+            let has_answered = ensure_latest(own, manifest)?;
+            if args.keys.record_of(file, source, publisher.id())?.has_a_later_than(source) {
                 return Err(Failure::OldCopy(file.clone()));
+            } else if !has_answered {
+                print(
+                    "unchecked  no origin answers, so nothing shows whether this file is the latest",
+                );
             }
-            print("unchecked  no origin answers, so nothing shows whether this file is the latest");
         }
     }
     // Whatever would keep the channel from being signed must show before the release is published.

@@ -19,20 +19,24 @@ pub(super) struct Record {
 
 impl Record {
     /// Looks around each of these `keys`, but not in the site, to which others may be able to write.
-    pub(super) fn of(channel: &Path, keys: &[&Path]) -> Result<Self, Error> {
-        let (channel, mut folders, mut latest) = (real(channel)?, Vec::new(), None);
+    pub(super) fn of((path, channel): (&Path, &Channel), keys: &[&Path]) -> Result<Self, Error> {
+        let (file, mut folders, mut latest) = (real(path)?, Vec::new(), None);
         for key in keys {
             for (at, folder) in folders_around(&key.with_file_name(""))?.into_iter().enumerate() {
-                if at == 0 || !channel.starts_with(real(&folder)?) {
+                if at == 0 || !file.starts_with(real(&folder)?) {
                     folders.push(folder);
                 }
             }
         }
-        for path in folders.iter().map(|it| it.join(name(&channel))) {
+        for path in folders.iter().map(|it| it.join(name(&file, channel))) {
             if files::is_file(&path)? {
                 let text = files::text(&files::read_small(&path)?);
                 let mut lines = text.lines().map(String::from);
-                let serial = lines.next().and_then(|it| it.parse().ok());
+                let keys = lines.next().unwrap_or_default();
+                let is_of_this_game =
+                    channel.lineage().keys().any(|it| keys.contains(&it.to_string()));
+                let serial =
+                    lines.next().filter(|_| is_of_this_game).and_then(|it| it.parse().ok());
                 latest = latest.max(serial.map(|it| (it, Vec::from_iter(lines))));
             }
         }
@@ -41,8 +45,10 @@ impl Record {
 
     /// The `channel` has been written at `path`. Without the note, later commands ask for more.
     pub(super) fn note(path: &Path, channel: &Channel, key: &Path) {
-        let note = real(path).map(|it| key.with_file_name(name(&it)));
-        let text = format!("{}\n{}\n", channel.grant().serial, releases(channel).join("\n"));
+        let note = real(path).map(|it| key.with_file_name(name(&it, channel)));
+        let keys = Vec::from_iter(channel.lineage().keys().map(|it| it.to_string())).join(" ");
+        let text =
+            format!("{keys}\n{}\n{}\n", channel.grant().serial, releases(channel).join("\n"));
         if let Err(error) =
             note.and_then(|it| files::write_durably(it, text.as_bytes(), Readers::Anyone))
         {
@@ -78,8 +84,10 @@ fn real(path: &Path) -> Result<PathBuf, Error> {
 }
 
 /// It goes by the file's [`real`] place, since a copy has the same id, and a thief can draw another.
-fn name(channel: &Path) -> String {
-    format!("{:.16}.promoted", Digest::of(channel.as_os_str().as_encoded_bytes()))
+/// A job may stage several games at one place.
+fn name(file: &Path, channel: &Channel) -> String {
+    let parts = [file.as_os_str().as_encoded_bytes(), channel.grant().product.as_bytes()];
+    format!("{:.16}.promoted", Digest::of(&parts.join(&0)))
 }
 
 fn releases(channel: &Channel) -> Vec<String> {

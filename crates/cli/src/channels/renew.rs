@@ -44,9 +44,12 @@ pub(crate) fn renew(args: &RenewArgs) -> Result<(), Failure> {
     };
     renewed(0)?;
     let live = amended_in(&args.key.with_file_name(""), &args.live(&old)?)?;
-    if !ensure_latest(&old, &live)? {
+    let has_answered = ensure_latest(&old, &live)?;
+    // An origin that follows no channel answers too, and knows of no later copy.
+    let is_the_latest = args.is_shown_to_be_the_latest(&old.channel, &live)?;
+    if !has_answered {
         print("unchecked  no origin answers");
-        if !args.is_shown_to_be_the_latest(&old.channel, &live)? && !args.origins_down {
+        if !is_the_latest && !args.origins_down {
             return Err(Failure::MaybeOldCopy(args.channel.clone()));
         }
     }
@@ -67,7 +70,7 @@ impl RenewArgs {
             |it: PathBuf| load_channel(&it, Some(own.publisher()), &Controls::default()).ok();
         let copies = places.chain(self.live_at.clone()).filter_map(load).map(|it| it.channel);
         let copies = Vec::from_iter(copies.filter(|it| it.is_same_as(own)));
-        let record = Record::of(&self.channel, &[&self.key])?;
+        let record = Record::of((&self.channel, own), &[&self.key])?;
         match record.has_a_later_than(own) || copies.iter().any(|it| !own.follows(it)) {
             true => Err(Failure::OldCopy(self.channel.clone())),
             false => Ok(record.is_the_latest(own) || !copies.is_empty()),

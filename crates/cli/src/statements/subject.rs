@@ -16,7 +16,8 @@ use crate::args::parse_contact;
 use crate::failure::Failure;
 use crate::retired_keys;
 use crate::screen::print;
-use crate::statement_files::{Copies, copies, places_in, signed_at, take_turns};
+use crate::statement_files::{Copies, copies, out_near, places_in, signed_at, take_turns};
+use crate::studio::{folders_around, manifest_in};
 
 #[derive(Clone, Debug, Args)]
 pub(super) struct StatementArgs {
@@ -133,6 +134,10 @@ impl StatementArgs {
             print(format_args!("signed by  {}, which has been handed over", key_file.display()));
             key_folders.push(key_file.with_file_name(""));
         }
+        match own_out(&key_folders[0], &manifest) {
+            Err(error) if purpose == Purpose::Withdraw => print(format_args!("unreadable {error}")),
+            own => key_folders.extend(own?),
+        }
         let contacts = self.contacts.clone();
         Ok(Subject { manifest, location, publisher, key_file, key_folders, contacts })
     }
@@ -152,6 +157,11 @@ impl Subject {
         for keys in &self.key_folders {
             let beside = places_in(keys, &self.manifest);
             places.extend(beside.or_else(|it| is_withdrawing.then(Vec::new).ok_or(it))?);
+        }
+        if purpose == Purpose::Vouch {
+            // A withdrawal by a URL lies beside whichever copy of the key made it.
+            let name = format!("{:.16}", self.manifest.id());
+            places.extend(folders_around(&self.key_folders[0])?.iter().map(|it| it.join(&name)));
         }
         for place in &places {
             found.extend(read(&|| signed_at(place, &self.manifest))?);
@@ -201,6 +211,14 @@ impl Subject {
 
     pub(super) fn sign(&self, manifest: &Manifest, change: Change) -> Result<Manifest, Failure> {
         Ok(manifest.amended(&Statement::issue(manifest, &self.publisher, change))?)
+    }
+}
+
+/// The release's own `--out`, if these `keys` lie in another's. `vouch` and a new origin go by that folder.
+fn own_out(keys: &Path, release: &Manifest) -> Result<Option<PathBuf>, Error> {
+    match manifest_in(keys)?.is_some_and(|it| it.id() != release.id()) {
+        true => out_near(keys, release),
+        false => Ok(None),
     }
 }
 

@@ -6,7 +6,7 @@ use patchswarm_trust::PeerId;
 use crate::harness::{Launch, Process};
 use crate::release_guards::build;
 
-fn studio(origins: &str) -> Launch {
+pub(crate) fn studio(origins: &str) -> Launch {
     let launch = Launch::new(0, "");
     build(&launch, "v1", &["game", "a.pak"]);
     launch.succeed(&format!("release v1 --out r1 --origin {origins}"));
@@ -14,7 +14,7 @@ fn studio(origins: &str) -> Launch {
 }
 
 /// As the manifest lists them, which must be as their files are numbered.
-fn origin_keys(launch: &Launch, out: &str) -> Vec<PeerId> {
+pub(crate) fn origin_keys(launch: &Launch, out: &str) -> Vec<PeerId> {
     let manifest = files::read_manifest(&launch.path(out).join("public/release.manifest")).unwrap();
     let keys = Vec::from_iter(manifest.terms().origins.iter().map(|it| it.key));
     for (index, listed) in keys.iter().enumerate() {
@@ -23,7 +23,7 @@ fn origin_keys(launch: &Launch, out: &str) -> Vec<PeerId> {
     keys
 }
 
-fn key(launch: &Launch, file: &str) -> PeerId {
+pub(crate) fn key(launch: &Launch, file: &str) -> PeerId {
     files::read_key(&launch.path(file)).unwrap().id()
 }
 

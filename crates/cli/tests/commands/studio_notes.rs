@@ -120,7 +120,7 @@ fn an_origin_is_moved_for_the_releases_from_before_a_handover() {
     let port = launch.port;
     launch.succeed(&format!("{line}{port}").replace("localhost", "127.0.0.1"));
     assert_eq!(on_the_site(&launch, 1).terms().origins, on_the_site(&launch, 2).terms().origins);
-    delete_notes(&launch, "new");
+    ["new", "r1"].iter().for_each(|it| delete_notes(&launch, it));
     launch.fail(&format!("{line}{port}"), 4, "not moved for v1");
 }
 
