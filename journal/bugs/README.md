@@ -122,6 +122,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A hit that repeated an inner cache's age said yes](a-hit-with-an-inner-caches-age-says-yes.md) | new | mended |
 | S1 | [A hotfix beside a beta resets every player's settings](a-hotfix-beside-a-beta-resets-every-players-settings.md) | new | mended |
 | S1 | [A kept save did not follow its folder to a new spelling](a-kept-save-does-not-follow-its-folder.md) | new | mended |
+| S1 | [A leaked origin key came back by its address](a-leaked-origin-key-comes-back-by-its-address.md) | new | mended |
 | S1 | [A link planted in a state folder made a peer overwrite any file](links-in-a-state-folder-were-written-through.md) | O1 | mended |
 | S1 | [A link that became an empty folder stayed a link, and the game was called ready](link-stayed-where-a-release-has-an-empty-folder.md) | F5 | mended |
 | S1 | [A link that had closed excused a withdrawal whose upload was cut short](a-closed-link-excused-a-cut-upload.md) | new | mended |
@@ -230,6 +231,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [An origin gives private channels to strangers](an-origin-gives-private-channels-to-strangers.md) | new | mended |
 | S1 | [An origin on a new machine says yes to a withdrawn release](an-origin-with-an-empty-disk-says-yes.md) | B3 | mended |
 | S1 | [An origin served on beside a withdrawal that had not been renamed](a-statement-was-found-only-once-renamed.md) | new | mended |
+| S1 | [An origin that follows no channel let `renew` undo a promotion](an-origin-that-follows-nothing-lets-renew-undo-a-promotion.md) | new | mended |
 | S1 | [An origin that starts to follow forgets a withdrawal](an-origin-that-starts-to-follow-forgets-a-withdrawal.md) | new | mended |
 | S1 | [An origin that was down does not learn of a withdrawal that only players had](nobody-is-left-to-tell-an-origin.md) | new | mended |
 | S1 | [An origin with an IPv6 address was out of reach once another had a name or an IPv4 address](an-ipv6-origin-beside-others-was-out-of-reach.md) | new | mended |
@@ -330,6 +332,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`update` lost a write that came between its check and its rename](update-lost-a-write-before-its-rename.md) | K4, W4 | mended |
 | S1 | [`verify` forgets a withdrawal that the install knows](verify-forgets-a-withdrawal-that-the-install-knows.md) | new | mended |
 | S1 | [`verify` trusts a key that was handed over](verify-trusts-a-key-that-was-handed-over.md) | new | mended |
+| S1 | [`vouch` missed a withdrawal that was made with a later release's copy of the key](vouch-misses-a-withdrawal-made-with-the-newest-key.md) | new | mended |
 | S1 | [`withdraw` misses copies that `promote` made](withdraw-misses-copies-that-promote-made.md) | new | mended |
 | S1 | [`withdraw` moved another release's withdrawal away](withdraw-moved-another-releases-withdrawal-away.md) | new | mended |
 | S1 | [`withdraw` skips a public folder that has no statement](withdraw-skips-an-earlier-formats-public-folder.md) | new | mended |
@@ -385,6 +388,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A mistyped origin address was signed, and then nothing could start](a-mistyped-address-was-signed.md) | O4 | mended |
 | S2 | [A move by channel skips served releases](a-move-by-channel-skips-served-releases.md) | new | mended |
 | S2 | [A neighbour that called itself a seeder aborted whoever dialled it](a-false-seeder-aborted-its-players.md) | T2 | mended |
+| S2 | [A new channel took another team's renewal key](a-new-channel-takes-another-teams-renewal-key.md) | new | mended |
+| S2 | [A new origin's file held a running origin's key](a-new-origins-file-holds-a-running-origins-key.md) | new | mended |
 | S2 | [A new origin's key at a new address locks out the live release](a-new-origin-key-at-a-new-address-locks-out-the-live-release.md) | new | mended |
 | S2 | [A new token in the URL stranded a half updated game](a-new-token-strands-a-half-updated-game.md) | new | mended |
 | S2 | [A newcomer to an open patch got nothing from a seeder while no origin was in reach](a-newcomer-to-an-open-patch-needs-an-origin.md) | new | mended |
@@ -434,6 +439,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A rollback with no withdrawal misses those who pre-loaded](a-rollback-misses-those-who-pre-loaded.md) | new | mended |
 | S2 | [A rotten origin took so long to mend itself that polluters went unnoticed](rotten-origin-mends-slowly.md) | C5 | mended |
 | S2 | [A rotten proof let its culprit in at once](a-rotten-proof-lets-a-culprit-in-at-once.md) | new | mended |
+| S2 | [A running origin's address got another key](a-running-origins-address-gets-another-key.md) | new | mended |
 | S2 | [A running player never looked beside its manifest again](a-running-player-never-looked-beside-its-manifest.md) | new | mended |
 | S2 | [A running server read the amendment beside its manifest, and threw it away](a-running-server-ignored-an-amendment-beside-it.md) | new | mended |
 | S2 | [A sealed live channel is called fine](a-sealed-live-channel-is-called-fine.md) | new | mended |
@@ -614,6 +620,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A game is called ready with the empty folders of an update that was cut short](finishing-first-calls-a-game-ready-with-stray-folders.md) | new | mended |
 | S3 | [A game that saved ended its own install](a-game-that-saves-ends-its-own-install.md) | new | mended |
 | S3 | [A half updated game could not finish once its URL gave an older release](a-rolled-back-url-left-a-game-half-updated.md) | new | mended |
+| S3 | [A handover to a key that lay apart stopped half way](a-handover-to-a-key-that-lies-apart-stops-half-way.md) | new | mended |
 | S3 | [A hotfix is refused for a sealed release's parts](a-hotfix-is-refused-for-a-later-releases-parts.md) | new | mended |
 | S3 | [A hotfix of the old game deleted a pre-load](a-hotfix-deletes-a-pre-load.md) | new | mended |
 | S3 | [A journal of culprits that one start could not read was never read again](unread-journal-of-culprits-was-never-read-again.md) | new | mended |
@@ -646,6 +653,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A public player whose UDP was blocked later took a minute to try TCP](udp-lost-later-went-unnoticed.md) | H7 | mended |
 | S3 | [A read-only old release keeps the live one from starting](a-read-only-old-release-keeps-the-live-one-from-starting.md) | new | mended |
 | S3 | [A release that was cut short cannot be run again](a-release-that-was-cut-short-cannot-be-run-again.md) | new | mended |
+| S3 | [A renewal at a hung mirror blocked a promotion](a-renewal-at-a-hung-mirror-blocks-a-promotion.md) | new | mended |
 | S3 | [A repair at full speed is called stalled](a-repair-at-full-speed-is-called-stalled.md) | new | mended |
 | S3 | [A replaced pre-load forgot its parts](a-replaced-pre-load-forgets-its-parts.md) | new | mended |
 | S3 | [A resumed download reported less than it had](a-resumed-download-seemed-to-start-again.md) | new | mended |
@@ -797,6 +805,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The transport's tests hid their skips, and one failed on starved cores](transport-tests-hid-skips.md) | C8 | mended |
 | S3 | [The weekly commands fail after a new key](the-weekly-commands-fail-after-a-new-key.md) | new | mended |
 | S3 | [Twenty handshakes a second from a stranger filled a slow uplink](handshakes-filled-a-slow-uplink.md) | K19d | mended |
+| S3 | [Two games shared one note of promotions](two-games-share-one-note-of-promotions.md) | new | mended |
 | S3 | [Two players behind one router that started together met late, and fetched the same blocks](housemates-meet-late.md) | C8 | mended |
 | S3 | [What a player sent to a mirror did not count against `--up-mbit`](what-is-sent-to-a-mirror-is-not-counted.md) | new | mended |
 | S3 | [What an update fetched ahead did not count against `--max-disk`](fetching-ahead-passed-the-limit-on-disk.md) | new | mended |

@@ -1,6 +1,9 @@
 //! `patchswarm renew`.
 
 use std::path::PathBuf;
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use clap::Args;
 use patchswarm_runtime::{
@@ -16,6 +19,9 @@ use crate::statement_files::amended_in;
 
 /// By so much the clocks of the machines that promote and renew may differ.
 const CLOCK_SLACK_MS: u64 = 5 * 60_000;
+
+/// A promotion may be waiting for the channel's folder meanwhile.
+const COPIES_WAIT_MAX: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Args)]
 pub(crate) struct RenewArgs {
@@ -66,10 +72,7 @@ impl RenewArgs {
     fn is_shown_to_be_the_latest(&self, own: &Channel, live: &Manifest) -> Result<bool, Failure> {
         let mirrors = live.terms().mirrors.iter().filter_map(|it| WebUrl::parse(it).ok());
         let places = mirrors.map(|it| PathBuf::from(it.beside(&own.grant().name).to_string()));
-        let load =
-            |it: PathBuf| load_channel(&it, Some(own.publisher()), &Controls::default()).ok();
-        let copies = places.chain(self.live_at.clone()).filter_map(load).map(|it| it.channel);
-        let copies = Vec::from_iter(copies.filter(|it| it.is_same_as(own)));
+        let copies = copies_at(places.chain(self.live_at.clone()), own)?;
         let record = Record::of((&self.channel, own), &[&self.key])?;
         match record.has_a_later_than(own) || copies.iter().any(|it| !own.follows(it)) {
             true => Err(Failure::OldCopy(self.channel.clone())),
@@ -101,4 +104,19 @@ impl RenewArgs {
         let (location, manifest_at) = (self.channel.clone(), vec![place.clone()]);
         Ok(live.found_via(Via { channel, location, manifest_at }))
     }
+}
+
+/// The copies of this channel that those places give in time.
+fn copies_at(places: impl Iterator<Item = PathBuf>, own: &Channel) -> Result<Vec<Channel>, Error> {
+    let (sender, answers) = mpsc::channel();
+    for place in places {
+        let (sender, key) = (sender.clone(), own.publisher());
+        let ask = move || _ = sender.send(load_channel(&place, Some(key), &Controls::default()));
+        thread::Builder::new().spawn(ask).map_err(Error::System)?;
+    }
+    drop(sender);
+    let began = Instant::now();
+    let next = || answers.recv_timeout(COPIES_WAIT_MAX.saturating_sub(began.elapsed())).ok();
+    let copies = std::iter::from_fn(next).flatten().map(|it| it.channel);
+    Ok(copies.filter(|it| it.is_same_as(own)).collect())
 }

@@ -158,3 +158,13 @@ fn a_removed_mirror_is_named_whichever_copy_of_the_key_removed_it() {
     let said = launch.succeed(&format!("withdraw {release} r2/publisher.key"));
     assert!(said.contains(&mirror), "{said}");
 }
+
+/// The harness gives a command less time than a promotion waits for its turn.
+#[test]
+fn a_renewal_does_not_wait_out_a_mirror_that_never_answers() {
+    let (launch, mirror) =
+        (Launch::new(1000, ""), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    add_release(&launch, 1, &format!("--open --mirror http://{}/", mirror.local_addr().unwrap()));
+    launch.succeed(&promotion(1));
+    crate::harness::Process::spawn(launch.command(RENEW)).expect_success();
+}
