@@ -1,5 +1,7 @@
 # Bytes before timers
 
+> [A later page](seeders-before-crowds.md) mends `slow-last`, and tries most of what is left here.
+
 A review of the design traced 15 late expulsions. In most, our own dials, copies of proofs and whole blocks had filled one slow peer. This page has what was mended, and what is left.
 All launches are simulated, and `T` is the key interval. **Single causes are mended, but fresh launches fail as often as before, and `slow-last` has got worse.**
 

@@ -32,3 +32,25 @@ The table has the launches that broke 3b, 4a or 4c. The first set is 25 plans th
 | the same at players too | 32 | | yes |
 
 Differences of five in the first set are within the noise.
+
+## Launches that were known to fail
+
+These are whole launches under salt 0, with all the rules that were kept. The sweep of 3,000 was not run again, so others may now fail in their place.
+
+| outcome | seeds |
+| --- | --- |
+| hold | 77000161, 77000911, 77001243, 77001251, 77001680 |
+| everyone finishes, but an expulsion takes 2.98 `T` | 61000302 |
+| still break 4c | 77000806 (4.89 `T`), 77001249 (10.11 `T`), 77002397 (2.82 `T`) |
+| expels in time, but breaks 3b and 5e | 77002227 |
+| still break 5e, and are not traced | 77000018, 77000400, 77000723, 77000742, 77000889, 77001178, 77001963, 77001965, 77002371, 77002522, 77002650, 77002869, 77002969 |
+| still break 5f, and are not traced | 77001638, 77001814 |
+
+## `slow-last` on fresh seeds
+
+These are whole launches. Each kept every promise, and all 2,400 players saved. It has not run on real processes with these rules, and nor have `kestrel-1k` and `kestrel-25k`.
+
+| seed | 11 | 12 | 13 | 14 | 15 |
+| --- | --- | --- | --- | --- | --- |
+| slowest expulsion, in `T` | 1.81 | 1.34 | 1.54 | 1.35 | 1.33 |
+| a player's longest wait for a proof | 1.16 | 1.38 | 1.09 | 1.28 | 1.08 |
