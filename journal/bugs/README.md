@@ -8,6 +8,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
+| S1 | [A borrowed mark keeps a bad release's file](a-borrowed-mark-keeps-a-bad-releases-file.md) | new | partly mended |
 | S1 | [A first install takes another game's channel](a-first-install-takes-another-games-channel.md) | new | partly mended |
 | S1 | [A first install with no pin takes any publisher](a-first-install-with-no-pin-takes-any-publisher.md) | B80 | partly mended |
 | S1 | [A folder of only the changed files deletes the rest of the game](a-folder-of-changed-files-deletes-the-rest.md) | B64 | partly mended |
@@ -98,6 +99,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | --- | --- | --- | --- |
 | S1 | [A Rust launcher misses a withdrawal behind a redirect](rust-misses-a-withdrawal-behind-a-redirect.md) | new | mended |
 | S1 | [A `promote` that waits its turn undoes the one before it](a-waiting-promote-undoes-a-promotion.md) | new | mended |
+| S1 | [A build without its data passes by an old ancestor](a-build-without-its-data-passes-by-an-old-ancestor.md) | new | mended |
 | S1 | [A cache that ignores both `no-cache` and queries says yes to a withdrawn release](a-cache-that-ignores-queries-says-yes.md) | new | mended |
 | S1 | [A cache that tells nothing says yes](a-silent-cache-says-yes.md) | B1 | mended |
 | S1 | [A cache's yes outranked its server's 404](a-cached-yes-outranks-the-servers-404.md) | new | mended |
@@ -190,6 +192,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A stale channel takes back what another channel has installed](a-stale-channel-undoes-another.md) | new | mended |
 | S1 | [A stale manifest takes back a game that has no record](a-lost-record-lets-a-stale-manifest-roll-back.md) | new | mended |
 | S1 | [A stopped release leaves a sealed base's bytes readable](a-stopped-release-leaves-a-sealed-base-readable.md) | new | mended |
+| S1 | [A tool that shares an installer with the game deletes it](a-tool-with-a-shared-installer-deletes-the-game.md) | new | mended |
 | S1 | [A umask hid a withdrawal from the web server](a-umask-hid-a-withdrawal.md) | new | mended |
 | S1 | [A user's file named `room` in a state folder is destroyed](a-file-named-room-is-destroyed.md) | new | mended |
 | S1 | [A volume that dropped out for a moment made an origin overwrite its sound file](an-outage-passed-for-rot.md) | new | mended |
@@ -289,6 +292,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [The printed uploads replace the live release's statement](the-printed-uploads-replace-the-live-releases-statement.md) | new | mended |
 | S1 | [The record of a download vouched for whatever later took its name](a-stale-record-vouched-for-another-file.md) | new | mended |
 | S1 | [The rollback of a large update is refused as another game](a-rollback-of-a-large-update-is-refused-as-another-game.md) | new | mended |
+| S1 | [The second patch loses a sealed release's patterns](the-second-patch-loses-a-sealed-releases-patterns.md) | new | mended |
 | S1 | [Two `amend`s at once both succeeded, and one was lost](two-amendments-at-once-lost-one.md) | new | mended |
 | S1 | [Two damaged copies of a note turned into defaults](two-damaged-copies-of-a-note-became-defaults.md) | new | mended |
 | S1 | [Two first promotions lose the renewal key](two-first-promotions-lose-the-renewal-key.md) | new | mended |
@@ -427,6 +431,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A refused part blocked every later update](a-refused-part-blocks-every-later-update.md) | new | mended |
 | S2 | [A relay noted every pair of clients that had exchanged a datagram](a-relay-noted-every-pair.md) | new | mended |
 | S2 | [A release that does not fit blocks the live one](a-release-that-does-not-fit-blocks-the-live-one.md) | new | mended |
+| S2 | [A release that renames its program is refused after an event](a-release-that-renames-its-program-is-refused-after-an-event.md) | new | mended |
 | S2 | [A release that retires the first origin cannot be installed](a-release-that-retires-an-origin-cannot-be-installed.md) | new | mended |
 | S2 | [A release under `--also` ran on a closed port](also-went-deaf.md) | new | mended |
 | S2 | [A remembered withdrawal keeps the port](a-remembered-withdrawal-keeps-the-port.md) | new | mended |
@@ -478,6 +483,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [After one stall, a busy origin never again made a tag page in time](origin-never-catches-up-with-tags.md) | L1 | mended |
 | S2 | [An added origin gets another key for each channel](an-added-origin-gets-another-key-for-each-channel.md) | new | mended |
 | S2 | [An added origin never starts after one failure](an-added-origin-never-starts-after-one-failure.md) | new | mended |
+| S2 | [An earlier program's install cannot leave a large beta](an-earlier-programs-install-cannot-leave-a-large-beta.md) | new | mended |
 | S2 | [An earlier statement that could not be read stopped `withdraw`](an-unreadable-statement-stopped-a-withdrawal.md) | new | mended |
 | S2 | [An empty file on a mirror stopped an update whose neighbour was behind a NAT](a-mirror-stopped-an-update-behind-a-nat.md) | new | mended |
 | S2 | [An empty file on a mirror stops a later run of an update whose neighbour is behind a NAT](a-mirror-stops-a-later-run-behind-a-nat.md) | new | mended |
@@ -773,6 +779,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The C library clamps rates that the command refuses](the-library-clamps-rates-that-the-command-refuses.md) | new | mended |
 | S3 | [The README and the tests had been narrowed around known failures](documents-and-tests-were-narrowed.md) | K18 | mended |
 | S3 | [The Rust example launcher ignored a statement beside its manifest](the-example-launcher-ignored-statements.md) | new | mended |
+| S3 | [The advice on `--exclude` ships the symbols](the-advice-on-exclude-ships-the-symbols.md) | new | mended |
 | S3 | [The answer to a late command followed the `error`](an-answer-followed-the-error.md) | new | mended |
 | S3 | [The check before a release passed seeders that were empty or had a player's ticket](the-check-before-release-missed-bad-seeders.md) | O16 | mended |
 | S3 | [The check of killed updates failed by chance, when no kill hit the commit](no-kill-hit-the-commit.md) | new | mended |

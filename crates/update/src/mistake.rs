@@ -49,10 +49,16 @@ pub enum Mistake {
     #[error("the last release's --exclude left out files that every player would now get: {}", some(.0))]
     NoLongerExcluded(Vec<String>),
     #[error(
-        "an earlier release's --exclude would leave these out too: {}; give its patterns again, which are in \
-         its excluded.txt, or give --exclude '' and --force if players are to get them", some(.0)
+        "an earlier release's --exclude {pattern} would leave these out too: {}; give that pattern again, or \
+         if players are to get them, give --force and all the other patterns in its excluded.txt, with \
+         --exclude '' only if there are none", some(.paths)
     )]
-    ExcludedBefore(Vec<String>),
+    ExcludedBefore { pattern: String, paths: Vec<String> },
+    #[error(
+        "the sealed release keeps these by a pattern that may name its files, so later releases cannot \
+         inherit it: {}; give --keep", some(.0)
+    )]
+    KeptInSecret(Vec<String>),
     #[error("{option} {pattern} matches no file; a pattern with a / starts inside the build")]
     NoMatch { option: &'static str, pattern: String },
     #[error(

@@ -10,7 +10,7 @@ use crate::updates::{assert_holds, release};
 use crate::uploads::site;
 
 /// Releases `v{number}`, whose files are filled with one byte each, on a mirror that confirms it.
-fn publish(launch: &Launch, number: u8, files: &[(&str, u8)], options: &str) -> String {
+pub(crate) fn publish(launch: &Launch, number: u8, files: &[(&str, u8)], options: &str) -> String {
     fs::create_dir(launch.path(&format!("v{number}"))).unwrap();
     for (name, byte) in files {
         launch.write(&format!("v{number}/{name}"), [*byte; 5_000]);

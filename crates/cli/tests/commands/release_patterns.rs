@@ -26,7 +26,7 @@ pub(crate) fn warnings(launch: &Launch, options: &str) -> String {
     said
 }
 
-fn kept(launch: &Launch, out: &str) -> Vec<String> {
+pub(crate) fn kept(launch: &Launch, out: &str) -> Vec<String> {
     Vec::from_iter(index_in(launch, out).kept)
 }
 

@@ -31,6 +31,11 @@ impl Ancestry {
         self.line.iter().any(|it| other.line.contains(it))
     }
 
+    /// Whether its line has a build that the other's lacks.
+    pub(crate) fn goes_beyond(&self, other: &Self) -> bool {
+        self.line.iter().any(|it| !other.line.contains(it))
+    }
+
     pub(crate) fn has_replaced(&self, other: &Self) -> bool {
         self.replaced.iter().any(|it| other.line.contains(it))
     }

@@ -140,10 +140,13 @@ impl Index {
             && (is_half(kept.bytes, all.bytes) || kept.files > all.files / 2 || is_renamed)
     }
 
-    /// Whether nothing is left of that build's largest program, as when a game is released on its editor's keys.
+    /// Whether nothing is left of that build's own program, as when a game is released on its editor's keys. That is
+    /// its largest one, or any that gives way to a new one, since an installer that both have may be larger.
     pub(crate) fn drops_the_program_of(&self, old: &Build) -> bool {
-        let program = files(old).filter(|it| is_program(it)).max_by_key(|it| it.size());
-        !self.lost(program.as_slice()).is_empty()
+        let programs = Vec::from_iter(files(old).filter(|it| is_program(it)));
+        let largest = programs.iter().copied().max_by_key(|it| it.size());
+        let brings_one = files(&self.build).any(|it| is_program(it) && !old.has_leaf(&it.path));
+        !self.lost(if brings_one { &programs } else { largest.as_slice() }).is_empty()
     }
 
     /// Whether one of its old builds has all of these files, but for those that the game changes.
@@ -173,6 +176,29 @@ impl Index {
     /// Then most of its bytes come from an older build, whatever the files are called.
     fn has_a_small_delta(&self) -> bool {
         self.direct_deltas().any(|delta| delta.size() < self.payloads[0].size() / 2)
+    }
+}
+
+impl Build {
+    /// Whether that build has most of this one's paths, by count and by size, and those of most of its data.
+    pub(crate) fn lives_on_in(&self, later: &Self) -> bool {
+        let kept = Vec::from_iter(files(self).filter(|it| later.has_leaf(&it.path)));
+        let data = Vec::from_iter(files(self).filter(|it| !is_code(it)));
+        let kept_data = Vec::from_iter(kept.iter().copied().filter(|it| !is_code(it)));
+        2 * kept.len() > files(self).count()
+            && size(&kept) > self.size() / 2
+            && (data.is_empty() || size(&kept_data) > size(&data) / 2)
+    }
+
+    /// It takes a common program, since add-ons and other games have the same libraries and licences.
+    pub(crate) fn has_grown_into(&self, later: &Self) -> bool {
+        let shares_a_program = files(self).any(|it| may_be_run(it) && later.has_leaf(&it.path));
+        self.lives_on_in(later) && (shares_a_program || !files(later).any(is_program))
+    }
+
+    /// Whether it has a program or a library that the other lacks, as a tool has.
+    pub(crate) fn has_code_beyond(&self, other: &Self) -> bool {
+        files(self).any(|it| (is_code(it) || may_be_run(it)) && !other.has_leaf(&it.path))
     }
 }
 

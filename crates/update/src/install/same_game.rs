@@ -12,8 +12,8 @@ use super::{Job, Wishes};
 use crate::Error;
 use crate::format::{Ancestry, Build};
 
-/// The ancestry of the installed release, and of one that is on its way. Its loss lets no release in, and the
-/// next check of the installed one writes it again.
+/// The ancestry of the installed release, and of one that is on its way. If it is lost, the next
+/// check of the installed one writes it again.
 const NOTE: &str = "ancestry";
 type Noted = Vec<(PatchId, Ancestry)>;
 
@@ -34,7 +34,7 @@ impl Job<'_> {
             let is_alien = is_a_strangers && !index.knows_data_of(build);
             // Asked first of the whole build, which needs no look at the disk.
             if !is_alien && index.follows(build.leaves())
-                || installed.map_or(Ok(false), |it| self.is_signed_as_kin(it, build))?
+                || installed.map_or(Ok(false), |it| self.is_kin(it, build))?
             {
                 return Ok(());
             }
@@ -53,22 +53,33 @@ impl Job<'_> {
     }
 
     /// Whether the two releases are of one line, or the game's own channel goes back behind the installed one.
-    fn is_signed_as_kin(&self, installed: &Version, build: &Build) -> Result<bool, Error> {
+    fn is_kin(&self, installed: &Version, build: &Build) -> Result<bool, Error> {
         let (index, manifest) = (self.release.whole(), self.release.manifest());
         let mut noted = self.disk.recall_vital::<Noted>(NOTE)?.into_iter().flatten();
         let held = noted.find(|it| it.0 == installed.release);
+        let is_untold = held.is_none() || index.ancestry == Ancestry::default();
         let (held, offered) =
             (held.map_or_else(|| Ancestry::of(build), |it| it.1), index.descent());
         if index.build.size() == 0 {
             return Ok(false);
         }
-        if held.is_in_line_with(&offered) {
+        // A script that always takes its keys from one old release has every build compared with that alone.
+        let is_a_branch = index.number < installed.number
+            || index.direct_deltas().next().is_some()
+            || index.ancestry.goes_beyond(&held);
+        // A new name for the program ends the line, but the studio has made this an update of that build.
+        let is_updated =
+            |old: &Build| old.lives_on_in(&index.build) && held.is_in_line_with(&Ancestry::of(old));
+        if is_a_branch && held.is_in_line_with(&offered) || index.builds().skip(1).any(is_updated) {
             return Ok(true);
         }
-        let Some(channel) = manifest.channel().filter(|_| manifest.is_from(installed.publisher))
-        else {
+        if !manifest.is_from(installed.publisher) {
             return Ok(false);
-        };
+        }
+        if self.seems_a_way_back(installed, build, is_untold) {
+            return Ok(true);
+        }
+        let Some(channel) = manifest.channel() else { return Ok(false) };
         let lists = |it: &Channel, id| it.grant().releases.iter().any(|it| it.patch == id);
         let has_a_product = !index.product.is_empty();
         // A lower number alone may be that of a tool which is promoted to the wrong channel.
@@ -77,6 +88,20 @@ impl Job<'_> {
             && (has_a_product || homes.iter().any(|it| lists(&it.channel, manifest.id())));
         Ok((has_a_product || lists(channel, installed.release))
             && (came_before || held.has_replaced(&offered)))
+    }
+
+    /// Whether the game seems to have grown from this release, or from one of its old builds. No line reaches back
+    /// to all that an earlier patchswarm made, and one `is_untold` if that made the release or the install.
+    fn seems_a_way_back(&self, installed: &Version, build: &Build, is_untold: bool) -> bool {
+        let index = self.release.whole();
+        let own = (index.number < installed.number).then_some(&index.build);
+        let has_a_product = !index.product.is_empty();
+        let old = index.direct_deltas().map(|it| &it.from).chain(own);
+        old.filter(|it| it.has_grown_into(build)).any(|it| match it.has_code_beyond(build) {
+            // It may be a tool that is mostly the game's engine.
+            true => is_untold && has_a_product,
+            false => is_untold || has_a_product,
+        })
     }
 
     /// Before an admitted release changes the game.

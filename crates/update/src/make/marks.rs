@@ -4,14 +4,15 @@
 //! its players will come from that one or from a later release, such as a beta. So it also borrows the later one's
 //! marks where both would be served, which is where the file has never changed. Anywhere else the studio must say.
 
+use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 
 use patchswarm_trust::folded;
 
 use super::Recipe;
 use super::tree::Tree;
-use super::wishes::{to_sign, typed_or};
-use crate::format::{Build, Entry, Index, Kind};
+use super::wishes::{shown_by, to_sign, typed_or};
+use crate::format::{Entry, Index, Kind};
 use crate::patterns::Patterns;
 use crate::{Error, Mistake};
 
@@ -36,6 +37,7 @@ impl Recipe {
         let (typed, inherits) =
             (Patterns::new(&typed_or(&self.keep, [].iter()))?, self.keep.is_empty());
         let [mut unkept, mut disputed, mut links] = [const { Vec::new() }; 3];
+        let forms = LazyCell::new(|| earlier_forms(&earlier, old));
         for file in index.build.leaves() {
             let in_parent = earlier.first().and_then(|it| it.index.build.find(&file.path));
             let is_new = !in_parent.is_some_and(|it| matches!(it.kind, Kind::File { .. }));
@@ -45,12 +47,9 @@ impl Recipe {
             if !is_own && marks.iter().all(Option::is_none) {
                 continue;
             }
-            // Players of a release with a mark of its own expect no change.
             let holds_a_change_back = || {
-                let others = earlier.iter().zip(&marks).filter(|it| *it.1 != Some(Mark::Own));
-                let builds = others.flat_map(|(it, _)| it.index.builds().chain(it.index.history()));
-                let mut builds = builds.chain(old.iter().map(|it| &it.build));
-                builds.any(|it| has_another_form(it, file))
+                let mut forms = forms.get(&folded(&file.path)).into_iter().flatten();
+                forms.any(|it| it.hashes() != file.hashes())
             };
             let path = file.path.clone();
             if is_link(file) {
@@ -71,19 +70,27 @@ impl Recipe {
                 disputed.push(path);
             }
         }
-        if inherits {
-            let all = self
-                .predecessors()
-                .flat_map(|it| it.wishes.keep.iter().chain(&it.borrowed.patterns));
-            let others = all.filter(|it| !index.wishes.keep.contains(it));
-            index.borrowed.patterns = to_sign(typed_or(&[], others))?;
-        }
+        let unsigned = if inherits { self.borrow_patterns(index)? } else { Vec::new() };
         let mistakes = [
             Mistake::about(unkept, Mistake::NoLongerKept),
             Mistake::about(disputed, Mistake::KeptOnAnotherBranch),
             Mistake::about(links, Mistake::KeptLink),
+            Mistake::about(unsigned, Mistake::KeptInSecret),
         ];
         Ok(mistakes.into_iter().flatten().collect())
+    }
+
+    /// Returns the borrowed paths whose pattern must stay secret, so that the next release would lack it.
+    fn borrow_patterns(&self, index: &mut Index) -> Result<Vec<String>, Error> {
+        let of = |it: &Index| [&it.wishes.keep[..], &it.borrowed.patterns].concat();
+        let all = Vec::from_iter(self.forerunners().flat_map(of));
+        let mut shown = shown_by(&all, index.kept.iter())?;
+        shown.extend(self.predecessors().flat_map(of));
+        let others = shown.iter().filter(|it| !index.wishes.keep.contains(it));
+        index.borrowed.patterns = to_sign(typed_or(&[], others))?;
+        let (all, shown) = (Patterns::new(&all)?, Patterns::new(&shown)?);
+        let unsigned = index.borrowed.paths.iter().filter(|it| all.cover(it) && !shown.cover(it));
+        Ok(unsigned.cloned().collect())
     }
 }
 
@@ -111,6 +118,18 @@ fn is_link(entry: &Entry) -> bool {
     matches!(entry.kind, Kind::Link { .. })
 }
 
-fn has_another_form(build: &Build, file: &Entry) -> bool {
-    build.find(&file.path).is_some_and(|it| it.hashes() != file.hashes())
+/// What players may have at each [`folded`] path. Those of a release with a mark of its own expect no change, but
+/// that release alone may know of others before it.
+fn earlier_forms<'a>(earlier: &[Marks<'a>], old: &'a [Tree]) -> HashMap<String, Vec<&'a Entry>> {
+    let unmarked = earlier.iter().flat_map(|marks| {
+        let leaves = marks.index.build.leaves();
+        leaves.filter(|it| marks.paths.get(&folded(&it.path)) != Some(&Mark::Own))
+    });
+    let former = earlier.iter().flat_map(|it| it.index.builds().skip(1).chain(it.index.history()));
+    let former = former.chain(old.iter().map(|it| &it.build)).flat_map(|it| it.leaves());
+    let mut forms = HashMap::<_, Vec<_>>::new();
+    for entry in unmarked.chain(former) {
+        forms.entry(folded(&entry.path)).or_default().push(entry);
+    }
+    forms
 }

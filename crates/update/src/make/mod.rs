@@ -156,7 +156,7 @@ impl Recipe {
         let mut mistakes =
             [self.mistakes.clone(), self.plain_mistakes(&new, &old), self.slips(&new, &old)?]
                 .concat();
-        mistakes.extend(self.left_out_unasked(&new));
+        mistakes.extend(self.left_out_unasked(&new)?);
 
         let total = old.iter().chain([&new]).map(Unhashed::size).sum();
         let progress = Progress::new("hashing the builds".into(), total, watcher);
@@ -171,6 +171,7 @@ impl Recipe {
         let reasons = new.keys_inside(&progress)?.into_iter().chain(parts.overlap(&new.build));
         refuse(&self.build, reasons.collect())?;
         let mut index = self.index_of(&new, &in_force, parts);
+        self.pass_on_executables(&mut index)?;
         mistakes.extend(self.mark(&mut index, &old)?);
         mistakes.extend(self.lapses(&index)?);
         mistakes.extend(self.mistakes_in_parts(&index));

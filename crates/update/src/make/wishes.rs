@@ -43,12 +43,15 @@ impl Recipe {
     pub(super) fn in_force(&self) -> Result<InForce, Error> {
         let parent = self.predecessors().take(1).flat_map(|it| KEEP(&it.wishes));
         let shown = self.predecessors().flat_map(|it| EXECUTABLE(&it.wishes));
+        let shown = Vec::from_iter(shown);
         let all = self.forerunners().flat_map(|it| EXECUTABLE(&it.wishes));
+        // One that cannot be passed on must be typed, and `lapses` asks for it.
+        let all = all.filter(|it| shown.contains(it) || !has_choices(it));
         let exclude = self.exclusions()?;
         Ok(InForce {
             signed: Wishes {
                 keep: to_sign(typed_or(&self.keep, parent))?,
-                executable: to_sign(typed_or(&self.executable, shown))?,
+                executable: to_sign(typed_or(&self.executable, shown.iter().copied()))?,
                 excludes: !exclude.is_empty(),
             },
             executable: Patterns::new(&typed_or(&self.executable, all))?,
@@ -56,9 +59,28 @@ impl Recipe {
         })
     }
 
-    pub(super) fn left_out_unasked(&self, new: &Unhashed) -> Option<Mistake> {
-        let paths = new.left_out.iter().filter(|it| self.exclude.is_empty() && *it != OWN_FOLDER);
-        Mistake::about(Vec::from_iter(BTreeSet::from_iter(paths.cloned())), Mistake::ExcludedBefore)
+    /// Adds those of a sealed release's patterns for `--executable` that this build shows.
+    pub(super) fn pass_on_executables(&self, index: &mut Index) -> Result<(), Error> {
+        let all = typed_or(&[], self.forerunners().flat_map(|it| EXECUTABLE(&it.wishes)));
+        let paths = Vec::from_iter(index.build.leaves().map(|it| &it.path));
+        let shown = shown_by(&all, paths.iter().copied())?;
+        let inherited = index.wishes.executable.iter().chain(&shown);
+        index.wishes.executable = to_sign(typed_or(&self.executable, inherited))?;
+        Ok(())
+    }
+
+    /// One for each pattern, since the studio may want some of them and not the others.
+    pub(super) fn left_out_unasked(&self, new: &Unhashed) -> Result<Vec<Mistake>, Error> {
+        let mut mistakes = Vec::new();
+        for pattern in self.exclusions()?.into_iter().filter(|_| self.exclude.is_empty()) {
+            let set = Patterns::new(std::slice::from_ref(&pattern))?;
+            let paths = new.left_out.iter().filter(|it| *it != OWN_FOLDER && set.cover(it));
+            let paths = Vec::from_iter(BTreeSet::from_iter(paths.cloned()));
+            if !paths.is_empty() {
+                mistakes.push(Mistake::ExcludedBefore { pattern, paths });
+            }
+        }
+        Ok(mistakes)
     }
 
     /// What earlier releases let run or left out, and this one would not.
@@ -130,6 +152,23 @@ impl Recipe {
         }
         Ok(mistakes)
     }
+}
+
+/// Those that cover one of these paths and spell out nothing else, and so give no sealed name away.
+pub(super) fn shown_by<'a>(
+    patterns: &[String],
+    paths: impl Iterator<Item = &'a String> + Clone,
+) -> Result<Vec<String>, Error> {
+    let mut shown = Vec::new();
+    for pattern in patterns.iter().filter(|it| !has_choices(it)) {
+        let set = Patterns::new(std::slice::from_ref(pattern))?;
+        shown.extend(paths.clone().any(|it| set.cover(it)).then(|| pattern.clone()));
+    }
+    Ok(shown)
+}
+
+fn has_choices(pattern: &str) -> bool {
+    pattern.contains('{')
 }
 
 fn folders_of(path: &str) -> impl Iterator<Item = &str> {
