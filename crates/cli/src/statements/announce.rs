@@ -120,7 +120,11 @@ fn print_uploads(subject: &Subject, path: &Path, urls: &[String], latest: &Manif
         }
     }
     // The releases on one mirror share these names.
-    let found = if latest.index().is_some() { read_all(urls, latest) } else { Vec::new() };
+    let found = if latest.index().is_some() {
+        ask_all(urls, &|url| read_one(url, latest))
+    } else {
+        Vec::new()
+    };
     let mut copies = BTreeSet::new();
     for (at, url) in urls.iter().enumerate() {
         let place = statement_location(without_password(url).as_ref());
@@ -136,11 +140,9 @@ fn print_uploads(subject: &Subject, path: &Path, urls: &[String], latest: &Manif
     copies.into_iter().for_each(|place| upload(path, place));
 }
 
-/// What a player would make of what lies beside each of these URLs.
-pub(super) fn read_all(urls: &[String], manifest: &Manifest) -> Vec<Meaning> {
-    ask_all(urls, &|url| {
-        Some(read_place(url.as_ref(), manifest, &Controls::default()).ok()?.meaning)
-    })
+/// What a player would make of what lies beside this URL.
+pub(super) fn read_one(url: &str, manifest: &Manifest) -> Option<Meaning> {
+    Some(read_place(url.as_ref(), manifest, &Controls::default()).ok()?.meaning)
 }
 
 /// A URL that is dead takes seconds, so all are asked at once.

@@ -10,7 +10,7 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Change, Manifest, WebUrl};
 
 use super::add_missing;
-use super::announce::{announce, ask_all, read_all, urls};
+use super::announce::{announce, ask_all, read_one, urls};
 use super::asking::other_version;
 use super::subject::{Purpose, StatementArgs, Subject};
 use crate::failure::Failure;
@@ -64,8 +64,12 @@ fn read_back(subject: &Subject, withdrawn: &Manifest) -> Vec<String> {
     let urls = urls(subject, &subject.manifest, withdrawn);
     let mut copies = site_copies(&urls, &subject.manifest);
     copies.retain(|it| !urls.contains(it));
-    let meanings = [read_all(&urls, withdrawn), ask_all(&copies, &|url| read_copy(url, withdrawn))];
-    for (url, meaning) in urls.iter().chain(&copies).zip(meanings.concat()) {
+    let all = [urls, copies.clone()].concat();
+    let meanings = ask_all(&all, &|url| match copies.iter().any(|it| it == url) {
+        true => read_copy(url, withdrawn),
+        false => read_one(url, withdrawn),
+    });
+    for (url, meaning) in all.iter().zip(meanings) {
         let shown = statement_location(without_password(url).as_ref()).display().to_string();
         match meaning {
             Meaning::Yes | Meaning::OldYes => {
