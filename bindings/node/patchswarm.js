@@ -23,8 +23,8 @@ const call = (name, job, first, second) =>
 const all = (check, names) => Object.fromEntries(names.split(" ").map((name) => [name, check]));
 const OPTIONS = {
   ...all(textOrNull, "manifest publisher path state ticket listen mirrors parts product"),
-  ...all(count, "linger_s upload_budget_bytes deadline_s disk_max_bytes"),
-  ...all(rate, "up_bits_per_s down_bits_per_s least_bits_per_s"),
+  ...all(count, "linger_s up_bits_per_s down_bits_per_s upload_budget_bytes"),
+  ...all(count, "deadline_s least_bits_per_s disk_max_bytes"),
   // All are off by default. Beside each in bindings/c/src/options.rs is what it gains, why it is
   // off, when to turn it on, and its journal entry.
   ...all(flag, "playing map_port correct_clock repair allow_older replace quick"),
@@ -44,11 +44,6 @@ function count(name, value) {
     throw new RangeError(`${name} cannot be ${value}`);
   }
   return Math.min(Math.ceil(Number(value)), Number.MAX_SAFE_INTEGER);
-}
-
-/** Infinity stands for the highest rate that the library takes. */
-function rate(name, value) {
-  return value === Infinity ? 1e12 : count(name, value);
 }
 
 /** C would take anything else for an address, and end the text at a zero. */
@@ -114,12 +109,12 @@ class Job {
   pause = () => this.#steer("pause");
   resume = () => this.#steer("resume");
   setLimits = (upBitsPerS, downBitsPerS) =>
-    check(call("set_limits", this.#job, rate("a limit", upBitsPerS), rate("a limit", downBitsPerS)));
+    this.#steer("set_limits", count("a limit", upBitsPerS), count("a limit", downBitsPerS));
   setPlaying = (playing) => this.#steer("set_playing", flag("playing", playing));
   setUploading = (uploading) => this.#steer("set_uploading", flag("uploading", uploading));
   setUploadBudget = (bytes) => this.#steer("set_upload_budget", count("a budget", bytes));
   setGoal = (deadlineS, leastBitsPerS) =>
-    check(call("set_goal", this.#job, count("a deadline", deadlineS), rate("a rate", leastBitsPerS)));
+    this.#steer("set_goal", count("a deadline", deadlineS), count("a rate", leastBitsPerS));
   setTicket = (ticket) => check(call("set_ticket", this.#job, text("a ticket", ticket)));
   stop = () => this.#steer("stop");
   cancel = () => this.#steer("cancel");

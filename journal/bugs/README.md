@@ -358,6 +358,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A damaged amendment's file stopped `withdraw`](a-damaged-amendment-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A damaged statement in a read-only folder stopped a withdrawal](a-damaged-file-in-a-read-only-folder-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A damaged ticket kept a game half updated, in the C library](a-damaged-ticket-strands-a-half-updated-game-in-the-library.md) | new | mended |
+| S2 | [A dead staging share blocked the live channel's rollback](a-dead-staging-share-blocks-the-live-rollback.md) | new | mended |
 | S2 | [A deadline covered only the download](a-deadline-covered-only-the-download.md) | new | mended |
 | S2 | [A deadline left no time to sync many files](a-deadline-left-no-time-for-syncs.md) | new | mended |
 | S2 | [A deadline left no time to sync many folders](a-deadline-left-no-time-to-sync-folders.md) | new | mended |
@@ -487,6 +488,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An earlier statement that could not be read stopped `withdraw`](an-unreadable-statement-stopped-a-withdrawal.md) | new | mended |
 | S2 | [An empty file on a mirror stopped an update whose neighbour was behind a NAT](a-mirror-stopped-an-update-behind-a-nat.md) | new | mended |
 | S2 | [An empty file on a mirror stops a later run of an update whose neighbour is behind a NAT](a-mirror-stops-a-later-run-behind-a-nat.md) | new | mended |
+| S2 | [An older C launcher's limits were dropped unseen](an-old-launchers-limits-are-silently-dropped.md) | new | mended |
 | S2 | [An origin lost a player's question](an-origin-loses-a-players-question.md) | new | mended |
 | S2 | [An origin or a seeder that found rot while its disk was full ended, and could not start again](source-that-found-rot-on-a-full-disk-ended.md) | new | mended |
 | S2 | [An origin that starts to follow forgets its culprits](an-origin-that-starts-to-follow-forgets-its-culprits.md) | new | mended |
@@ -592,6 +594,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [`unlock` succeeds though the web folder was not written](unlock-succeeds-though-the-web-folder-was-not-written.md) | new | mended |
 | S2 | [`withdraw` did not call an origin that had not moved yet](withdraw-missed-an-origin-that-had-not-moved-yet.md) | new | mended |
 | S3 | [A Node worker that was terminated left its job running](a-terminated-worker-kept-its-job.md) | new | mended |
+| S3 | [A SOCKS5 login failed where none was needed](a-socks5-login-fails-where-none-is-needed.md) | new | mended |
 | S3 | [A cancel freed nothing on a full disk](cancel-frees-nothing-on-a-full-disk.md) | new | mended |
 | S3 | [A cancel while the manifest was still being fetched deleted nothing](cancel-during-the-manifests-fetch.md) | new | mended |
 | S3 | [A changed setting spoiled a pre-load](a-changed-setting-spoils-a-pre-load.md) | new | mended |
@@ -672,6 +675,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A rollback in mid-download demanded a ticket for the installed release](a-rollback-to-the-installed-release-needs-a-ticket.md) | new | mended |
 | S3 | [A rollback was refused for a player of a new part](a-rollback-is-refused-for-a-player-of-a-new-part.md) | new | mended |
 | S3 | [A rotating name server gave dials the same dead address again and again](a-rotating-name-server-gave-dials-a-dead-address.md) | new | mended |
+| S3 | [A saved `get` failed for the sake of a proof](a-saved-get-fails-for-the-sake-of-a-proof.md) | new | mended |
 | S3 | [A second run deleted a whole download, and fetched the same change from another payload](a-rerun-gave-up-a-whole-download.md) | new | mended |
 | S3 | [A second upload stalled a limited player at the cache](a-second-upload-stalls-a-limited-player-at-the-cache.md) | new | mended |
 | S3 | [A seeder keeps the blocks of a dropped release for ever](a-seeder-keeps-the-blocks-of-a-dropped-release-for-ever.md) | new | mended |
@@ -800,6 +804,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The lab's attackers refused a release](the-labs-attackers-refused-a-release.md) | new | mended |
 | S3 | [The lab's commentary said that expulsions took minutes, when the checker said seconds](the-labs-commentary-ignored-suspensions.md) | R4 | mended |
 | S3 | [The live release's ticket is refused behind a stale cache](the-live-releases-ticket-is-refused-behind-a-stale-cache.md) | new | mended |
+| S3 | [The manual's way to load seeders was refused for a release](the-manuals-way-to-preload-seeders-is-refused.md) | new | mended |
 | S3 | [The next release gives an added origin another key](the-next-release-gives-an-added-origin-another-key.md) | new | mended |
 | S3 | [The programs aborted if the system refused them a thread](a-refused-thread-aborted.md) | new | mended |
 | S3 | [The removal of a mirror could not be run again while the origin was down](a-removal-could-not-be-run-again-with-the-origin-down.md) | new | mended |
@@ -815,6 +820,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Twenty handshakes a second from a stranger filled a slow uplink](handshakes-filled-a-slow-uplink.md) | K19d | mended |
 | S3 | [Two games shared one note of promotions](two-games-share-one-note-of-promotions.md) | new | mended |
 | S3 | [Two players behind one router that started together met late, and fetched the same blocks](housemates-meet-late.md) | C8 | mended |
+| S3 | [Two volumes were taken for one output](two-volumes-are-taken-for-one-output.md) | new | mended |
 | S3 | [What a player sent to a mirror did not count against `--up-mbit`](what-is-sent-to-a-mirror-is-not-counted.md) | new | mended |
 | S3 | [What an update fetched ahead did not count against `--max-disk`](fetching-ahead-passed-the-limit-on-disk.md) | new | mended |
 | S3 | [While `update` asked about a withdrawal, it ignored a stop and `--listen`](the-asking-ignored-a-stop-and-its-address.md) | new | mended |

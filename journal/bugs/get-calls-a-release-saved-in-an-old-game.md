@@ -8,9 +8,9 @@ Found as new. Severity S2. Mended.
 
 **Cause.** `get` took a release for a plain patch.
 
-**Fix.** A player's peer refuses a release unless the updater runs it. It does so before it writes anything, with 3 as `update` does for a plain patch, and names `update`.
-A first fix had refused only folders with other files in them.
+**Fix.** `get` refuses to put a release's objects into a folder that holds other files, with 5, and names `update`. It still copies them into an empty folder,
+since [seeders are loaded that way](the-manuals-way-to-preload-seeders-is-refused.md).
 
-**Test.** `a_release_is_not_strewn_into_a_game` and `getting_a_release_is_refused_and_leaves_nothing`.
+**Test.** `a_release_is_not_strewn_into_a_game`.
 
-**Cost.** `get` no longer copies a release's objects. `seed --repair` does.
+**Cost.** Whoever mistakes `get` for `update` on an empty folder has objects, and no game.

@@ -303,11 +303,10 @@ void patchswarm_pause(const struct PatchswarmJob *job);
 // Undoes `patchswarm_pause`.
 void patchswarm_resume(const struct PatchswarmJob *job);
 
-// Replaces both limits on the rate. 0 lifts one. Any other rate must be from 32,000 to 10^12, or the
-// answer is `USAGE` and nothing changes.
-enum PatchswarmCode patchswarm_set_limits(const struct PatchswarmJob *job,
-                                          uint64_t up_bits_per_s,
-                                          uint64_t down_bits_per_s);
+// Replaces both limits on the rate. 0 lifts one, and one below 32,000 counts as that.
+void patchswarm_set_limits(const struct PatchswarmJob *job,
+                           uint64_t up_bits_per_s,
+                           uint64_t down_bits_per_s);
 
 // Turns playing mode on or off. In it the job spares the line, so that a game's ping stays low.
 void patchswarm_set_playing(const struct PatchswarmJob *job, bool playing);
@@ -319,10 +318,10 @@ void patchswarm_set_uploading(const struct PatchswarmJob *job, bool uploading);
 void patchswarm_set_upload_budget(const struct PatchswarmJob *job, uint64_t bytes);
 
 // Has the studio's servers send only what other players fall short of this deadline, which counts from now,
-// or of this rate. 0 leaves either out. A rate is refused as in `patchswarm_set_limits`.
-enum PatchswarmCode patchswarm_set_goal(const struct PatchswarmJob *job,
-                                        uint64_t deadline_s,
-                                        uint64_t least_bits_per_s);
+// or of this rate. 0 leaves either out.
+void patchswarm_set_goal(const struct PatchswarmJob *job,
+                         uint64_t deadline_s,
+                         uint64_t least_bits_per_s);
 
 // Lets an update change the game with no word that the release still stands. Call it when the player
 // has chosen that risk after `UNCONFIRMED`, or at the start. It cannot be undone.

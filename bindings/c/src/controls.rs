@@ -2,10 +2,9 @@
 //!
 //! C's pointer to a job is an `Option<&Job>` here, so it must not have been freed.
 
-use patchswarm_runtime::{Code, Controls, Error};
+use patchswarm_runtime::Controls;
 
 use crate::bugs;
-use crate::failure::answer;
 use crate::job::Job;
 use crate::options::{goal, limits, unless_zero};
 
@@ -21,15 +20,16 @@ pub extern "C" fn patchswarm_resume(job: Option<&Job>) {
     steer(job, Controls::resume);
 }
 
-/// Replaces both limits on the rate. 0 lifts one. Any other rate must be from 32,000 to 10^12, or the
-/// answer is `USAGE` and nothing changes.
+/// Replaces both limits on the rate. 0 lifts one, and one below 32,000 counts as that.
 #[unsafe(no_mangle)]
 pub extern "C" fn patchswarm_set_limits(
     job: Option<&Job>,
     up_bits_per_s: u64,
     down_bits_per_s: u64,
-) -> Code {
-    steer_or_refuse(job, |it| it.set_limits(limits(up_bits_per_s, down_bits_per_s)))
+) {
+    steer(job, |it| {
+        it.set_limits(limits(up_bits_per_s, down_bits_per_s)).expect("they are clamped")
+    });
 }
 
 /// Turns playing mode on or off. In it the job spares the line, so that a game's ping stays low.
@@ -51,14 +51,10 @@ pub extern "C" fn patchswarm_set_upload_budget(job: Option<&Job>, bytes: u64) {
 }
 
 /// Has the studio's servers send only what other players fall short of this deadline, which counts from now,
-/// or of this rate. 0 leaves either out. A rate is refused as in `patchswarm_set_limits`.
+/// or of this rate. 0 leaves either out.
 #[unsafe(no_mangle)]
-pub extern "C" fn patchswarm_set_goal(
-    job: Option<&Job>,
-    deadline_s: u64,
-    least_bits_per_s: u64,
-) -> Code {
-    steer_or_refuse(job, |it| it.set_goal(goal(deadline_s, least_bits_per_s)))
+pub extern "C" fn patchswarm_set_goal(job: Option<&Job>, deadline_s: u64, least_bits_per_s: u64) {
+    steer(job, |it| it.set_goal(goal(deadline_s, least_bits_per_s)).expect("it is clamped"));
 }
 
 /// Lets an update change the game with no word that the release still stands. Call it when the player
@@ -82,10 +78,4 @@ pub extern "C" fn patchswarm_cancel(job: Option<&Job>) {
 
 fn steer(job: Option<&Job>, steer: impl FnOnce(&Controls)) {
     bugs::catch(|| job.map(|job| job.controls(steer)));
-}
-
-fn steer_or_refuse(job: Option<&Job>, order: impl FnOnce(&Controls) -> Result<(), Error>) -> Code {
-    let mut outcome = Ok(());
-    steer(job, |controls| outcome = order(controls));
-    answer(|| Ok(outcome?))
 }

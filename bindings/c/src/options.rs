@@ -133,8 +133,6 @@ impl Request {
             given.copy_to_nonoverlapping((&raw mut options).cast(), size);
             let mirrors = text::optional("mirrors", options.mirrors)?.unwrap_or_default();
             mirrors.split_whitespace().try_for_each(runtime::check_mirror)?;
-            let rates = [options.up_bits_per_s, options.down_bits_per_s, options.least_bits_per_s];
-            runtime::check_rates(&rates.map(unless_zero))?;
             Ok(Self {
                 manifest: anchored(text::required("manifest", options.manifest)?)?,
                 publisher: parsed("publisher", options.publisher, Code::Usage)?,
@@ -201,12 +199,17 @@ pub(crate) fn unless_zero(number: u64) -> Option<u64> {
 }
 
 pub(crate) fn limits(up: u64, down: u64) -> Limits {
-    Limits { up: unless_zero(up), down: unless_zero(down) }
+    Limits { up: rate(up), down: rate(down) }
 }
 
 pub(crate) fn goal(deadline_s: u64, least_rate: u64) -> Goal {
     let deadline = unless_zero(deadline_s).map(Duration::from_secs);
-    Goal { deadline, least_rate: unless_zero(least_rate) }
+    Goal { deadline, least_rate: rate(least_rate) }
+}
+
+/// The nearest that the runtime takes.
+fn rate(bits_per_s: u64) -> Option<u64> {
+    unless_zero(bits_per_s).map(|it| it.clamp(*runtime::RATES.start(), *runtime::RATES.end()))
 }
 
 pub(crate) unsafe fn parsed<T: FromStr<Err: Display>>(

@@ -281,7 +281,6 @@ impl PeerArgs {
             publisher: self.publisher,
             part,
             selected: None,
-            takes_any_patch: false,
             asker: None,
             state: self.state.clone().unwrap_or(default_state),
             root: None,

@@ -179,13 +179,16 @@ pub(crate) fn noted_copies(out: &Path) -> Result<Vec<PathBuf>, Error> {
 }
 
 /// The manifest under any statement that a command has left in this folder of keys, whether it was
-/// given the manifest's path or its URL, or in a copy that has been made from there.
+/// given the manifest's path or its URL, or in a copy that has been made from there. A site that is out of
+/// reach is passed over, so that a dead staging share cannot hold up the live channel.
 pub(crate) fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, Error> {
     let amend = |it: Manifest, place: &PathBuf| Ok(it.amended_by_any(&signed_at(place, &it)?));
     let own = keys.join("public").join(Release::MANIFEST);
     let mut places = places_in(keys, manifest)?;
     if holds(&own, manifest)? {
-        places.extend(copies(&own, &[], None, manifest)?.places);
+        let Copies { places: copied, out_of_reach } = copies(&own, &[], None, manifest)?;
+        let is_in_reach = |place: &PathBuf| !out_of_reach.iter().any(|it| place.starts_with(it));
+        places.extend(copied.into_iter().filter(is_in_reach));
     }
     places.iter().try_fold(manifest.clone(), amend)
 }

@@ -28,8 +28,6 @@ pub enum Error {
          a copy that you trust, or give the publisher's key with --publisher if the command takes that"
     )]
     UnpinnedUrl(String),
-    #[error("this is a release of a game, and not a plain patch; install it with `update`")]
-    IsARelease,
     #[error("{given} bits a second is no usable rate; give one from {min} to {max}, or none")]
     BadRate { given: u64, min: u64, max: u64 },
     #[error("{url} is no mirror's URL: {reason}")]
@@ -114,6 +112,11 @@ pub enum Error {
     #[error("{0} already exists and is not this patch; move it away, or choose another --output")]
     OutputTaken(PathBuf),
     #[error(
+        "{0} holds other files, and of a release `get` only copies the raw objects; use `update` to \
+         install the game, or choose an empty --output"
+    )]
+    NoPlaceForObjects(PathBuf),
+    #[error(
         "{0} has been changed since it was saved, and is left as it is; add --repair to overwrite \
          the changes, or choose another --output"
     )]
@@ -183,10 +186,9 @@ impl Error {
             }
             Self::Unpublishable { .. } | Self::ReservedName(_) | Self::CannotShare => Code::Usage,
             Self::BadRate { .. } | Self::BadMirror { .. } => Code::Usage,
-            Self::Manifest { .. }
-            | Self::IsARelease
-            | Self::WrongPublisher { .. }
-            | Self::UnpinnedUrl(_) => Code::Manifest,
+            Self::Manifest { .. } | Self::WrongPublisher { .. } | Self::UnpinnedUrl(_) => {
+                Code::Manifest
+            }
             Self::KeyOrTicketFile { .. }
             | Self::NoKeyOrTicketFile(_)
             | Self::IdentityDamaged(_)
@@ -200,6 +202,7 @@ impl Error {
             | Self::Linked(_)
             | Self::OutputChanged(_)
             | Self::NotOurs(_)
+            | Self::NoPlaceForObjects(_)
             | Self::OutputTaken(_) => Code::Conflict,
             Self::StateInUse(_) | Self::OutputInUse(_) | Self::OutputHeld(_) => Code::InUse,
             Self::Network(_) | Self::Fetch { .. } => Code::Network,

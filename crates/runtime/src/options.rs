@@ -34,9 +34,6 @@ pub struct Options {
     pub part: Part,
     /// For a player of a patch that is one file: fetch only these generations.
     pub selected: Option<Selected>,
-    /// For the lab's attackers: a player may fetch all of a release, though that gives no game.
-    #[doc(hidden)]
-    pub takes_any_patch: bool,
     /// For an owner that has questions of its own. The peer then stays until it is stopped.
     pub asker: Option<Asker>,
     /// The folder for its identity, proofs and progress. One peer at a time may use it.
@@ -164,7 +161,6 @@ impl Options {
             publisher: None,
             part,
             selected: None,
-            takes_any_patch: false,
             asker: None,
             state,
             root: None,

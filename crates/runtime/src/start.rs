@@ -10,7 +10,7 @@ use patchswarm_protocol::{Event, Progress, Settings, Stored};
 use patchswarm_trust::{CHAIN_LEN_MAX, Identity, Manifest, PeerId, Ticket};
 
 use crate::clock::Clock;
-use crate::driver::Driver;
+use crate::driver::{Driver, Links};
 use crate::opened::{Build, Opened};
 use crate::patch::{
     Attempt, Clear, Custody, Download, Found, GiveUp, ObjectDownload, Selected, Source,
@@ -57,14 +57,17 @@ pub(crate) async fn run(
     let options = Options { manifest: Manifest::clone(&opened.settings.manifest), ..options };
     let is_empty = options.manifest.layout().size() == 0;
     let is_witness = || is_any_unlisted(opened.settings.convicted.iter(), &opened.settings.memos);
-    match options.part {
-        Part::Player { linger, .. }
-            if matches!(opened.found, Found::Output(_))
-                && (is_empty || (linger.is_zero() && !is_witness())) =>
-        {
+    let is_done = matches!(opened.found, Found::Output(_))
+        && matches!(options.part, Part::Player { linger, .. } if is_empty || linger.is_zero());
+    if is_done && (is_empty || !is_witness()) {
+        return end_offline(opened, &reports);
+    }
+    match Links::bind(&options, &opened.settings).await {
+        Err(error) if is_done => {
+            tracing::warn!(%error, "a proof is left for the next run to hand over");
             end_offline(opened, &reports)
         }
-        _ => Driver::start(&options, opened, build, &controls, reports).await?.run().await,
+        links => Driver::start(&options, opened, links?, build, &controls, reports)?.run().await,
     }
 }
 
@@ -159,13 +162,6 @@ fn ensure_usable(options: &Options) -> Result<(), Error> {
     let manifest = &options.manifest;
     if let Some(pinned) = options.publisher.filter(|&pinned| !manifest.is_from(pinned)) {
         return Err(Error::WrongPublisher { signer: manifest.signer(), pinned });
-    }
-    // A release's bytes are of use only to the updater, which selects what it needs of them.
-    if let (Part::Player { .. }, None, Some(_)) =
-        (&options.part, &options.selected, manifest.index())
-        && !options.takes_any_patch
-    {
-        return Err(Error::IsARelease);
     }
     if let Part::Player { output, .. } = &options.part
         && platform::is_reserved(output)

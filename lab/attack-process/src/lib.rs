@@ -94,8 +94,7 @@ impl AttackerArgs {
     }
 
     async fn attack(self) -> Result<()> {
-        let mut options =
-            Options { stop_on_signals: false, takes_any_patch: true, ..self.get.options()? };
+        let mut options = Options { stop_on_signals: false, ..self.get.options()? };
         let admission = files::read_key(&self.admission_key)?;
         let mut process = Process {
             patch: Arc::new(TruePatch {

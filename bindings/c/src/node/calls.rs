@@ -14,7 +14,6 @@ use crate::options::Options;
 use crate::{Condition, Installed};
 
 type Start = unsafe extern "C" fn(*const Options, *mut *mut Job) -> Code;
-type SetPair = extern "C" fn(Option<&Job>, u64, u64) -> Code;
 
 /// Those of one of Node's threads, by the numbers that the wrapper has given them.
 #[derive(Default)]
@@ -31,8 +30,6 @@ impl Jobs {
             serde_json::from_slice(line).ok()?;
         let (job, mut strings) = (self.0.get(&id).map(Box::as_ref), Strings::default());
         let text = strings.lend(&first)?;
-        let set_pair =
-            |set: SetPair| Some(outcome(set(job, first.as_u64()?, second.as_u64()?), Value::Null));
         // SAFETY: `text` is NULL or a string, each answer has its room, and is read before the next call.
         Some(unsafe {
             match name.as_str() {
@@ -43,8 +40,6 @@ impl Jobs {
                 "free" => self.0.remove(&id).is_some().into(),
                 "next_event" => job?.next_event(Duration::ZERO).map(|it| copied(&it)).into(),
                 "set_ticket" => outcome(crate::patchswarm_set_ticket(job, text), Value::Null),
-                "set_limits" => set_pair(crate::patchswarm_set_limits)?,
-                "set_goal" => set_pair(crate::patchswarm_set_goal)?,
                 "peer_key" => {
                     let mut key = [0; 65];
                     let code = crate::patchswarm_peer_key(text, key.as_mut_ptr());
@@ -61,7 +56,7 @@ impl Jobs {
                         json!({ "ready": ready, "version": version, "condition": condition }),
                     )
                 }
-                order => steer(order, job, &first)?.into(),
+                order => steer(order, job, &first, &second)?.into(),
             }
         })
     }
@@ -116,13 +111,15 @@ impl Strings {
     }
 }
 
-fn steer(order: &str, job: Option<&Job>, first: &Value) -> Option<()> {
+fn steer(order: &str, job: Option<&Job>, first: &Value, second: &Value) -> Option<()> {
     match order {
         "pause" => crate::patchswarm_pause(job),
         "resume" => crate::patchswarm_resume(job),
+        "set_limits" => crate::patchswarm_set_limits(job, first.as_u64()?, second.as_u64()?),
         "set_playing" => crate::patchswarm_set_playing(job, first.as_bool()?),
         "set_uploading" => crate::patchswarm_set_uploading(job, first.as_bool()?),
         "set_upload_budget" => crate::patchswarm_set_upload_budget(job, first.as_u64()?),
+        "set_goal" => crate::patchswarm_set_goal(job, first.as_u64()?, second.as_u64()?),
         "go_on_unconfirmed" => crate::patchswarm_go_on_unconfirmed(job),
         "stop" => crate::patchswarm_stop(job),
         "cancel" => crate::patchswarm_cancel(job),

@@ -71,6 +71,25 @@ fn a_socks_proxy_is_spoken_to_in_socks() {
 }
 
 #[test]
+fn a_socks_proxy_that_wants_no_login_is_called_without_ours() {
+    use std::io::Write;
+    let (launch, proxy) = (Launch::new(1, "--open"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let named = format!("socks5h://me:secret@{}", proxy.local_addr().unwrap());
+    let (offered, methods) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        for mut caller in proxy.incoming().flatten() {
+            let mut greeting = [0; 3];
+            caller.read_exact(&mut greeting).unwrap();
+            offered.send(greeting[2]).ok();
+            caller.write_all(&[5, 0xff]).unwrap();
+        }
+    });
+    let line = format!("{GET} --json --mirror http://mirror.invalid/patch");
+    start_with(&launch, &line, ("ALL_PROXY", &named)).expect("mirror_failed");
+    assert!(methods.try_iter().any(|it| it == 0));
+}
+
+#[test]
 fn a_proxy_of_an_unknown_kind_is_not_gone_past_unless_the_site_is_excepted() {
     let launch = Launch::new(1, "--open");
     let url = scripted(|_, caller| reply(caller, 404, b""));

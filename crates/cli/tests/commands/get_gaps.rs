@@ -1,4 +1,4 @@
-//! `get` does not give up too soon, and saves nothing that nobody can play.
+//! `get` does not give up too soon.
 
 use std::fs;
 
@@ -32,15 +32,27 @@ fn a_download_of_a_folder_outlasts_a_short_unmount() {
 }
 
 #[test]
-fn getting_a_release_is_refused_and_leaves_nothing() {
+fn get_copies_a_releases_objects_for_a_seeder() {
     let launch = updates::released("--open");
     let _origin = updates::origin(&launch, "");
     fs::create_dir(launch.path("empty")).unwrap();
-    for output in ["empty", "new"] {
-        launch.start(&format!("get {MANIFEST} --output {output}")).expect_failure(3, "`update`");
+    for output in ["empty", "new", "new"] {
+        launch.succeed(&format!("get {MANIFEST} --output {output}"));
+        assert_ne!(fs::read_dir(launch.path(output)).unwrap().count(), 0);
     }
-    assert_eq!(fs::read_dir(launch.path("empty")).unwrap().count(), 0);
-    assert!(!launch.has("new") && !launch.has("new.state"));
+    launch.start(&format!("seed {MANIFEST} new")).expect("started");
+}
+
+#[test]
+fn a_saved_get_that_holds_a_proof_needs_no_port() {
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    let get = "get pub/patch.manifest --output copy --state state";
+    launch.succeed(get);
+    let cheat = patchswarm_trust::Identity::generate(&mut rand::rng());
+    crate::evidence::keep_proof(&launch, &cheat, "state");
+    let taken = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    launch.succeed(&format!("{get} --listen {}", taken.local_addr().unwrap()));
 }
 
 #[test]

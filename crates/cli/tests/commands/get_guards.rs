@@ -7,7 +7,7 @@ use crate::updates::{self, MANIFEST, assert_holds};
 fn a_release_is_not_strewn_into_a_game() {
     let launch = updates::released("--open");
     let _origin = updates::origin(&launch, "");
-    launch.start(&format!("get {MANIFEST} --output game")).expect_failure(3, "`update`");
+    launch.start(&format!("get {MANIFEST} --output game")).expect_failure(5, "`update`");
     assert_holds(&launch, "game", "v1");
 }
 

@@ -184,3 +184,19 @@ fn a_rollback_warns_of_an_origin_that_a_later_release_has_moved() {
     };
     assert_eq!([1, 2, 1].map(warns), [false, false, true]);
 }
+
+#[test]
+#[cfg(unix)]
+fn a_staging_site_that_cannot_be_read_holds_up_no_rollback_or_hotfix() {
+    let launch = releases(2);
+    for number in [1, 2] {
+        launch.succeed(&promotion(number).replace("www", "mnt/staging"));
+        launch.succeed(&promotion(number));
+    }
+    // A link to itself fails every read, as a dead mount does.
+    fs::remove_dir_all(launch.path("mnt/staging")).unwrap();
+    std::os::unix::fs::symlink("staging", launch.path("mnt/staging")).unwrap();
+    launch.succeed(&promotion(1));
+    launch.succeed(&format!("renew {LIVE} --key r1/renewal.key"));
+    add_release(&launch, 3, "--open --keys r2 --base r2/public");
+}

@@ -109,11 +109,15 @@ async fn through_socks(
     if kind.starts_with("socks4") {
         return Ok(SocksV4::new(address, tcp).call(target).await?);
     }
-    let mut socks = SocksV5::new(address, tcp);
     if let Some((user, password)) = proxy.raw_auth() {
-        socks = socks.with_auth(user.into(), password.into());
+        let socks = SocksV5::new(address.clone(), tcp.clone());
+        match socks.with_auth(user.into(), password.into()).call(target.clone()).await {
+            // The proxy takes no login at all. The library offers one method a call, and hides its errors' type.
+            Err(error) if error.to_string().contains("authentication") => {}
+            stream => return Ok(stream?),
+        }
     }
-    Ok(socks.call(target).await?)
+    Ok(SocksV5::new(address, tcp).call(target).await?)
 }
 
 impl Connection for Route {

@@ -38,7 +38,7 @@ const UPLINK_PER_CONTACT: u64 = 8_000;
 
 type Banned = Arc<RwLock<BTreeSet<PeerId>>>;
 
-pub(super) struct Links {
+pub(crate) struct Links {
     network: Network,
     host: Option<Host>,
     events: Events,
@@ -71,7 +71,7 @@ enum Action {
 }
 
 impl Links {
-    pub(super) async fn bind(options: &Options, settings: &Settings) -> Result<Self, Error> {
+    pub(crate) async fn bind(options: &Options, settings: &Settings) -> Result<Self, Error> {
         let manifest = options.manifest.clone();
         let is_origin = settings.role == Role::Origin;
         let (config, banned_from_relay) = config_of(options, &settings.identity);

@@ -52,7 +52,7 @@ pub use caller::{ask_the_origins, ask_without_a_peer, exchange_statements, vouch
 pub use farewell::report_failure;
 use keeper::Keeper;
 use leaving::Leaving;
-use links::Links;
+pub(crate) use links::Links;
 pub use links::open_port;
 use mirrors::Mirrors;
 use saving::{Finished, Saving};
@@ -121,15 +121,15 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub(crate) async fn start(
+    pub(crate) fn start(
         options: &Options,
         opened: Opened,
+        links: Links,
         build: Build,
         controls: &Controls,
         reports: Reports,
     ) -> Result<Self, Error> {
         let Opened { settings, state, kept, custody, found, mut clock, record } = opened;
-        let links = Links::bind(options, &settings).await?;
         let workers = Workers::start(&custody.patch().store, settings.role);
         let at = clock.read();
         let (budget, is_vouched) = (Budget::new(state.resume().sent_bytes), state.is_vouched());

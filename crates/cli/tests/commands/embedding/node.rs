@@ -84,12 +84,11 @@ fn blank_parts_are_refused_as_the_command_refuses_them() {
 
 #[test]
 #[ignore = "needs scripts/test-embedding"]
-fn rates_are_refused_as_the_command_refuses_them() {
+fn rates_out_of_range_are_taken_as_in_c() {
     let script = r#"
-        assert.throws(() => patchswarm.get({ ...usual, up_bits_per_s: 20 }).stop(), { code: 2 });
-        const job = patchswarm.get({ ...usual, up_bits_per_s: Infinity });
-        assert.throws(() => job.setLimits(0, 31_999), { code: 2, message: /32000/ });
-        assert.throws(() => job.setGoal(0, 2e12), { code: 2 });
+        const job = patchswarm.get({ ...usual, up_bits_per_s: 20, down_bits_per_s: Infinity });
+        job.setLimits(0, 31_999);
+        job.setGoal(0, 2e12);
         job.setLimits(32_000, Infinity);
         job.setGoal(Infinity, 0);
         job.stop();"#;

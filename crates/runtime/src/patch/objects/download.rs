@@ -34,6 +34,9 @@ impl ObjectDownload {
         let root = files::create_own_folder(output.clone())?;
         let lock = Names::new(output.clone()).lock(&output)?;
         let lock = lock.ok_or_else(|| Error::OutputInUse(output.to_path_buf()))?;
+        if selected.is_none() && holds_more_than_objects(&output).to("read", &output)? {
+            return Err(Error::NoPlaceForObjects(output.to_path_buf()));
+        }
         let all = || (0..manifest.layout().generations()).collect();
         let wanted = selected.as_ref().map_or_else(all, Selected::generations);
         let folder = Arc::new(ObjectFolder::read_only(root, Owner::Player, manifest, wanted)?);
@@ -149,4 +152,16 @@ impl ObjectDownload {
     fn lock(&self) -> MutexGuard<'_, Option<Lock>> {
         self.lock.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// As a game's folder does. Objects lie in folders whose names are two hexadecimal digits.
+fn holds_more_than_objects(folder: &Path) -> std::io::Result<bool> {
+    for entry in folder.read_dir()? {
+        let name = entry?.file_name().into_encoded_bytes();
+        let is_the_systems = name.starts_with(b".") || name == b"lost+found";
+        if !(is_the_systems || (name.len() == 2 && name.iter().all(u8::is_ascii_hexdigit))) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
