@@ -17,6 +17,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A retired key still speaks for its releases](a-retired-key-still-speaks-for-its-releases.md) | B82 | partly mended |
 | S1 | [A retired publisher's key still makes an origin](a-retired-publisher-key-still-makes-an-origin.md) | new | partly mended |
 | S1 | [A stale channel takes back a game that came by a manifest](a-stale-channel-takes-back-what-a-manifest-installed.md) | new | partly mended |
+| S1 | [An install undoes a rollback that it has seen](an-install-undoes-a-rollback-that-it-has-seen.md) | new | partly mended |
 | S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new | partly mended |
 | S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | partly mended |
 | S1 | [Renewing an old copy of a channel undoes a promotion](a-renewal-of-another-copy-undoes-a-promotion.md) | B75 | partly mended |
@@ -50,6 +51,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Players that are short of processor time collect proofs at full speed](starved-players-collect-proofs-at-full-speed.md) | B16, B87 | partly mended |
 | S2 | [Some faults of real runs were seen once, and not traced](some-faults-of-real-runs-never-came-again.md) | B89, B97, B98, B104, B110 | open |
 | S2 | [Some stress launches miss a deadline, for causes that have not been traced](some-late-launches-are-untraced.md) | B17, B93, B95, B100, B101 | open |
+| S2 | [Staging a release stops the live channel](staging-stops-the-live-channel.md) | new | open |
 | S2 | [The only bridge across a cut died before its link had opened](a-bridge-dies-before-its-link-opens.md) | new | partly mended |
 | S2 | [When a crowd of attackers turns at once, evidence queues on slow lines](evidence-waits-on-slow-lines.md) | K15 | partly mended |
 | S2 | [When a region's servers fail, its players mob some of the others](a-regions-players-mob-the-surviving-seeders.md) | B20, B88 | partly mended |
@@ -59,6 +61,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3, B42 | open |
 | S2 | [With no origin in reach, an update never installs](an-update-waits-for-an-origin.md) | B107 | no fix is possible |
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16, B43 | open |
+| S3 | [A channel called `release.manifest` bars every manifest](a-channel-called-release-manifest-bans-every-manifest.md) | new | partly mended |
 | S3 | [A day-one patch gives every player a sealed release's new part](a-day-one-patch-loses-a-sealed-releases-part.md) | new | partly mended |
 | S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
 | S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
@@ -70,6 +73,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | open |
 | S3 | [A pre-load outlived the fix of its release](a-pre-load-outlives-the-fix-of-its-release.md) | new | partly mended |
 | S3 | [A rerun deletes the whole build that it had turned to](a-rerun-deletes-the-whole-build-that-it-had-turned-to.md) | new | open |
+| S3 | [A restarting origin makes a rollback a refusal](a-restarting-origin-makes-a-rollback-a-refusal.md) | new | partly mended |
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
 | S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | B45 | open |
@@ -163,6 +167,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A restored origin keeps a vouch under `--also`](a-restored-origin-keeps-a-vouch-under-also.md) | new | mended |
 | S1 | [A resumed `get` whose download was whole saved a withdrawn patch](a-resumed-download-was-saved-unasked.md) | new | mended |
 | S1 | [A resumed download did not ask an origin that it heard had moved](a-resumed-download-did-not-follow-a-moved-origin.md) | new | mended |
+| S1 | [A rollback from another folder misses an origin](a-rollback-from-another-folder-misses-an-origin.md) | new | mended |
 | S1 | [A rollback in the other order withdraws the good release](a-rollback-in-the-other-order-withdraws-the-good-release.md) | B122 | mended |
 | S1 | [A rollback with no record kept the withdrawn release's files](a-rollback-with-no-record-keeps-the-withdrawn-releases-files.md) | new | mended |
 | S1 | [A rotten note let a withdrawn release into an untouched game](a-rotten-note-lets-a-withdrawn-release-in.md) | new | mended |
@@ -186,6 +191,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A slow clock lets a stale channel take a game back](a-stale-channel-rolls-back-a-slow-clock.md) | new | mended |
 | S1 | [A slow mirror hid a withdrawal from an update](a-slow-mirror-hid-a-withdrawal.md) | new | mended |
 | S1 | [A source at `--listen [::]:PORT` was no longer reached over IPv4](a-source-at-every-ipv6-address-lost-ipv4.md) | new | mended |
+| S1 | [A staging site that is no longer followed goes live](a-staging-site-that-is-no-longer-followed-goes-live.md) | new | mended |
 | S1 | [A stale channel installs a release that was rolled back](a-stale-channel-installs-a-release-that-was-rolled-back.md) | B68 | mended |
 | S1 | [A stale channel of format 1 undoes a rollback](a-format-1-channel-undoes-a-rollback.md) | new | mended |
 | S1 | [A stale channel takes a game back to the old game's last hotfix](a-stale-channel-rolls-back-to-a-later-hotfix.md) | new | mended |
@@ -232,6 +238,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [An open release names a sealed build's files](an-open-release-names-a-sealed-builds-files.md) | B79 | mended |
 | S1 | [An origin confirmed a withdrawal before it was on the disk](a-confirmed-withdrawal-was-lost.md) | O7 | mended |
 | S1 | [An origin gives private channels to strangers](an-origin-gives-private-channels-to-strangers.md) | new | mended |
+| S1 | [An origin hands production the staged release](an-origin-hands-production-the-staged-release.md) | new | mended |
 | S1 | [An origin on a new machine says yes to a withdrawn release](an-origin-with-an-empty-disk-says-yes.md) | B3 | mended |
 | S1 | [An origin served on beside a withdrawal that had not been renamed](a-statement-was-found-only-once-renamed.md) | new | mended |
 | S1 | [An origin that follows no channel let `renew` undo a promotion](an-origin-that-follows-nothing-lets-renew-undo-a-promotion.md) | new | mended |
@@ -392,6 +399,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A mistyped move that was corrected hid where the origin still was](a-corrected-typo-hid-where-an-origin-still-was.md) | new | mended |
 | S2 | [A mistyped origin address was signed, and then nothing could start](a-mistyped-address-was-signed.md) | O4 | mended |
 | S2 | [A move by channel skips served releases](a-move-by-channel-skips-served-releases.md) | new | mended |
+| S2 | [A moved site refuses players who are behind](a-moved-site-refuses-players-who-are-behind.md) | new | mended |
 | S2 | [A neighbour that called itself a seeder aborted whoever dialled it](a-false-seeder-aborted-its-players.md) | T2 | mended |
 | S2 | [A new channel took another team's renewal key](a-new-channel-takes-another-teams-renewal-key.md) | new | mended |
 | S2 | [A new origin's file held a running origin's key](a-new-origins-file-holds-a-running-origins-key.md) | new | mended |
@@ -467,6 +475,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A stranger's pings could fill a slow source's uplink with acknowledgements](pings-can-starve-a-slow-source.md) | new | mended |
 | S2 | [A stranger's statements of empty strings filled an origin's memory](empty-strings-filled-an-origin.md) | new | mended |
 | S2 | [A stranger's unfinished messages filled a source](unfinished-messages-filled-a-relay.md) | A2 | mended |
+| S2 | [A stuck beta keeps a hotfix off an empty disk](a-stuck-beta-keeps-a-hotfix-off-an-empty-disk.md) | new | mended |
 | S2 | [A suspect with no hops left could be sent again without end](a-suspect-with-no-hops-was-free.md) | J8 | mended |
 | S2 | [A suspension was forgotten if the disk was full from the first start](a-suspension-is-forgotten-if-the-disk-was-full.md) | B106 | mended |
 | S2 | [A volume that is unmounted is taken for a wrong copy](a-volume-that-is-unmounted-is-taken-for-a-wrong-copy.md) | new | mended |
@@ -489,6 +498,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An empty file on a mirror stopped an update whose neighbour was behind a NAT](a-mirror-stopped-an-update-behind-a-nat.md) | new | mended |
 | S2 | [An empty file on a mirror stops a later run of an update whose neighbour is behind a NAT](a-mirror-stops-a-later-run-behind-a-nat.md) | new | mended |
 | S2 | [An older C launcher's limits were dropped unseen](an-old-launchers-limits-are-silently-dropped.md) | new | mended |
+| S2 | [An origin disputes a promotion with itself](an-origin-disputes-a-promotion-with-itself.md) | new | mended |
 | S2 | [An origin lost a player's question](an-origin-loses-a-players-question.md) | new | mended |
 | S2 | [An origin or a seeder that found rot while its disk was full ended, and could not start again](source-that-found-rot-on-a-full-disk-ended.md) | new | mended |
 | S2 | [An origin that starts to follow forgets its culprits](an-origin-that-starts-to-follow-forgets-its-culprits.md) | new | mended |
@@ -501,6 +511,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An update left without judging a bad block](an-update-leaves-without-judging-a-bad-block.md) | B96 | mended |
 | S2 | [An update that only added files stayed half updated while the player was offline](an-update-that-only-adds-stays-half-updated-offline.md) | new | mended |
 | S2 | [An update took its yes, and left with the only proof](an-update-takes-its-yes-and-leaves-with-the-only-proof.md) | new | mended |
+| S2 | [An upgraded player misses its own channel's rollback](an-upgraded-player-misses-its-own-channels-rollback.md) | new | mended |
 | S2 | [An upgraded seeder did not go on with a repair](an-upgrade-ended-a-killed-repair.md) | new | mended |
 | S2 | [Any device in the home could hang a player that maps a port](a-device-hung-a-player.md) | A5 | mended |
 | S2 | [Any device in the home could make a player that maps a port take all memory](a-device-filled-a-player.md) | A4 | mended |
@@ -658,6 +669,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A pre-load left out a part that its release renames](a-pre-load-misses-a-renamed-part.md) | new | mended |
 | S3 | [A promotion during a call fails the update](a-promotion-during-a-call-fails-the-update.md) | new | mended |
 | S3 | [A promotion fails every server's health check](a-promotion-fails-every-servers-health-check.md) | new | mended |
+| S3 | [A promotion from another folder fails players behind a cache](an-up-to-date-game-does-not-wait-for-the-web.md) | new | mended |
+| S3 | [A promotion that fits is refused at first](a-promotion-that-fits-is-refused-at-first.md) | new | mended |
 | S3 | [A proof that rotted was not fetched again until a restart](a-rotten-proof-was-not-fetched-again.md) | J11 | mended |
 | S3 | [A proxy of an unknown kind was silently gone past](an-unknown-proxy-was-gone-past.md) | new | mended |
 | S3 | [A public player whose UDP was blocked later took a minute to try TCP](udp-lost-later-went-unnoticed.md) | H7 | mended |
@@ -849,6 +862,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`publish` could write its keys inside the patch](keys-got-into-the-patch-by-a-missing-folder.md) | new | mended |
 | S3 | [`publish` could write its keys inside the patch by way of a link that led nowhere yet](keys-got-into-the-patch-by-a-dangling-link.md) | new | mended |
 | S3 | [`release` made the withdrawn release again](releasing-again-gave-the-withdrawn-release.md) | new | mended |
+| S3 | [`renew` signs an old copy after the folder has moved](renew-signs-an-old-copy-after-the-folder-moved.md) | new | mended |
 | S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 | mended |
 | S3 | [`status` beside a rewrite left the game half updated](status-beside-a-rewrite-leaves-the-game-half-updated.md) | new | mended |
 | S3 | [`status` offered a half updated game what `update` refused](status-still-offers-what-update-refuses.md) | new | mended |

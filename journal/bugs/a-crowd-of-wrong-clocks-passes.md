@@ -6,6 +6,7 @@ Found as B47. Severity S3. Open.
 
 **How it showed.** In a simulation, four players were 0.4 s behind a right origin, with 0.5 s allowed. A fifth, 0.8 s behind, was served, and the
 checker reports 5e. It excuses a crowd that is further off, since the origin then doubts itself.
+In an independent test, six players who were all eight days slow, and had `--correct-clock --unconfirmed`, installed by an expired channel. One alone did not. That is probably this fault too, but it was not traced.
 
 **Cause.** Set every clock there 0.4 s ahead, and all are within `S`. Every message is the same
 but for a shift of all wall clocks. 5e asks that the fifth be refused in one history, and 5f that it be served in the other.

@@ -8,7 +8,7 @@ Found as B70. Severity S1. Partly mended.
 
 **Cause.** Only the suffix `.channel` tells a first install that it must get a channel, and `promote` took any name.
 
-**Fix.** `promote` begins no channel without the suffix. For those that exist, an origin's marks give the name of each channel that it follows, and `update` refuses a manifest that lay under such a name.
+**Fix.** `promote` begins no channel without the suffix. For those that exist, an origin's marks give the name of each channel that it follows, and `update` refuses a manifest that lay under such a name, unless its release is live on that channel.
 
 **Test.** `a_new_channel_must_be_named_as_one` and `an_existing_channel_with_no_suffix_cannot_be_swapped_for_an_old_manifest`.
 

@@ -8,14 +8,15 @@ Found as new. Severity S1. Partly mended.
 
 **Cause.** A channel was known by its product and its file's name, so the origin's higher serial passed for a later state of the player's channel.
 
-**Fix.** Version 2 of the file has a signed id, and an origin gives a player only the channel with that id. The id ends in a hash of the path at which `promote` wrote the file, so a promotion on a copy draws a new one.
+**Fix.** Version 2 of the file has a signed id, and an origin gives a player only the channel with that id.
 If two places that an origin follows still give one id with different live releases, it gives that channel to nobody, confirms only the later, and reports `channel_failed`.
 [Installs](an-install-mixes-up-two-channels-of-one-name.md) had the same fault.
 
-**Test.** `an_origin_keeps_two_channels_of_one_name_apart`, `a_promotion_on_a_copy_begins_a_channel_of_its_own` and `an_origin_gives_nobody_a_channel_on_which_its_places_disagree`.
+A new id for each promotion from another folder was tried, and undone. A fresh checkout cannot be told from a copy, so it [lost rollbacks](a-rollback-from-another-folder-misses-an-origin.md) in plain use.
 
-**Cost.** 32 bytes in the file. A job that promotes in a new folder each time begins a new channel each time, so players with a stale copy [wait for the web](a-format-1-channel-undoes-a-rollback.md).
-A copy on which nobody has promoted is still its source's channel, as a cache's copy is.
+**Test.** `an_origin_keeps_two_channels_of_one_name_apart` and `an_origin_gives_nobody_a_channel_on_which_its_places_disagree`.
 
-**Still open.** A channel of format 1 does not say where it was written. If one is copied and promoted on to begin a second channel, and the origins follow only one of the two, the other's players can be given its release. Begin each channel with `promote` alone.
-The expected failure is `a_promotion_on_a_copy_with_no_id_begins_a_channel_of_its_own`.
+**Cost.** 32 bytes in the file.
+
+**Still open.** A channel that was begun by copying another's file passes for that channel. If an origin follows only one of the two, the other's players can be given its release. Begin each channel with `promote` alone.
+The expected failure is `a_promotion_on_a_copy_begins_a_channel_of_its_own`.

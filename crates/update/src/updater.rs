@@ -389,7 +389,8 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     let peer = kept_within(&disk, install, peer);
     let (state, is_open) = (peer.place(&peer.state), peer.manifest.terms().open);
     runtime::remember_withdrawal(state.clone(), &peer.manifest);
-    let wishes = options.wishes(&pace.controls);
+    let mut wishes = options.wishes(&pace.controls);
+    wishes.latest.patience = options.ask_for;
     Seen::read(&disk)?.check(&release, &peer, &wishes)?;
     if release.is_sealed() {
         let manifest = runtime::amended_manifest(&peer.state, &peer.manifest)?;

@@ -55,9 +55,8 @@ pub(super) fn folder_of(channel: &Path) -> Result<PathBuf, Failure> {
 }
 
 /// A web server may read the file to which a link leads.
-pub(super) fn behind_links(channel: &Path) -> PathBuf {
-    let unmade = || Some(folder_of(channel).ok()?.canonicalize().ok()?.join(channel.file_name()?));
-    channel.canonicalize().ok().or_else(unmade).unwrap_or_else(|| channel.into())
+fn behind_links(channel: &Path) -> PathBuf {
+    channel.canonicalize().unwrap_or_else(|_| channel.into())
 }
 
 pub(super) fn write(path: &Path, channel: &Channel) -> Result<(), Failure> {

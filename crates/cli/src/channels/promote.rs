@@ -14,7 +14,7 @@ use patchswarm_trust::{
 };
 use patchswarm_update::Release;
 
-use super::file::{behind_links, ensure_latest, folder_of, take_turn, write};
+use super::file::{ensure_latest, folder_of, take_turn, write};
 use super::keys::{KeyArgs, Keys};
 use super::listing::Past;
 use crate::failure::Failure;
@@ -247,7 +247,7 @@ impl Promotion<'_> {
         let inherited =
             old.map(|it| Duration::from_millis(it.grant().valid_ms).clamp(VALID.0, VALID.1));
         let grant = ChannelGrant {
-            id: Some(Channel::next_id(old, &behind_links(&self.args.channel), rand::random())),
+            id: Some(old.map_or_else(rand::random, Channel::next_id)),
             product: index.product.clone(),
             name: file_name_of(&self.args.channel),
             serial: old

@@ -63,13 +63,14 @@ impl KeptChannels {
         let only = named.first().filter(|_| named.len() == 1).map(|it| it.1.clone());
         let channel = lock(&self.channels).get(&own).cloned().or(only)?;
         let found_at = redirect(&own, location);
-        Some(LoadedChannel { channel: self.newest(channel), location: location.into(), found_at })
+        let channel = self.newest(location, channel);
+        Some(LoadedChannel { channel, location: location.into(), found_at })
     }
 
     /// The newest state that is known of the channel that was `read` at `location`, or why that is refused.
     /// Each place that is followed has a history of its own.
     pub(super) fn judge(&self, location: &Path, read: &Channel) -> Result<Channel, &'static str> {
-        let strays = Vec::from_iter(self.strays().into_iter().map(|(_, it)| it));
+        let strays = self.other_spellings(location);
         let (channels, product) = (lock(&self.channels).clone(), &read.grant().product);
         let own = channels.get(&self.path(location));
         let mut seen = strays.iter().filter(|it| is_the_same(it, read)).chain(own);
@@ -87,7 +88,7 @@ impl KeptChannels {
         {
             Err("its key has been handed over; promote on it with the new key")
         } else {
-            Ok(self.newest(read.clone()))
+            Ok(self.newest(location, read.clone()))
         }
     }
 
@@ -146,12 +147,21 @@ impl KeptChannels {
     }
 
     /// Its last renewal, or a later grant that was seen under another spelling.
-    fn newest(&self, channel: Channel) -> Channel {
-        let later = |best: Channel, (path, it): (&PathBuf, &Channel)| {
-            let counts = it.grant() == best.grant() || !self.is_followed(path);
+    fn newest(&self, location: &Path, channel: Channel) -> Channel {
+        let spellings = self.other_spellings(location);
+        let later = |best: Channel, it: &Channel| {
+            let counts = it.grant() == best.grant() || spellings.contains(it);
             if counts && it.is_same_as(&best) && it.outranks(&best) { it.clone() } else { best }
         };
-        lock(&self.channels).iter().fold(channel, later)
+        lock(&self.channels).values().fold(channel, later)
+    }
+
+    /// The strays that may speak for `location`. One that was followed beside it, and has had a later release,
+    /// may be a staging site's.
+    fn other_spellings(&self, location: &Path) -> Vec<Channel> {
+        let highest = |it: &Channel| it.grant().highest_number;
+        let own = lock(&self.channels).get(&self.path(location)).map_or(u64::MAX, highest);
+        self.strays().into_iter().map(|(_, it)| it).filter(|it| highest(it) <= own).collect()
     }
 
     fn is_followed(&self, copy: &Path) -> bool {

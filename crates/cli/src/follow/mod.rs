@@ -220,6 +220,13 @@ impl Follower<'_> {
         self.store.keep_only(wanted, only).inspect_err(give_up).unwrap_or(true)
     }
 
+    /// Whether a release that has been dropped still takes its disk.
+    fn is_about_to_delete(&self) -> bool {
+        let listed = self.listed();
+        !self.store.channels.has_unknown()
+            && lock(&self.once_listed).iter().any(|it| !listed.contains_key(it))
+    }
+
     /// A channel may have listed one of them again meanwhile.
     fn forget(&self, deleted: &BTreeSet<PatchId>) {
         let channels = lock(&self.channels);

@@ -2,8 +2,8 @@
 //! begins again.
 
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{
@@ -14,7 +14,7 @@ use patchswarm_trust::{Manifest, PatchId, SeederList, Via};
 
 use super::fetching::fetch;
 use super::kept::redirect;
-use super::{Follower, lock, sleep};
+use super::{Follower, LOOK_EVERY, lock, sleep};
 use crate::failure::Failure;
 use crate::records::{archive_withdrawal, inner_state, recall};
 use crate::screen::Screen;
@@ -24,6 +24,9 @@ const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_sec
 
 /// A copy that the swarm has not added to for so many key intervals is fetched from the studio's folders.
 const STALL_INTERVALS: u32 = 12;
+
+/// A release that does not fit waits so long for a dropped one to be deleted.
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(30);
 
 pub(super) struct Serving {
     patch: PatchId,
@@ -133,8 +136,10 @@ impl Serving {
             if follower.store.is_marked_as_withdrawn(self.patch) {
                 return Err(Failure::WithdrawalLost);
             }
-            _room = follower.store.claim_room(&options.manifest)?;
+            let room = self.claim_room(follower, &options.manifest)?;
             is_whole = fetch(follower, &options.manifest, is_first, &self.controls)?;
+            // What the studio's folders lack may never come. Only a seeder's first try has yet to ask them.
+            _room = (is_first && follower.origin.is_none()).then_some(room);
             options.manifest = self.with_seeders(follower, options.manifest, &location);
         }
         if let Part::Origin { repair, .. } | Part::Seeder { repair, .. } = &mut options.part {
@@ -145,6 +150,18 @@ impl Serving {
         let peer = Peer::start(options.clone())?;
         *lock(&self.peer) = Some((peer.controls().clone(), location));
         self.watch(peer, &options, follower)
+    }
+
+    fn claim_room(&self, follower: &Follower, manifest: &Manifest) -> Result<Arc<Manifest>, Error> {
+        let since = Instant::now();
+        while !self.controls.is_stopped() {
+            let may_wait = follower.is_about_to_delete() && since.elapsed() < ROOM_WAIT_MAX;
+            match follower.store.claim_room(manifest) {
+                Err(_) if may_wait => sleep(LOOK_EVERY, &self.controls),
+                claimed => return claimed,
+            }
+        }
+        Err(Error::Stopped)
     }
 
     /// With the path or URL of its channel. A kept manifest needs no web server, and the peer looks for

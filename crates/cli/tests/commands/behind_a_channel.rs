@@ -37,17 +37,32 @@ fn verify_refuses_a_key_that_the_install_knows_to_be_handed_over() {
     launch.fail(&format!("verify {LIVE} --install game {}", pin(&launch)), 3, "handed over");
 }
 
+fn note_in_the_first_format(launch: &crate::harness::Launch, seen: &[u8]) {
+    let len = [seen.len() as u8 | 0x80, (seen.len() >> 7) as u8];
+    let note = [&[1, 1], &len, seen, &[0]].concat();
+    for name in ["channels", "channels.copy"] {
+        let hash = patchswarm_trust::Digest::of(&note).0;
+        launch.write(&format!("game/.patchswarm/{name}"), [&hash[..], &note].concat());
+    }
+}
+
+#[test]
+fn a_rollback_reaches_a_game_whose_note_of_the_first_format_has_only_a_later_download() {
+    let (launch, _) = mirrored_studio();
+    promote(&launch, 2, "");
+    assert_gives(&launch, LIVE, "v2");
+    note_in_the_first_format(&launch, &promote(&launch, 3, ""));
+    promote(&launch, 1, "");
+    update(&launch, LIVE, "--fetch-only").expect_success();
+    assert_gives(&launch, LIVE, "v1");
+}
+
 #[test]
 fn an_installs_note_of_its_channels_is_read_in_its_first_format() {
     let (launch, _) = mirrored_studio();
     let [stale, seen] = [1, 2].map(|it| promote(&launch, it, ""));
     assert_gives(&launch, LIVE, "v2");
-    let len = [seen.len() as u8 | 0x80, (seen.len() >> 7) as u8];
-    let note = [&[1, 1], &len, &seen[..], &[0]].concat();
-    for name in ["channels", "channels.copy"] {
-        let hash = patchswarm_trust::Digest::of(&note).0;
-        launch.write(&format!("game/.patchswarm/{name}"), [&hash[..], &note].concat());
-    }
+    note_in_the_first_format(&launch, &seen);
     promote(&launch, 1, "");
     let rollback = launch.read(LIVE);
     launch.write(LIVE, stale);

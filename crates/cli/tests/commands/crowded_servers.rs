@@ -32,15 +32,12 @@ fn a_release_that_has_been_dropped_does_not_decide_who_fits_the_port() {
     assert_is_served(&mut server, &launch, 5);
 }
 
-#[test]
-fn a_release_that_does_not_fit_leaves_room_for_a_hotfix() {
-    if !crate::update_faults::can_run("unshare -rm true") {
-        return;
-    }
-    let launch = studio("--open");
-    let mut large = vec![0; 12 * MIB];
-    rand::fill(&mut large[..]);
-    for (number, pak) in [(4, &large[MIB..]), (5, &large[..MIB])] {
+/// Releases from the fourth on, which share nothing and have so many MiB. `None` where no disk can be mounted.
+fn large_releases(sizes: [usize; 2]) -> Option<Launch> {
+    let launch = crate::update_faults::can_run("unshare -rm true").then(|| studio("--open"))?;
+    for (number, size) in (4..).zip(sizes) {
+        let mut pak = vec![0; size * MIB];
+        rand::fill(&mut pak[..]);
         fs::create_dir(launch.path(&format!("v{number}"))).unwrap();
         launch.write(&format!("v{number}/pak"), pak);
         release(
@@ -49,16 +46,47 @@ fn a_release_that_does_not_fit_leaves_room_for_a_hotfix() {
             &format!("--open --keys r1 --out r{number} --force"),
         );
     }
-    promote(&launch, 4, "");
+    Some(launch)
+}
+
+fn origin_with_4_mib(launch: &Launch) -> Process {
     let line =
         format!("origin --follow {LIVE} --store store --key r1/origin-0.key --no-http --json");
     let script =
         format!("mkdir store && mount -t tmpfs -o size=4m none store && exec \"$0\" {line}");
     let mut command = Command::new("unshare");
     command.current_dir(launch.path("")).args(["-rm", "sh", "-c", &script, BINARY]);
-    let mut server = Process::spawn(command);
+    Process::spawn(command)
+}
+
+#[test]
+fn a_release_that_does_not_fit_leaves_room_for_a_hotfix() {
+    let Some(launch) = large_releases([11, 1]) else { return };
+    promote(&launch, 4, "");
+    let mut server = origin_with_4_mib(&launch);
     expect(&mut server, "ended", &launch, 4);
     promote(&launch, 5, "");
+    assert_is_served(&mut server, &launch, 5);
+}
+
+#[test]
+fn a_release_whose_objects_are_missing_leaves_room_for_a_hotfix() {
+    let Some(launch) = large_releases([3, 2]) else { return };
+    promote(&launch, 4, "");
+    fs::rename(launch.path("r4/public/objects"), launch.path("lost")).unwrap();
+    let mut server = origin_with_4_mib(&launch);
+    expect(&mut server, "started", &launch, 4);
+    promote(&launch, 5, "");
+    assert_is_served(&mut server, &launch, 5);
+}
+
+#[test]
+fn a_release_waits_for_the_room_of_the_one_that_it_drops() {
+    let Some(launch) = large_releases([3, 2]) else { return };
+    promote(&launch, 4, "");
+    let mut server = origin_with_4_mib(&launch);
+    expect(&mut server, "started", &launch, 4);
+    promote(&launch, 5, "--earlier 0");
     assert_is_served(&mut server, &launch, 5);
 }
 

@@ -86,18 +86,6 @@ fn two_channels_with_no_ids_stay_apart() {
 }
 
 #[test]
-fn a_promotion_on_a_copy_begins_a_channel_of_its_own() {
-    let launch = studio("--open");
-    launch.succeed(&promotion(1, FIRST));
-    launch.copy("first", "second");
-    launch.succeed(&promotion(2, SECOND));
-    let _origin = following(&launch, &format!("{FIRST} {SECOND}"));
-    assert_gives(&launch, FIRST, "v1");
-    fs::remove_dir_all(launch.path("game")).unwrap();
-    assert_gives(&launch, SECOND, "v2");
-}
-
-#[test]
 fn an_origin_gives_nobody_a_channel_on_which_its_places_disagree() {
     let launch = studio("--open");
     launch.succeed(&promotion(1, SECOND));
@@ -144,14 +132,14 @@ fn each_of_two_origins_may_follow_a_namesake_of_its_own() {
 
 /// See journal/bugs/an-origin-mixes-up-two-channels-of-one-name.md.
 #[test]
-#[should_panic(expected = "known issue: a copy of format 1 keeps its id")]
-fn a_promotion_on_a_copy_with_no_id_begins_a_channel_of_its_own() {
+#[should_panic(expected = "known issue: a copy keeps its id")]
+fn a_promotion_on_a_copy_begins_a_channel_of_its_own() {
     let launch = studio("--open");
-    promote_with_no_id(&launch, 1, FIRST);
+    launch.succeed(&promotion(1, FIRST));
     launch.copy("first", "second");
     launch.succeed(&promotion(2, SECOND));
     let _origin = following(&launch, SECOND);
     update(&launch, FIRST, "--ask-for 1s").end();
     let is_mixed_up = launch.has("game/version") && launch.read("game/version") == [2];
-    assert!(!is_mixed_up, "known issue: a copy of format 1 keeps its id");
+    assert!(!is_mixed_up, "known issue: a copy keeps its id");
 }

@@ -8,7 +8,7 @@ use crate::channels::{
     withdraw,
 };
 use crate::following;
-use crate::harness::Launch;
+use crate::harness::{Launch, Process};
 use crate::updates::assert_holds;
 
 const BETA: &str = "beta.channel";
@@ -174,4 +174,34 @@ fn a_stale_copy_that_names_a_later_hotfix_leaves_a_game_that_came_by_a_manifest(
     update(&launch, LIVE, "").end();
     let is_left = launch.read("game/version") == [2];
     assert!(is_left, "known issue: a stale hotfix replaces what a manifest installed");
+}
+
+/// Starts an update to a rollback, of a game that came by a manifest. No origin runs.
+fn roll_back_unheard(launch: &Launch) -> Process {
+    promote(launch, 2, "");
+    let mut first = following::origin(launch, LIVE, "");
+    following::expect(&mut first, "progress", launch, 2);
+    assert_gives(launch, "r2/public/release.manifest", "v2");
+    first.terminate().expect_success();
+    promote(launch, 1, "");
+    update(launch, LIVE, "")
+}
+
+#[test]
+fn a_rollback_that_needs_an_origins_word_waits_for_one() {
+    let launch = studio("--open");
+    let mut player = roll_back_unheard(&launch);
+    player.expect("unconfirmed");
+    let _origin = following::origin(&launch, LIVE, "");
+    player.expect_success();
+    assert_holds(&launch, "game", "v1");
+}
+
+/// See journal/bugs/a-restarting-origin-makes-a-rollback-a-refusal.md.
+#[test]
+#[should_panic(expected = "known issue: the web's yes ends the wait for an origin")]
+fn a_rollback_waits_for_an_origin_where_the_web_confirms() {
+    let (launch, _) = mirrored_studio();
+    let wait = roll_back_unheard(&launch).wait_until(|it| it["event"] == "unconfirmed");
+    assert!(wait.is_some(), "known issue: the web's yes ends the wait for an origin");
 }

@@ -5,40 +5,33 @@
 //! another channel or has taken this one's place. So it is never taken for this one, but it can
 //! [put this one in doubt](crate::GrantMark::may_be_stale).
 
-use std::path::Path;
-
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
 use super::{Channel, granted};
 use crate::domain::Derive;
 
-/// The rest of a grant's id is a hash of where its file was written.
+/// So much of a grant's id counts.
 const ID_LEN: usize = 24;
 
 impl Channel {
     /// Drawn for a channel's first grant, and handed on to each later one. A grant of version 1 goes by
     /// its own hash.
     pub fn id(&self) -> [u8; ID_LEN] {
+        *self.next_id().first_chunk().expect("it is shorter than a hash")
+    }
+
+    /// The id for the grant that takes this one's place. Nothing tells a copy that is to be a second channel
+    /// from a fresh checkout of the first, so it is the same wherever the file lies.
+    pub fn next_id(&self) -> [u8; 32] {
         let hash = || Derive::ChannelId.hash(&[granted(self.lineage(), self.grant()).as_bytes()]);
-        *self.grant().id.unwrap_or_else(hash).first_chunk().expect("it is shorter than a hash")
+        self.grant().id.unwrap_or_else(hash)
     }
 
-    /// The id of a grant that takes the place of the `old` one at this canonical path. A file that was
-    /// written elsewhere may be a copy of a channel that goes on there, so it gets the `drawn` one.
-    pub fn next_id(old: Option<&Self>, path: &Path, drawn: [u8; ID_LEN]) -> [u8; 32] {
-        let here = |id: [u8; ID_LEN]| {
-            let mut whole = Derive::ChannelId.hash(&[&id, path.as_os_str().as_encoded_bytes()]);
-            whole[..ID_LEN].copy_from_slice(&id);
-            whole
-        };
-        let own = old.filter(|it| it.grant().id.is_none_or(|id| id == here(it.id())));
-        here(own.map_or(drawn, Self::id))
-    }
-
-    /// Whether another of the places that a server has `followed` gives this channel with another live
-    /// release. One of them may be behind, or the studio may mean them as two.
+    /// Whether two of the places that a server has `followed` give this channel with different live
+    /// releases. One of them may be behind, or the studio may mean them as two.
     pub fn is_disputed<'a>(&self, followed: impl IntoIterator<Item = &'a Self>) -> bool {
-        followed.into_iter().any(|it| it.live().patch != self.live().patch && it.is_same_as(self))
+        let mut live = followed.into_iter().filter(|it| it.is_same_as(self)).map(Self::live);
+        live.next().is_some_and(|first| live.any(|it| it.patch != first.patch))
     }
 
     /// Whether the two are states of one channel. It says nothing of their keys or their order.

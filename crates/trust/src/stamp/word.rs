@@ -65,6 +65,11 @@ impl GrantMark {
         self.name == short_hash(&name)
     }
 
+    /// Whether this release is live in it.
+    pub fn has_live(&self, patch: crate::PatchId) -> bool {
+        self.live == short_hash(&patch)
+    }
+
     /// Whether this grant may be a stale copy of a channel that has had another id since. None of those
     /// that are `known` has its id, and a namesake has been promoted to another release after it.
     pub fn may_be_stale<'a>(&self, known: impl IntoIterator<Item = &'a Self>) -> bool {

@@ -9,7 +9,7 @@ use super::order::{Facts, StepBack};
 use super::state::Version;
 use super::survey::Survey;
 use super::{Job, Wishes};
-use crate::Error;
+use crate::{Error, Report};
 
 impl Job<'_> {
     /// Refuses the release, or else keeps the pin, the channel and the choice of parts.
@@ -23,7 +23,9 @@ impl Job<'_> {
             is_its_game?;
             // The later one may never have reached the game, or the player may have gone back by hand.
             if let Some(commit) = self.record.state.commit()
-                && self.step_back(&commit.to.version, wishes)?.is_some()
+                && self
+                    .step_back(&commit.to.version, wishes, || wishes.latest.is_confirmed())?
+                    .is_some()
             {
                 self.turn_back()?;
             }
@@ -62,7 +64,10 @@ impl Job<'_> {
             return Ok(());
         };
         let (installed, offered) = (version.name.clone(), self.release.index().version.clone());
-        match self.step_back(version, wishes)? {
+        let tell = &self.pace.tell;
+        let tell = |report| tell(Report::Peer(Box::new(report)));
+        let is_latest = || wishes.latest.is_confirmed_in_time(&tell);
+        match self.step_back(version, wishes, is_latest)? {
             Some(StepBack::LowerNumber) => Err(Error::Older { installed, offered }),
             Some(StepBack::OtherChannel) => Err(Error::OtherChannel { installed, offered }),
             None => Ok(()),
@@ -70,7 +75,12 @@ impl Job<'_> {
     }
 
     /// A step back from that version, unless the caller allows it.
-    fn step_back(&self, installed: &Version, wishes: &Wishes) -> Result<Option<StepBack>, Error> {
+    fn step_back(
+        &self,
+        installed: &Version,
+        wishes: &Wishes,
+        is_latest: impl FnOnce() -> Result<bool, Error>,
+    ) -> Result<Option<StepBack>, Error> {
         let (manifest, index) = (self.release.manifest(), self.release.whole());
         let channel = manifest.channel();
         // Naming another key starts afresh: that publisher may count otherwise.
@@ -98,7 +108,9 @@ impl Job<'_> {
         let facts = Facts {
             installed: installed.release,
             installed_number: installed.number,
-            is_home: !own.is_empty(),
+            is_home: !own.is_empty()
+                || other_homes.is_empty()
+                    && manifest.via().is_some_and(|it| seen.may_have_brought(it, installed)),
             other_homes: &other_homes,
             was_preloaded_past_it: manifest.via().is_some_and(|it| seen.latest_of(it).is_some())
                 && Choice::read(self.disk)?.was_sealed(installed.release),
@@ -107,10 +119,7 @@ impl Job<'_> {
             is_a_successor: self.release.key().is_some()
                 || builds.iter().any(|it| index.has_a_delta_from(it)),
         };
-        facts.step_back(
-            || self.is_listed_as_withdrawn(installed.release),
-            || wishes.latest.is_confirmed(),
-        )
+        facts.step_back(|| self.is_listed_as_withdrawn(installed.release), is_latest)
     }
 
     /// Whether a withdrawal lies beside that release's manifest, where the channel has it.

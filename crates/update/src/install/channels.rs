@@ -14,7 +14,7 @@ use super::Wishes;
 use super::disk::Disk;
 use super::pin::Pin;
 use super::record::Record;
-use super::state::State;
+use super::state::{State, Version};
 use super::web_place::lasting_hash;
 use crate::latest::Latest;
 use crate::{Error, Release};
@@ -54,6 +54,15 @@ impl Kept {
     fn is_same_as(&self, other: &Self) -> bool {
         self.channel.is_same_as(&other.channel)
             || self.lay_at(&other.channel.grant().name, other.place)
+    }
+
+    /// The first format kept only a channel's latest copy, so a download of the next release took the place
+    /// of the copy by which this version came.
+    fn stands_for_a_home_of(&self, version: &Version) -> bool {
+        let grant = self.channel.grant();
+        self.place.is_none()
+            && grant.highest_number > version.number
+            && grant.releases.iter().any(|it| it.patch == version.release)
     }
 
     fn lay_at(&self, name: &str, place: Option<Digest>) -> bool {
@@ -152,13 +161,15 @@ impl Seen {
         });
         let channel = news.as_ref().map(|it| &it.channel);
         let channel = channel.filter(|new| before.iter().all(|it| it.channel != **new));
-        let held = [state.version(), state.reached()].map(|it| it.map(|it| it.release));
+        let versions = [state.version(), state.reached()];
+        let held = versions.map(|it| it.map(|it| it.release));
         let mut kept = Vec::<&Kept>::new();
         for copy in news.iter().chain(&before) {
             let (live, name) = (copy.channel.live().patch, &copy.channel.grant().name);
             let mut later = kept.iter().filter(|it| it.is_same_as(copy));
             let is_kept = match held.contains(&Some(live)) {
                 true => later.all(|it| it.channel.live().patch != live),
+                false if versions.iter().flatten().any(|it| copy.stands_for_a_home_of(it)) => true,
                 false => {
                     later.next().is_none()
                         && kept.iter().filter(|it| it.lay_at(name, None)).count() < NAMESAKES_MAX
@@ -203,6 +214,11 @@ impl Seen {
     /// The copies in which an installed release was live.
     pub(super) fn homes_of(&self, release: PatchId) -> impl Iterator<Item = Kept> {
         self.copies().filter(move |it| it.channel.live().patch == release)
+    }
+
+    /// Whether that channel may have brought a version for which the first format has kept no home.
+    pub(super) fn may_have_brought(&self, via: &Via, version: &Version) -> bool {
+        self.copies().any(|it| it.is_of(via) && it.stands_for_a_home_of(version))
     }
 
     fn copies(&self) -> impl Iterator<Item = Kept> {

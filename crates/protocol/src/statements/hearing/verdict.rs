@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use patchswarm_trust::GrantMark;
+use patchswarm_trust::{GrantMark, PatchId};
 
 use super::Hearing;
 use crate::statements::{Act, Meaning, Order, Place, SLEEP, Statements, Why};
@@ -41,9 +41,9 @@ impl Cleared {
         self.is_latest
     }
 
-    /// Whether an origin follows a channel with this name.
-    pub fn knows_a_channel(&self, name: &str) -> bool {
-        self.followed.iter().any(|it| it.is_named(name))
+    /// Whether an origin follows a channel with this name, on which another release than this is live.
+    pub fn knows_a_channel_without(&self, name: &str, live: PatchId) -> bool {
+        self.followed.iter().any(|it| it.is_named(name) && !it.has_live(live))
     }
 
     /// Whether the machine may have slept since, by this Unix time. It must then ask again.
