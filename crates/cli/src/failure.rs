@@ -216,6 +216,11 @@ pub(crate) enum Failure {
     )]
     CopyOutOfReach(PathBuf),
     #[error(
+        "the copy in {0} is out of reach, and may hold a withdrawal; mount it and run this again or, if that \
+         site is gone, delete its line in the release's copies.txt"
+    )]
+    CopyUnread(PathBuf),
+    #[error(
         "the live release of {channel} has an origin at {address} under another key, and a server has only \
          one; give this release another port, or make it again with that --origin, which gives it the same key"
     )]
@@ -328,9 +333,10 @@ impl Failure {
             }
             Self::WhichRenewer => Code::Usage,
             Self::AddressTaken { .. } => Code::Conflict,
-            Self::CopyOutOfReach(_) | Self::NoOriginCanTell | Self::MaybeOldCopy(_) => {
-                Code::Network
-            }
+            Self::CopyOutOfReach(_)
+            | Self::CopyUnread(_)
+            | Self::NoOriginCanTell
+            | Self::MaybeOldCopy(_) => Code::Network,
             Self::WhichRelease(_) | Self::NoSuchRelease { .. } => Code::Usage,
             Self::RetiredSource(_) | Self::NoHandover(_) => Code::Credentials,
             Self::WebStillConfirms(..) | Self::KeyHeldBack(_) => Code::Network,

@@ -24,6 +24,11 @@ pub(crate) fn vouch(args: &VouchArgs) -> Result<(), Failure> {
         // An origin may know of a withdrawal from another machine. The second call takes that to them all.
         let known = &subject.manifest;
         let manifest = exchange_statements(known, &known.terms().origins)?.manifest;
+        if manifest.withdrawal().is_none()
+            && let Some(folder) = subject.copies()?.out_of_reach.pop()
+        {
+            return Err(Failure::CopyUnread(folder));
+        }
         let exchange = vouch_for(&manifest, &subject.publisher)?;
         ensure_stands(&exchange.manifest)?;
         for origin in

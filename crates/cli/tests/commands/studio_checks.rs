@@ -36,6 +36,18 @@ fn vouch_and_promote_find_a_withdrawal_in_the_sites_copy() {
 }
 
 #[test]
+fn vouch_gives_no_word_while_a_sites_copy_is_out_of_reach() {
+    let launch = imaged("");
+    let release = "pub2/public/release.manifest --publisher-key pub2/publisher.key";
+    launch.succeed(&format!("promote {release} --copy --channel {LIVE}"));
+    let _origin = on_machine(&launch, "first", 0, launch.port);
+    std::fs::rename(launch.path("www"), launch.path("unmounted")).unwrap();
+    launch.fail(&format!("vouch {release}"), 7, "copies.txt");
+    std::fs::rename(launch.path("unmounted"), launch.path("www")).unwrap();
+    launch.succeed(&format!("vouch {release}"));
+}
+
+#[test]
 fn unlock_waits_for_an_origin_that_can_tell() {
     let launch = imaged("--sealed");
     let release = "pub2/public/release.manifest --publisher-key pub2/publisher.key";
