@@ -38,6 +38,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | partly mended |
 | S2 | [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) | new | partly mended |
 | S2 | [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) | new | no fix is possible |
+| S2 | [A sealed replacement in another channel forgets a pre-load's parts](a-replaced-pre-load-in-the-live-channel-loses-its-parts.md) | new | open |
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | open |
 | S2 | [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) | K19f | open |
 | S2 | [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) | new | no fix is possible |
@@ -71,6 +72,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | partly mended |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | open |
+| S3 | [A pre-load fetched parts that nobody chose](a-pre-load-fetches-parts-that-nobody-chose.md) | new | partly mended |
 | S3 | [A pre-load outlived the fix of its release](a-pre-load-outlives-the-fix-of-its-release.md) | new | partly mended |
 | S3 | [A rerun deletes the whole build that it had turned to](a-rerun-deletes-the-whole-build-that-it-had-turned-to.md) | new | open |
 | S3 | [A restarting origin makes a rollback a refusal](a-restarting-origin-makes-a-rollback-a-refusal.md) | new | partly mended |
@@ -264,6 +266,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [Another user's file became the output, and another user's folder was stranded by a repair](another-users-partial-became-the-output.md) | new | mended |
 | S1 | [Any admission key lets an empty origin say yes](any-admission-key-lets-an-empty-origin-say-yes.md) | new | mended |
 | S1 | [Blank `parts` deleted every part, through the library](blank-parts-delete-every-part-through-the-library.md) | new | mended |
+| S1 | [Exit code 14 called a withdrawn release playable](exit-14-calls-a-withdrawn-release-playable.md) | new | mended |
 | S1 | [Failed reads cut off a journal of proofs, or let a rotten key replace its spare](read-errors-spoiled-a-state-folder.md) | new | mended |
 | S1 | [In Node, a `publisher` that was inherited or a getter was silently no pin](node-dropped-an-inherited-pin.md) | new | mended |
 | S1 | [Keys without their manifest drop the kept files and the parts](keys-without-public-silently-drop-keep-and-parts.md) | new | mended |
@@ -296,6 +299,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [The first folder's key withdraws the good release](the-first-folders-key-withdraws-the-good-release.md) | new | mended |
 | S1 | [The folder that `release` wrote goes on saying yes](the-folder-that-release-wrote-goes-on-saying-yes.md) | B62 | mended |
 | S1 | [The last look did not look beside a manifest that is a file](the-last-look-skipped-a-manifests-file.md) | new | mended |
+| S1 | [The parts of a withdrawn fetch deleted a part of the old game](a-withdrawn-fetchs-parts-delete-the-old-games.md) | new | mended |
 | S1 | [The printed uploads replace the live release's statement](the-printed-uploads-replace-the-live-releases-statement.md) | new | mended |
 | S1 | [The record of a download vouched for whatever later took its name](a-stale-record-vouched-for-another-file.md) | new | mended |
 | S1 | [The rollback of a large update is refused as another game](a-rollback-of-a-large-update-is-refused-as-another-game.md) | new | mended |
@@ -373,6 +377,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A failed listing of the site gave a new channel another renewal key](a-failed-listing-gives-a-channel-another-renewal-key.md) | new | mended |
 | S2 | [A file named `public` beside the publisher's key stopped `withdraw`](a-file-named-public-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A finished beta fills a restarted server's disk](a-finished-beta-fills-a-restarted-servers-disk.md) | new | mended |
+| S2 | [A finished pre-load asked no origin before `fetched`](a-pre-load-asks-no-origin-before-fetched.md) | new | mended |
 | S2 | [A fix cannot be fetched after a rollback](a-fix-after-a-rollback-cannot-be-fetched.md) | new | mended |
 | S2 | [A fix of the old game is refused as another game](a-fix-of-the-old-game-is-refused.md) | new | mended |
 | S2 | [A folder did not finish from a mirror that limits connections](a-folder-passed-a-mirrors-connection-limit.md) | new | mended |
@@ -436,6 +441,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A proof was asked of everyone but the neighbour that had told of it](a-proof-was-asked-of-all-but-the-informant.md) | B91 | mended |
 | S2 | [A public player's refusal kept a caller from a seeder's relay](a-players-refusal-outran-a-seeders-relay.md) | new | mended |
 | S2 | [A redirect lost the login for the proxy](a-redirect-lost-the-proxys-login.md) | new | mended |
+| S2 | [A refused choice of parts took back the one before it too](a-refused-part-takes-back-an-earlier-choice-too.md) | new | mended |
 | S2 | [A refused or cancelled fetch of other parts deleted a finished pre-load](a-refused-or-cancelled-part-deletes-a-finished-pre-load.md) | new | mended |
 | S2 | [A refused part blocked every later update](a-refused-part-blocks-every-later-update.md) | new | mended |
 | S2 | [A relay noted every pair of clients that had exchanged a datagram](a-relay-noted-every-pair.md) | new | mended |
@@ -520,6 +526,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Beside three origins that could not hear it, a witness asked no seeder](a-third-origin-kept-audits-from-the-seeders.md) | new | mended |
 | S2 | [Blocks that took over five seconds each were all thrown away, and slower senders were banned](slow-blocks-thrown-away.md) | L5 | mended |
 | S2 | [Callers could push out the honest holder before its turn, again and again](callers-push-out-a-waiting-holder.md) | new | mended |
+| S2 | [Cancelling a pre-load took back a part of the live game](cancelling-a-pre-load-takes-back-the-live-games-parts.md) | new | mended |
 | S2 | [Channels that are begun anew end an origin's yes](channels-begun-anew-end-an-origins-yes.md) | new | mended |
 | S2 | [Dials to dead addresses filled a slow uplink](dead-dials-filled-a-slow-uplink.md) | new | mended |
 | S2 | [Earlier dials held up the search for a route](calm-dials-held-up-the-search-for-a-route.md) | B90 | mended |
@@ -562,6 +569,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Players on a site whose border dropped only QUIC never tried a seeder by TCP](a-site-that-drops-quic-never-tried-a-seeder.md) | new | mended |
 | S2 | [Players who could reach each other by UDP, but not the origin, never tried TCP](one-udp-link-kept-a-player-from-tcp.md) | new | mended |
 | S2 | [Playing during the download made a rewrite in place depend on the network](playing-during-the-download-stranded-a-rewrite.md) | new | mended |
+| S2 | [Pre-loaded parts that lacked room blocked the live game](a-pre-loaded-part-that-does-not-fit-blocks-the-live-game.md) | new | mended |
 | S2 | [Repairing a shared object ends the other release](repairing-a-shared-object-ends-the-other-release.md) | new | mended |
 | S2 | [Right clocks were refused for good beside a wrong origin and a crowd that was wrong in another way](a-third-time-was-refused.md) | new | mended |
 | S2 | [Rot at a lingering player stranded everyone behind it for good](rot-at-a-lingering-player.md) | K11 | mended |
@@ -644,6 +652,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A handover to a key that lay apart stopped half way](a-handover-to-a-key-that-lies-apart-stops-half-way.md) | new | mended |
 | S3 | [A hotfix is refused for a sealed release's parts](a-hotfix-is-refused-for-a-later-releases-parts.md) | new | mended |
 | S3 | [A hotfix of the old game deleted a pre-load](a-hotfix-deletes-a-pre-load.md) | new | mended |
+| S3 | [A hotfix with one file of a pre-load made that older](a-backported-fix-makes-a-pre-load-older.md) | new | mended |
 | S3 | [A journal of culprits that one start could not read was never read again](unread-journal-of-culprits-was-never-read-again.md) | new | mended |
 | S3 | [A killed player leaves a port forwarded for good](a-killed-player-leaves-a-port-forwarded-for-good.md) | new | mended |
 | S3 | [A late reader was not told of every file that was set aside](set-aside-files-went-unreported.md) | new | mended |

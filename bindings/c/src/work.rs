@@ -107,7 +107,7 @@ fn update_options(
     let loaded =
         match update::load_manifest_unless_stopped(manifest, *publisher, path, &early, &tell) {
             Err(update::Error::Stopped) => {
-                return Err(stopped(&early, || Ok(update::cancel(path)?)));
+                return Err(stopped(&early, || Ok(update::cancel_run(path, fetch_only)?)));
             }
             Err(error) if !fetch_only => return Err(finish_after(error.into(), &request, owner)),
             loaded => loaded?,
@@ -137,6 +137,7 @@ fn finish_after(failure: Failure, request: &Request, owner: &Owner) -> Failure {
 
 fn run_updater(options: update::Options, owner: &Owner) -> Result<(), Failure> {
     let (install, mut phases) = (options.install.clone(), Phases::default());
+    let fetch_only = options.fetch_only;
     let mut updater = Updater::start(options)?;
     let controls = updater.controls().clone();
     owner.steer_by(&controls);
@@ -144,7 +145,9 @@ fn run_updater(options: update::Options, owner: &Owner) -> Result<(), Failure> {
         owner.tell(phases.follow(Told::of_update(&report)));
     }
     match updater.wait() {
-        Err(update::Error::Stopped) => Err(stopped(&controls, || Ok(update::cancel(&install)?))),
+        Err(update::Error::Stopped) => {
+            Err(stopped(&controls, || Ok(update::cancel_run(&install, fetch_only)?)))
+        }
         ended => Ok(ended?),
     }
 }

@@ -149,7 +149,8 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let steering = Steering::start(&args.peer)?;
     let told = |error| match error {
         Error::Stopped if steering.controls().is_cancelled() => {
-            patchswarm_update::cancel(install).map_or_else(Failure::from, |()| Failure::Cancelled)
+            patchswarm_update::cancel_run(install, args.fetch_only)
+                .map_or_else(Failure::from, |()| Failure::Cancelled)
         }
         error => error.into(),
     };

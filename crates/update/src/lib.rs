@@ -70,4 +70,4 @@ pub use mistake::Mistake;
 pub use parts::Parts;
 pub use release::Release;
 pub use status::{Named, PartStatus, Status, status};
-pub use updater::{Options, Updater, cancel, finish_after};
+pub use updater::{Options, Updater, cancel, cancel_run, finish_after};

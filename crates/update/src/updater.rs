@@ -219,7 +219,10 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
         let next = match (&error, manifest.via()) {
             // The launcher may have started the game, whose files the next release would change.
             (Error::Superseded(_), _) if playable.is_some() => {
-                return Err(Error::SupersededInPlay(playable.cloned().unwrap_or_default()));
+                return Err(match pace.withdrawn.get() {
+                    Some(reason) => runtime::Error::Withdrawn(reason.clone()).into(),
+                    None => Error::SupersededInPlay(playable.cloned().unwrap_or_default()),
+                });
             }
             (Error::Superseded(seen), Some(via)) => {
                 switching::await_release(via, seen, options.ask_for, pace)
@@ -477,7 +480,7 @@ fn work(
         preload(disk, release, (wishes, patience), swarm, pace)?;
     }
     match options.fetch_only {
-        true if release.is_sealed() => Ok(()),
+        true if release.is_sealed() => swarm.ensure_current(),
         true => {
             let parts = Choice::read(disk)?.parts(
                 Some(disk),
@@ -551,12 +554,21 @@ pub(crate) fn remember_pin(install: &Path, pinned: Option<runtime::PeerId>) -> R
 /// Deletes what stopped updates have fetched and staged. The error says if anything is kept. It is for a
 /// [cancel](Controls::cancel) that came before the update had its manifest, or after it had ended.
 pub fn cancel(install: &Path) -> Result<(), Error> {
+    cancel_run(install, false)
+}
+
+/// The same. If the run was [only to fetch](Options::fetch_only), the game's choice of parts stays.
+pub fn cancel_run(install: &Path, fetch_only: bool) -> Result<(), Error> {
     let own = install.join(OWN_FOLDER);
     if files::if_present(own.symlink_metadata()).to("read", &own)?.is_none() {
         return Ok(());
     }
     let (_lock, disk) = lock(install)?;
-    ensure_nothing_kept(&disk, crate::install::clear_away(&disk, None)?)
+    let is_cleared = match fetch_only {
+        true => crate::install::clear_fetch(&disk),
+        false => crate::install::clear_away(&disk, None),
+    };
+    ensure_nothing_kept(&disk, is_cleared?)
 }
 
 fn ensure_nothing_kept(disk: &Disk, is_cleared: bool) -> Result<(), Error> {

@@ -1,9 +1,12 @@
 //! How an update ends if its first part was confirmed, and a later one is not.
 
 use std::fs;
+use std::io::Write;
+
+use rustix::process::Signal;
 
 use crate::channels::{LIVE, assert_gives, origin, promote, update};
-use crate::harness::{Launch, MIB, SLOWLY};
+use crate::harness::{Launch, MIB, Process, SLOWLY};
 use crate::orders::Steered;
 use crate::updates::{MANIFEST, release};
 use crate::uploads::site;
@@ -47,16 +50,7 @@ fn the_exit_code_tells_that_the_first_part_was_installed() {
 
 #[test]
 fn a_promotion_does_not_change_a_game_that_was_called_playable() {
-    let launch = Launch::new(12 * MIB, "");
-    for (number, keys) in [(1, ""), (2, "--keys r1")] {
-        fs::create_dir(launch.path(&format!("v{number}"))).unwrap();
-        launch.write(&format!("v{number}/program"), [number]);
-        launch.write(&format!("v{number}/textures"), &launch.bytes);
-        let options =
-            format!("--open --out r{number} {keys} --part base=program --part hd=textures");
-        release(&launch, &format!("v{number}"), &options);
-    }
-    promote(&launch, 1, "");
+    let launch = two_in_parts();
     let _origin = origin(&launch, "r2/public", "--also r1/public --state origin");
     let mut player = update(&launch, LIVE, "--down-mbit 0.5");
     player.expect("playable");
@@ -93,4 +87,63 @@ fn a_later_part_begins_though_the_player_is_a_witness() {
         player.process.expect("progress");
     }
     panic!("known issue: the next part waits for the last one's peer");
+}
+
+/// Two releases with a small first part and a large second one. The first is live.
+fn two_in_parts() -> Launch {
+    let launch = Launch::new(12 * MIB, "");
+    for (number, keys) in [(1, ""), (2, "--keys r1")] {
+        let build = format!("v{number}");
+        fs::create_dir(launch.path(&build)).unwrap();
+        launch.write(&format!("{build}/program"), [number]);
+        launch.write(&format!("{build}/textures"), &launch.bytes);
+        let options =
+            format!("--open --out r{number} {keys} --part base=program --part hd=textures");
+        release(&launch, &build, &options);
+    }
+    promote(&launch, 1, "");
+    launch
+}
+
+#[test]
+fn a_cancelled_fetch_leaves_a_part_that_the_game_is_waiting_for() {
+    let launch = two_in_parts();
+    let _origin = origin(&launch, "r2/public", "--also r1/public --state origin");
+    update(&launch, LIVE, "--parts base").expect_success();
+    let fetch = "r2/public/release.manifest --fetch-only";
+    for (run, event, order) in [(LIVE, "playable", "stop"), (fetch, "planned", "cancel")] {
+        let options = "--parts base,hd --down-mbit 0.5 --listen 127.0.0.1:0 --json --commands";
+        let mut command = launch.command(&format!("update {run} --install game {options}"));
+        let (input, mut orders) = std::io::pipe().unwrap();
+        command.stdin(input);
+        let mut player = Process::spawn(command);
+        player.expect(event);
+        writeln!(orders, r#"{{"command":"{order}"}}"#).unwrap();
+        assert_eq!(player.end().0, Some(9));
+    }
+    update(&launch, LIVE, "").expect_success();
+    assert!(launch.has("game/textures"));
+}
+
+#[test]
+fn a_release_that_is_known_to_be_withdrawn_is_not_called_playable() {
+    let launch = two_in_parts();
+    promote(&launch, 2, "");
+    let mut origin = crate::following::origin(&launch, LIVE, "");
+    crate::following::expect(&mut origin, "progress", &launch, 2);
+    let start = |game| launch.start(&format!("update {LIVE} --install {game} --down-mbit 0.5"));
+    let mut players = ["a", "b", "c", "d"].map(start);
+    for player in &mut players {
+        player.expect("playable");
+        player.expect("planned");
+        player.expect("progress");
+        player.signal(Signal::STOP);
+    }
+    promote(&launch, 1, "");
+    crate::channels::withdraw(&launch, 2);
+    origin.expect("withdrawn");
+    for player in &mut players {
+        let (code, told) = player.signal(Signal::CONT).end();
+        assert!(code == Some(11) || code == Some(14) && player.count("withdrawn") == 0, "{told:?}");
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use rustix::process::Signal;
+
 use crate::channels::{LIVE, origin, promote, update};
 use crate::harness::Launch;
 use crate::update_faults::{can_run, under};
@@ -159,4 +161,50 @@ fn a_fix_with_no_base_takes_over_from_a_preload_without_a_channel() {
         takes_over_from_the_preload("r3/public/release.manifest"),
         "known issue: the pre-load stays"
     );
+}
+
+/// See journal/bugs/a-replaced-pre-load-in-the-live-channel-loses-its-parts.md.
+#[test]
+#[should_panic(expected = "known issue: the pre-load's parts are forgotten")]
+fn a_sealed_replacement_takes_over_from_another_channels_preload() {
+    let launch = Launch::new(300_000, "");
+    add(&launch, 1, "--part en=en --part hd=hd");
+    for number in [2, 3] {
+        add(&launch, number, "--keys r1 --from v1 --sealed --part en=en --part hd=hd");
+    }
+    promote(&launch, 1, "");
+    launch.succeed(&crate::channels::promotion(2, "next.channel"));
+    let _origin = origin(&launch, "r3/public", "--also r2/public --also r1/public --state origin");
+    update(&launch, LIVE, "--parts en").expect_success();
+    update(&launch, "next.channel", "--fetch-only --parts en,hd").expect_success();
+    crate::channels::withdraw(&launch, 2);
+    launch.succeed(&crate::channels::promotion(3, "next.channel"));
+    promote(&launch, 3, "");
+    update(&launch, LIVE, "--fetch-only").expect_success();
+    launch.succeed(&format!("unlock {LIVE} --key r3/unlock.key --publisher-key r1/publisher.key"));
+    update(&launch, LIVE, "").expect_success();
+    assert!(launch.has("game/hd"), "known issue: the pre-load's parts are forgotten");
+}
+
+#[test]
+fn a_finished_preload_hears_of_the_release_that_replaces_it() {
+    let launch = Launch::new(300_000, "");
+    add(&launch, 1, "--sealed");
+    add(&launch, 2, "--keys r1 --sealed");
+    let promotion = |number| crate::channels::promotion(number, "www/next.channel");
+    fs::create_dir(launch.path("www")).unwrap();
+    launch.succeed(&promotion(1));
+    launch.copy("www", "cache");
+    let mut origin = crate::following::origin(&launch, "www/next.channel", "");
+    update(&launch, "cache/next.channel", "--fetch-only").expect_success();
+    launch.succeed(&promotion(2));
+    crate::following::expect(&mut origin, "progress", &launch, 2);
+    // The origin answers only after the pre-load has found that it has everything.
+    origin.signal(Signal::STOP);
+    let mut fetch = update(&launch, "cache/next.channel", "--fetch-only");
+    fetch.expect("planned");
+    std::thread::sleep(std::time::Duration::from_millis(400));
+    origin.signal(Signal::CONT);
+    assert_eq!(fetch.expect("fetched")["version"], "v2");
+    fetch.expect_success();
 }

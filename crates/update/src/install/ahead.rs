@@ -46,7 +46,8 @@ pub(crate) fn cost(
     let _looking = disk.look_on(pace);
     job.would_admit_once_finished(wishes)?;
     if let Some(outline) = release.outline() {
-        let Preload { bytes, changed_bytes, .. } = job.plan_preload(outline, parts, wishes)?;
+        let parts = job.with_any_renamed(outline, parts, wishes)?;
+        let Preload { bytes, changed_bytes, .. } = job.plan_preload(outline, &parts)?;
         return Ok((bytes, bytes + changed_bytes));
     }
     let Fitted { plan, disk_bytes, .. } = job.fit_if_possible(&job.survey_for_a_plan()?)?;
@@ -186,9 +187,15 @@ impl Job<'_> {
             return Err(Error::SealedMidway { begun, sealed });
         }
         self.admit_to_fetch(wishes, supply)?;
-        let Preload { download, bytes, changed_bytes } =
-            self.plan_preload(outline, parts, wishes)?;
-        self.reserve_preload(&download, parts, wishes)?;
+        let reserve = |parts_to_fetch| {
+            let preload = self.plan_preload(outline, parts_to_fetch)?;
+            self.reserve_preload(&preload.download, parts, wishes).map(|()| preload)
+        };
+        let guessed = self.with_any_renamed(outline, parts, wishes)?;
+        let Preload { download, bytes, changed_bytes } = match reserve(&guessed) {
+            Err(Error::NoSpace { .. }) if guessed != *parts => reserve(parts),
+            reserved => reserved,
+        }?;
         let from = self.record.state.version().filter(|_| download.payload > 0);
         (self.pace.tell)(Report::Planned {
             from: from.map(|it| it.name.clone()),
@@ -208,18 +215,21 @@ impl Job<'_> {
         self.heed_withdrawal(&Finding::Untouched, supply)
     }
 
-    fn plan_preload(
+    fn with_any_renamed(
         &self,
         outline: &Outline,
         parts: &BTreeSet<u8>,
         wishes: &Wishes,
-    ) -> Result<Preload, Error> {
-        let holding = self.as_outlined(outline)?;
+    ) -> Result<BTreeSet<u8>, Error> {
         let renamed = Choice::read(self.disk)?.may_be_renamed(self.release, wishes.parts.as_ref());
-        let parts = &match self.record.state.playable() {
-            Some(_) => parts | &(&renamed - &holding.absent),
-            None => parts.clone(),
-        };
+        if renamed.is_empty() || self.record.state.playable().is_none() {
+            return Ok(parts.clone());
+        }
+        Ok(parts | &(&renamed - &self.as_outlined(outline)?.absent))
+    }
+
+    fn plan_preload(&self, outline: &Outline, parts: &BTreeSet<u8>) -> Result<Preload, Error> {
+        let holding = self.as_outlined(outline)?;
         let (manifest, (payload, mut need)) =
             (self.release.manifest(), outline.need(&holding, parts));
         let len = |&generation: &u32| manifest.layout().file_len(generation) as u64;

@@ -38,13 +38,23 @@ struct Noted {
     wanted: Vec<String>,
 }
 
-/// What a new choice has replaced. That counts again if the update is refused or cancelled before it changes the game.
+/// What new choices have replaced. That counts again if their update is refused or cancelled before it changes the game.
 #[derive(Serialize, Deserialize)]
 struct Earlier {
     /// The installed release, and the print of the files that the game has of it.
     game: (PatchId, Digest),
+    /// The release that an update was last begun for.
+    begun: PatchId,
+    /// The oldest first.
+    replaced: Vec<Replaced>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Replaced {
     choice: Choice,
     fetches: Asked,
+    /// Whether the new choice is that of a fetch.
+    is_by_a_fetch: bool,
 }
 
 impl Earlier {
@@ -62,25 +72,46 @@ impl Earlier {
         Ok((Self::game(disk)? == Some(earlier.game)).then_some(earlier))
     }
 
-    fn keep(disk: &Disk, choice: &Choice) -> Result<(), Error> {
-        match (Self::read(disk)?, Self::game(disk)?) {
-            (None, Some(game)) => {
-                let (choice, fetches) = (choice.clone(), Reserved::read(disk)?.asked());
-                disk.keep(Self::NOTE, &Self { game, choice, fetches })
-            }
-            _ => Ok(()),
+    fn keep(disk: &Disk, begun: PatchId, new: Option<Replaced>) -> Result<(), Error> {
+        let earlier = Self::read(disk)?;
+        if new.is_none() && earlier.as_ref().is_none_or(|it| it.begun == begun) {
+            return Ok(());
         }
+        let Some(game) = Self::game(disk)? else { return Ok(()) };
+        let replaced = earlier.into_iter().flat_map(|it| it.replaced).chain(new).collect();
+        disk.keep(Self::NOTE, &Self { game, begun, replaced })
+    }
+}
+
+impl Replaced {
+    fn restore(&self, disk: &Disk) -> Result<(), Error> {
+        disk.keep_twice(COPIES, &(FORMAT, self.choice.clone()))?;
+        Reserved::ask_again(disk, &self.fetches)
     }
 }
 
 impl Choice {
-    /// For an update that was refused or cancelled.
-    pub(crate) fn take_back(disk: &Disk) -> Result<(), Error> {
-        if let Some(Earlier { choice, fetches, .. }) = Earlier::read(disk)? {
-            disk.keep_twice(COPIES, &(FORMAT, choice))?;
-            Reserved::ask_again(disk, &fetches)?;
+    /// Takes back all new choices, unless the cancel is for another release than theirs.
+    pub(super) fn cancel(disk: &Disk, release: Option<PatchId>) -> Result<(), Error> {
+        if let Some(Earlier { begun, replaced, .. }) = Earlier::read(disk)? {
+            if release.is_some_and(|it| it != begun) {
+                return Ok(());
+            }
+            replaced.first().map(|it| it.restore(disk)).transpose()?;
         }
         Self::confirm(disk)
+    }
+
+    /// Takes back the choice of an update that lacks room or is withdrawn.
+    pub(super) fn take_back(disk: &Disk, was_asked: bool) -> Result<(), Error> {
+        let Some(mut earlier) = Earlier::read(disk)? else { return Ok(()) };
+        let is_refused = |it: &mut Replaced| was_asked || it.is_by_a_fetch;
+        let Some(last) = earlier.replaced.pop_if(is_refused) else { return Ok(()) };
+        last.restore(disk)?;
+        match earlier.replaced.is_empty() {
+            true => disk.forget(Earlier::NOTE),
+            false => disk.keep(Earlier::NOTE, &earlier),
+        }
     }
 
     /// The game has the chosen parts.
@@ -190,13 +221,18 @@ impl Job<'_> {
             it.learn_what_is_followed_by(release, &self.pace.controls)
         })?;
         let fetched = Reserved::read(self.disk)?.parts_for(release);
-        if !before.is_lost
-            && asked.is_some_and(|it| *it != before.parts && Some(it) != fetched.as_ref())
-        {
-            Earlier::keep(self.disk, &before)?;
-        }
+        let parts = asked.or(fetched.as_ref());
+        let replaced = match !before.is_lost && parts.is_some_and(|it| *it != before.parts) {
+            true => Some(Replaced {
+                choice: before.clone(),
+                fetches: Reserved::read(self.disk)?.asked(),
+                is_by_a_fetch: parts == fetched.as_ref(),
+            }),
+            false => None,
+        };
+        Earlier::keep(self.disk, release.manifest().id(), replaced)?;
         let mut choice = Choice {
-            parts: asked.or(fetched.as_ref()).unwrap_or(before.remembered_for(release)).clone(),
+            parts: parts.unwrap_or(before.remembered_for(release)).clone(),
             is_lost: false,
             ..before.clone()
         };

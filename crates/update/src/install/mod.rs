@@ -443,7 +443,12 @@ impl<'a> Job<'a> {
 /// Deletes the download and the stage, unless the game needs them to be whole again. Says
 /// whether it did. Another release's pre-load stays.
 pub(crate) fn clear_away(disk: &Disk, release: Option<&Manifest>) -> Result<bool, Error> {
-    clear(disk, release, false)
+    clear(disk, release, release.is_none())
+}
+
+/// The same for a cancelled fetch of any release, which has made no choice for the game.
+pub(crate) fn clear_fetch(disk: &Disk) -> Result<bool, Error> {
+    clear(disk, None, false)
 }
 
 /// The same, and what was fetched ahead for other parts of this release goes too.
@@ -467,8 +472,8 @@ fn clear(disk: &Disk, release: Option<&Manifest>, is_cancelled: bool) -> Result<
         }
         release.map(|it| reserved::Reserved::end_with(disk, it, is_cancelled)).transpose()?;
         Download::discard(disk)?;
-        if is_cancelled || release.is_none() {
-            Choice::take_back(disk)?;
+        if is_cancelled {
+            Choice::cancel(disk, release.map(Manifest::id))?;
         }
         disk.clear_stages(release.map(Manifest::id))?;
         rewrite::Rewrite::clear_away(disk)?;

@@ -38,7 +38,7 @@ pub(crate) fn run(
     };
     let noted = match ended.as_ref().map_err(Error::code) {
         Ok(()) => Choice::confirm(disk),
-        Err(Code::NoSpace | Code::Withdrawn) if wishes.parts.is_some() => Choice::take_back(disk),
+        Err(Code::NoSpace | Code::Withdrawn) => Choice::take_back(disk, wishes.parts.is_some()),
         Err(_) => Ok(()),
     };
     noted.inspect_err(|error| tracing::warn!(%error, "the new choice of parts stays")).ok();

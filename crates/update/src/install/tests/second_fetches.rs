@@ -7,7 +7,7 @@ use super::*;
 use crate::install::disk::Change;
 use crate::install::{clear_away, clear_cancelled};
 
-fn installed(parts: &str) -> (Player, Made) {
+pub(super) fn installed(parts: &str) -> (Player, Made) {
     let (first, mut player) =
         (release_as(&game(0, 20), &[], 1, in_parts), Player::with(&Tree::new()));
     player.choose(parts, &first).unwrap();
