@@ -67,6 +67,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A day-one patch gives every player a sealed release's new part](a-day-one-patch-loses-a-sealed-releases-part.md) | new | partly mended |
 | S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
 | S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
+| S3 | [A hotfix strands an earlier run's proof](a-hotfix-strands-an-earlier-runs-proof.md) | new | open |
 | S3 | [A housemate's link has an upload limit of its own](a-housemates-link-has-an-upload-limit-of-its-own.md) | new | open |
 | S3 | [A later part waits while the last part's peer stays as a witness](a-later-part-waits-for-a-witness.md) | new | open |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | B44 | open |
@@ -370,6 +371,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A damaged amendment's file stopped `withdraw`](a-damaged-amendment-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A damaged statement in a read-only folder stopped a withdrawal](a-damaged-file-in-a-read-only-folder-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A damaged ticket kept a game half updated, in the C library](a-damaged-ticket-strands-a-half-updated-game-in-the-library.md) | new | mended |
+| S2 | [A dead mount beside the keys stopped the studio](a-dead-mount-beside-the-keys-stops-the-studio.md) | new | mended |
 | S2 | [A dead staging share blocked the live channel's rollback](a-dead-staging-share-blocks-the-live-rollback.md) | new | mended |
 | S2 | [A deadline covered only the download](a-deadline-covered-only-the-download.md) | new | mended |
 | S2 | [A deadline left no time to sync many files](a-deadline-left-no-time-for-syncs.md) | new | mended |
@@ -470,6 +472,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A seeder whose file has holes ended over rot on a full disk](a-source-with-holes-ended-on-a-full-disk.md) | new | mended |
 | S2 | [A server would not start without a withdrawn release's payloads](a-withdrawn-release-needed-its-payloads.md) | new | mended |
 | S2 | [A short id could shut out an honest peer](a-short-id-could-shut-out-an-honest-peer.md) | B86 | mended |
+| S2 | [A short unmount made a saved folder seem changed](a-short-unmount-makes-a-saved-folder-changed.md) | new | mended |
 | S2 | [A slow clock renews a channel into the past](a-slow-clock-renews-a-channel-into-the-past.md) | new | mended |
 | S2 | [A slow uplink kept its router's queue full, so evidence took seconds to cross it](a-slow-uplink-never-saw-its-queue.md) | H3 | mended |
 | S2 | [A socket that was once full ended the signals for good](a-full-socket-ended-the-signals.md) | T5 | mended |
@@ -623,6 +626,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A channel that was never read stops all deleting](a-channel-that-was-never-read-stops-all-deleting.md) | new | mended |
 | S3 | [A check of the live game deleted a download that had become staged files](a-check-deletes-a-drained-download.md) | new | mended |
 | S3 | [A check of the live game deleted an early download](a-check-of-the-live-game-deletes-an-early-download.md) | new | mended |
+| S3 | [A closed folder above the studio's stopped `renew`](a-closed-parent-folder-stops-renew.md) | new | mended |
 | S3 | [A connection that drained with no reason given would have aborted the peer](a-drained-connection-might-abort.md) | new | mended |
 | S3 | [A culprit that had been let in again got two more intervals when it injected again](a-culprit-let-in-again-was-convicted-late.md) | J14 | mended |
 | S3 | [A damaged copy of a channel is not mended](a-damaged-copy-of-a-channel-is-not-mended.md) | new | mended |

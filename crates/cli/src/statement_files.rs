@@ -15,7 +15,7 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Change, Digest, Identity, Manifest, Statement, StatementError};
 use patchswarm_update::Release;
 
-use crate::studio::{folders_around, manifest_at};
+use crate::studio::{folders_around, manifest_at, unless_barred};
 
 /// A file in a release's `--out`, with the way from there to each folder that `promote --copy` has made of it.
 pub(crate) const COPIES_NOTE: &str = "copies.txt";
@@ -135,7 +135,7 @@ pub(crate) fn copies(
     on_the_site: Option<PathBuf>,
     release: &Manifest,
 ) -> Result<Copies, Error> {
-    let real = files::if_present(own.canonicalize()).to("read", own)?;
+    let real = unless_barred(files::if_present(own.canonicalize()).to("read", own))?;
     let mut folders =
         Vec::from_iter(real.iter().chain(&on_the_site).map(|it| it.with_file_name("")));
     folders.extend(keys.iter().map(|it| it.join("public")));
@@ -144,7 +144,9 @@ pub(crate) fn copies(
     for public in
         folders.iter().filter(|it| holds(&it.join(Release::MANIFEST), release).unwrap_or(true))
     {
-        outs.insert(public.canonicalize().to("read", public)?.with_file_name(""));
+        // A folder above the working one may be closed to this user.
+        let real = unless_barred(public.canonicalize().map(Some).to("read", public))?;
+        outs.insert(real.map_or_else(|| public.join(".."), |it| it.with_file_name("")));
     }
     for out in outs {
         let noted = noted_copies(&out)?;
@@ -186,7 +188,7 @@ pub(crate) fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, E
     let own = keys.join("public").join(Release::MANIFEST);
     let mut places = places_in(keys, manifest)?;
     if holds(&own, manifest)? {
-        let Copies { places: copied, out_of_reach } = copies(&own, &[], None, manifest)?;
+        let Copies { places: copied, out_of_reach } = copies(&own, &[keys.into()], None, manifest)?;
         let is_in_reach = |place: &PathBuf| !out_of_reach.iter().any(|it| place.starts_with(it));
         places.extend(copied.into_iter().filter(is_in_reach));
     }

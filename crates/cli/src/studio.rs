@@ -31,13 +31,29 @@ pub(crate) fn folders_around(keys: &Path) -> Result<Vec<PathBuf>, Error> {
 
 /// Whether it is a folder. Fails if one of its manifests cannot be opened.
 fn is_open(path: &Path) -> Result<bool, Error> {
-    let is_folder = files::is_folder(path)?;
+    let is_folder = match files::is_folder(path) {
+        Err(_) if is_mount_point(path) => false,
+        is_folder => is_folder?,
+    };
     for manifest in MANIFESTS.map(|it| path.join(it)) {
         if is_folder && files::is_file(&manifest)? {
             files::if_present(File::open(&manifest)).to("read", &manifest)?;
         }
     }
     Ok(is_folder)
+}
+
+/// A dead share may answer just as a failing disk does. This asks no server.
+#[cfg(target_os = "linux")]
+fn is_mount_point(path: &Path) -> bool {
+    use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+    statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())
+        .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_mount_point(_: &Path) -> bool {
+    false
 }
 
 fn is_barred(reason: &io::Error) -> bool {

@@ -212,3 +212,46 @@ fn a_staging_site_that_cannot_be_read_holds_up_no_rollback_or_hotfix() {
     launch.succeed(&format!("renew {LIVE} --key r1/renewal.key"));
     add_release(&launch, 3, "--open --keys r2 --base r2/public");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_dead_mount_beside_the_keys_is_passed_over_whatever_it_answers() {
+    use crate::update_faults::{can_run, under};
+    if !can_run("unshare -rm strace true") {
+        return;
+    }
+    let (launch, terms) = (releases(1), "--open --origin 127.0.0.1:1 --origin 127.0.0.1:2");
+    launch.succeed(&format!("release v1 --out first {terms}"));
+    fs::create_dir(launch.path("nas")).unwrap();
+    for error in ["EHOSTDOWN", "EIO"] {
+        let script = format!(
+            "mount -t tmpfs none nas && exec strace -f -o trace -P \"$(pwd -P)/nas\" \
+             -e statx -e inject=statx:error={error}:when=1+2 \"$@\""
+        );
+        let release = launch.command(&format!("release v1 --out {error} --keys first {terms}"));
+        under(&["unshare", "-rm", "sh", "-c", &script, "sh"], &release).expect_success();
+        assert!(fs::read_to_string(launch.path("trace")).unwrap().contains("INJECTED"));
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_closed_folder_above_the_working_one_does_not_stop_a_renewal() {
+    use crate::update_faults::{can_run, under};
+    let unprivileged = "unshare -r setpriv --bounding-set=-dac_override,-dac_read_search";
+    if !can_run(&format!("{unprivileged} true")) {
+        return;
+    }
+    let launch = releases(1);
+    launch.succeed(&promotion(1));
+    let follow = format!("origin --follow {LIVE} --store store --key r1/origin-0.key --json");
+    let mut origin =
+        Process::spawn(launch.command(&format!("{follow} --listen 127.0.0.1:{}", launch.port)));
+    origin.expect("started");
+    let script = format!(
+        "mkdir -p closed/studio && cp -a r1 www closed/studio && cd closed/studio && chmod 0 .. || exit; \
+         {unprivileged} \"$@\"; code=$?; chmod 700 ..; exit $code"
+    );
+    let renew = launch.command(&format!("renew {LIVE} --key r1/renewal.key"));
+    under(&["sh", "-c", &script, "sh"], &renew).expect_success();
+}

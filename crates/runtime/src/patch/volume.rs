@@ -40,6 +40,12 @@ impl Volume {
         self.look(|| files::if_present(open()), |it| matches!(it, Ok(None)))
     }
 
+    /// Whether the last wait for it was in vain.
+    pub(super) fn has_stayed_away(&self) -> bool {
+        let since = self.away_since.lock().unwrap_or_else(PoisonError::into_inner);
+        since.is_some_and(|it| it.elapsed() > OUTAGE_MAX)
+    }
+
     /// Returns at once if it is in place.
     pub(super) fn comes_back(&self) -> bool {
         let Some((ours, path)) = &self.landmark else { return false };

@@ -22,9 +22,13 @@ impl PatchFolder {
         for (index, entry) in self.listing.entries().iter().enumerate() {
             let path = path_of(root, entry);
             let found = match self.parent(index).is_none_or(|parent| is_folder[parent]) {
-                true => files::if_present(path.symlink_metadata()).to("read", &path)?,
+                true => self.volume.open(|| path.symlink_metadata()).to("read", &path)?,
                 false => None,
             };
+            // A server goes on without its copy. A download would take that for an edit.
+            if found.is_none() && self.lock.is_some() && self.volume.has_stayed_away() {
+                return Err(Error::Moved(root.into()));
+            }
             is_folder[index] = found.as_ref().is_some_and(Metadata::is_dir);
             visit(index, &path, found.as_ref())?;
         }
@@ -96,4 +100,50 @@ fn path_of(root: &Path, entry: &Entry) -> PathBuf {
     let mut path = root.to_owned();
     path.extend(entry.path.split('/'));
     path
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use std::sync::Arc;
+    use std::{fs, thread};
+
+    use patchswarm_trust::Listing;
+
+    use super::*;
+    use crate::files::{Lock, Place};
+    use crate::patch::sectors::OUTAGE_PAUSE;
+
+    /// Which entries a walk finds, if the volume goes away after the first.
+    fn walk(comes_back: bool) -> Result<Vec<bool>, Error> {
+        let top = tempfile::tempdir().unwrap();
+        let [volume, away, out] = ["volume", "away", "volume/out"].map(|it| top.path().join(it));
+        let entries = ["a", "b"].map(|name| {
+            fs::create_dir_all(out.join(name)).unwrap();
+            Entry { path: name.into(), kind: EntryKind::Folder }
+        });
+        let (root, listing) = (Place::root(&out).unwrap(), Listing::new(entries.into()).unwrap());
+        let aside = Arc::new(Aside::beside(&root, None));
+        let folder = PatchFolder::read_only(root, &listing.into(), Lock::on_folder(&out)?, &aside)?;
+        let mut seen = Vec::new();
+        thread::scope(|scope| {
+            folder.each_entry(&out, |index, _, found| {
+                seen.push(found.is_some());
+                if index == 0 {
+                    fs::rename(&volume, &away).unwrap();
+                    scope.spawn(|| {
+                        thread::sleep(OUTAGE_PAUSE);
+                        comes_back.then(|| fs::rename(&away, &volume).unwrap())
+                    });
+                }
+                Ok(())
+            })
+        })?;
+        Ok(seen)
+    }
+
+    #[test]
+    fn an_unmount_during_a_walk_makes_no_entry_seem_missing() {
+        assert_eq!(walk(true).unwrap(), [true, true]);
+        assert!(matches!(walk(false), Err(Error::Moved(_))));
+    }
 }
