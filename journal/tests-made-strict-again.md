@@ -51,3 +51,9 @@ All ran on full cores, with at most 50 s of faults. From the sixth on, they have
 | 88009 | sealed, and both options | U2 |
 | 88009 | none | Nothing, but no attacker had started: the new refusal of a release by `get` had stopped the lab's attackers too. That is mended, and such a history now fails. |
 | 88009 | none | nothing, with 14 injectors |
+
+## What independent checks of these changes left to do
+
+- `tools/each-call` excuses a call that any of eight fault-free runs lacks, with no cap. So its exit code 0 does not show that every call was made to fail. It should retry until the call is met.
+- The judge of U4 accepts a file that is reported as `left`, without checking that it shares no piece with the old one.
+- The new checks of 4a and P4 are outside `SAFETY`, so they cannot fail `scripts/test-history`. That script's seed does not draw `--web-confirms`.

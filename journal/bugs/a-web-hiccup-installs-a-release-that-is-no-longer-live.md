@@ -13,3 +13,5 @@ Found as new. Severity S1. Mended.
 **Test.** `a_rollback_is_followed_though_the_channel_cannot_be_read_at_the_commit`, `a_channel_that_cannot_be_read_holds_a_commit_up_unless_an_origin_follows_it`.
 
 **Cost.** With origins that do not follow the channel, an update waits while the channel's server is down.
+
+**The script.** It waits for 8 MB of the bad release, and a player may now hear of the rollback sooner. A copy also ends that wait at `superseded`. It says mended, and still shows the bug at fea3be8c.
