@@ -16,7 +16,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A manifest passes for a channel whose name has no suffix](a-manifest-passes-for-a-channel-with-no-suffix.md) | B70 | partly mended |
 | S1 | [A retired key still speaks for its releases](a-retired-key-still-speaks-for-its-releases.md) | B82 | partly mended |
 | S1 | [A retired publisher's key still makes an origin](a-retired-publisher-key-still-makes-an-origin.md) | new | partly mended |
+| S1 | [A rollback deletes a part that only a fetch left out](a-rollback-deletes-a-part-that-only-a-fetch-left-out.md) | new | open |
 | S1 | [A stale channel takes back a game that came by a manifest](a-stale-channel-takes-back-what-a-manifest-installed.md) | new | partly mended |
+| S1 | [A withdrawal on a share that is out of reach is missed](promote-takes-a-withdrawn-release-past-a-dead-share.md) | new | open |
 | S1 | [An install undoes a rollback that it has seen](an-install-undoes-a-rollback-that-it-has-seen.md) | new | partly mended |
 | S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new | partly mended |
 | S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | partly mended |
@@ -25,11 +27,13 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
 | S1 | [`promote` takes a release from a channel of the retired key](promote-takes-a-channel-of-the-retired-key.md) | new | partly mended |
 | S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | partly mended |
+| S2 | [A cancelled fetch takes back the game's choice of parts](a-cancelled-fetch-of-the-same-release-takes-back-parts.md) | new | open |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
 | S2 | [A dropped file that the game wrote again was set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | partly mended |
 | S2 | [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) | B9 | partly mended |
 | S2 | [A gap in a peer's copy of a log hides the later culprits from its neighbours](a-gap-in-a-log-hides-later-culprits.md) | new | open |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
+| S2 | [A large beta that exchanges a small program cannot be left](a-beta-that-swaps-a-helper-cannot-be-left.md) | new | open |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | open |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
 | S2 | [A path around a cut, which honest peers could have found, was found late or never](a-path-was-found-late.md) | K14 | partly mended |
@@ -68,6 +72,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
 | S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
 | S3 | [A hotfix strands an earlier run's proof](a-hotfix-strands-an-earlier-runs-proof.md) | new | open |
+| S3 | [A hotfix with one file of a pre-load made that older](a-backported-fix-makes-a-pre-load-older.md) | new | open |
 | S3 | [A housemate's link has an upload limit of its own](a-housemates-link-has-an-upload-limit-of-its-own.md) | new | open |
 | S3 | [A later part waits while the last part's peer stays as a witness](a-later-part-waits-for-a-witness.md) | new | open |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | B44 | open |
@@ -99,7 +104,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Links that hold just under the memory mark may slow a seeder](links-just-under-the-memory-mark-may-slow-a-seeder.md) | B84 | open |
 | S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | open |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
+| S3 | [`get` of a release refuses its own state folder](get-refuses-its-own-state-folder.md) | new | open |
 | S3 | [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) | new | partly mended |
+| S3 | [`vouch` exits with 1 at a dead share](vouch-exits-with-1-at-a-dead-share.md) | new | open |
 
 ## Mended
 
@@ -657,7 +664,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A handover to a key that lay apart stopped half way](a-handover-to-a-key-that-lies-apart-stops-half-way.md) | new | mended |
 | S3 | [A hotfix is refused for a sealed release's parts](a-hotfix-is-refused-for-a-later-releases-parts.md) | new | mended |
 | S3 | [A hotfix of the old game deleted a pre-load](a-hotfix-deletes-a-pre-load.md) | new | mended |
-| S3 | [A hotfix with one file of a pre-load made that older](a-backported-fix-makes-a-pre-load-older.md) | new | mended |
 | S3 | [A journal of culprits that one start could not read was never read again](unread-journal-of-culprits-was-never-read-again.md) | new | mended |
 | S3 | [A killed player leaves a port forwarded for good](a-killed-player-leaves-a-port-forwarded-for-good.md) | new | mended |
 | S3 | [A late reader was not told of every file that was set aside](set-aside-files-went-unreported.md) | new | mended |

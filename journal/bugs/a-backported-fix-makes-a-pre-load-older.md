@@ -1,6 +1,6 @@
 # A hotfix with one file of a pre-load made that older
 
-Found as new. Severity S3. Mended.
+Found as new. Severity S3. Open.
 
 **Found by.** An independent test of installs and pre-loads.
 
@@ -8,8 +8,8 @@ Found as new. Severity S3. Mended.
 
 **Cause.** One new file was enough to take the game for a later one.
 
-**Fix.** The game counts as the old one while it has more of the changed files in their old form than in the new, and most of their bytes are untouched. [Hotfixes of more of them](a-hotfix-makes-a-pre-load-older.md) are another matter.
+**What was tried.** Counting the game as the old one while most changed files had their old form. A later fix that put most of them back then looked the same, and a stale manifest undid it with exit code 0. That is worse, so the change was undone.
 
-**Test.** `a_preload_is_installed_after_a_hotfix_that_has_one_of_its_files`.
+**What to try.** Ask the signed ancestry whether the installed release descends from the offered one.
 
-**Cost.** None.
+**Still open.** A pre-load is refused as older by its manifest if a hotfix with a higher number has one of its new files. The expected failure is `a_preload_is_installed_after_a_hotfix_that_has_one_of_its_files`.

@@ -6,7 +6,7 @@ use crate::Error;
 use crate::format::Build;
 
 impl Job<'_> {
-    /// Whether this release was pre-loaded here, and the game has since got little of what it brings. One that is
+    /// Whether this release was pre-loaded here, and the game has since got nothing of what it brings. One that is
     /// still sealed is judged again once it is open.
     pub(super) fn was_preloaded_before_hotfixes(&self) -> Result<bool, Error> {
         let (release, index) = (self.release, self.release.whole());
@@ -25,17 +25,17 @@ impl Job<'_> {
     }
 }
 
-/// Of the files that `new` was the first to have, the game has fewer than it has old forms of, or none. Most of their
-/// paths are as in an old build.
+/// Of the files that `new` was the first to have, the game has none, and most of their paths are as in an old build.
 fn lacks_what_is_new(installed: &Build, olds: &[&Build], new: &Build) -> bool {
     let is_old = |path: &str, form| olds.iter().any(|old| old.find(path) == form);
-    let (mut all, mut untouched, mut new_forms, mut old_forms) = (0, 0, 0, 0);
+    let (mut all, mut untouched) = (0, 0);
     for file in new.leaves().filter(|it| it.size() > 0 && !is_old(&it.path, Some(it))) {
         let here = installed.find(&file.path);
-        new_forms += usize::from(here == Some(file));
-        old_forms += usize::from(here.is_some() && is_old(&file.path, here));
+        if here == Some(file) {
+            return false;
+        }
         all += file.size();
         untouched += if is_old(&file.path, here) { file.size() } else { 0 };
     }
-    2 * untouched > all && (new_forms == 0 || new_forms < old_forms)
+    2 * untouched > all
 }
