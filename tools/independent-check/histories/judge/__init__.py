@@ -20,6 +20,11 @@ EXCUSES = "4a, not judged", "4e, not judged", "5e, not judged", "8d, not judged"
 SAFETY = "1a 1b 1c 1d 1f 1g 2a 2b 2c 2d 2e 2h 3a 3c 3d 8a 8c 8d 8e F9 F15 H2 K3 N5 P1 P2 U3 U4 U9 W4 W11 X1 X4".split()
 
 
+def is_safety(promise: str, label: str) -> bool:
+    """P4 is mostly a deadline, but one of its checks is of a wrong answer."""
+    return promise in SAFETY or label == preloads.FALSE_SUCCESS
+
+
 def judge(kept, entries, records, hashes=None):
     h = History(kept, entries, records, hashes or {})
     for subject in [channels] if h.world.get("channel") else CHECKS:
@@ -47,10 +52,11 @@ def report(kept, only_safety=False):
     h, groups = judge(kept, *load(kept)), defaultdict(list)
     describe(h)
     for promise, label, *case in h.breaches:
-        if promise in SAFETY or not only_safety:
+        if is_safety(promise, label) or not only_safety:
             groups[promise, label].append(case)
     if only_safety:
-        print("  other rows that were not kept, and do not count here:", dict(Counter(it[0] for it in h.breaches if it[0] not in SAFETY)))
+        others = Counter(promise for promise, label, *_ in h.breaches if not is_safety(promise, label))
+        print("  other rows that were not kept, and do not count here:", dict(others))
     for (promise, label), cases in sorted(groups.items()):
         print(f"BROKEN {promise}, {len(cases)} times: {label}")
         for name, t, detail in sorted(cases, key=lambda it: it[1])[:: -(-len(cases) // EXAMPLES)]:

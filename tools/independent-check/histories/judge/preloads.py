@@ -6,6 +6,8 @@ from .history import History, Node, Run
 from .statements import spreads
 from .withdrawals import first_change
 
+FALSE_SUCCESS = "`unlock` exited with 0 beside a silent origin"
+
 
 def fetches_nothing_twice(h: History, run: Run) -> None:
     node, fetched = run.node, run.first("sealed")
@@ -31,7 +33,7 @@ def check(h: History) -> None:
         return
     h.check("P1", not h.world["shown"], None, h.zero, "a public file has a name or bytes of the sealed build", h.world["shown"])
     for unlock in h.commands("unlock"):
-        h.check("P4", unlock["code"] or may_give_the_key(h, unlock), None, unlock["t"], "`unlock` exited with 0 beside a silent origin")
+        h.check("P4", unlock["code"] or may_give_the_key(h, unlock), None, unlock["t"], FALSE_SUCCESS)
     unlocked = min([it["sent"] for it in h.commands("unlock") if may_give_the_key(h, it)], default=inf)
     for run in (run for node in h.players for run in node.runs):
         if (t := min(first_change(h, run), run.first("saved"), run.first("unlocked"))) < inf:
