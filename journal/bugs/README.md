@@ -18,7 +18,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A retired publisher's key still makes an origin](a-retired-publisher-key-still-makes-an-origin.md) | new | partly mended |
 | S1 | [A rollback deletes a part that only a fetch left out](a-rollback-deletes-a-part-that-only-a-fetch-left-out.md) | new | open |
 | S1 | [A stale channel takes back a game that came by a manifest](a-stale-channel-takes-back-what-a-manifest-installed.md) | new | partly mended |
-| S1 | [A withdrawal on a share that is out of reach is missed](promote-takes-a-withdrawn-release-past-a-dead-share.md) | new | open |
 | S1 | [An install undoes a rollback that it has seen](an-install-undoes-a-rollback-that-it-has-seen.md) | new | partly mended |
 | S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new | partly mended |
 | S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | partly mended |
@@ -106,7 +105,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
 | S3 | [`get` of a release refuses its own state folder](get-refuses-its-own-state-folder.md) | new | open |
 | S3 | [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) | new | partly mended |
-| S3 | [`vouch` exits with 1 at a dead share](vouch-exits-with-1-at-a-dead-share.md) | new | open |
 
 ## Mended
 
@@ -217,6 +215,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A withdrawal after the promotion is lost](a-withdrawal-after-the-promotion-is-lost.md) | B55 | mended |
 | S1 | [A withdrawal is forgotten after a handover](a-withdrawal-is-forgotten-after-a-handover.md) | new | mended |
 | S1 | [A withdrawal misses the site's copy of a release that is listed by URL](a-rollback-after-promoting-by-url-leaves-the-web-saying-yes.md) | new | mended |
+| S1 | [A withdrawal on a share that is out of reach is missed](promote-takes-a-withdrawn-release-past-a-dead-share.md) | new | mended |
 | S1 | [A withdrawal that cannot be read is written over](an-unreadable-withdrawal-is-written-over.md) | new | mended |
 | S1 | [A withdrawal that was made by URL was overwritten by an amendment by path](statements-by-url-and-by-path-did-not-meet.md) | new | mended |
 | S1 | [A withdrawal was missed if the manifest's URL redirected, or had a fragment](a-statement-behind-a-redirect-was-missed.md) | new | mended |
@@ -313,6 +312,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [The record of a download vouched for whatever later took its name](a-stale-record-vouched-for-another-file.md) | new | mended |
 | S1 | [The rollback of a large update is refused as another game](a-rollback-of-a-large-update-is-refused-as-another-game.md) | new | mended |
 | S1 | [The second patch loses a sealed release's patterns](the-second-patch-loses-a-sealed-releases-patterns.md) | new | mended |
+| S1 | [The studio's commands take more unreadable files for absent](the-studios-commands-take-unreadable-files-for-absent.md) | new | mended |
 | S1 | [Two `amend`s at once both succeeded, and one was lost](two-amendments-at-once-lost-one.md) | new | mended |
 | S1 | [Two damaged copies of a note turned into defaults](two-damaged-copies-of-a-note-became-defaults.md) | new | mended |
 | S1 | [Two first promotions lose the renewal key](two-first-promotions-lose-the-renewal-key.md) | new | mended |
@@ -320,6 +320,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [Two promotions at once lose a noted copy](two-promotions-at-once-lose-a-noted-copy.md) | new | mended |
 | S1 | [Unlock trusts an origin that awaits a vouch](unlock-trusts-an-origin-that-awaits-a-vouch.md) | new | mended |
 | S1 | [Unlocking a copy silently unlocks the public folder](unlocking-a-copy-silently-unlocks-the-public-folder.md) | new | mended |
+| S1 | [Unlocking one sealed release shows another that is its base](a-sealed-release-shows-its-sealed-base.md) | new | mended |
 | S1 | [Vouch misses the withdrawal in the site's copy](vouch-misses-the-withdrawal-in-the-sites-copy.md) | new | mended |
 | S1 | [With no record, a file that changed before it was dropped stays in the game](a-file-that-changed-before-it-was-dropped-stays.md) | new | mended |
 | S1 | [With the manifest as a URL, statements overwrote each other and were never read](statements-for-urls-shared-a-file.md) | new | mended |
@@ -342,6 +343,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`installed` said ready after `verify` had found damage](installed-says-ready-after-verify-found-damage.md) | B73 | mended |
 | S1 | [`no-cache` kept a player from getting past a cache](no-cache-keeps-a-player-from-getting-past-a-cache.md) | new | mended |
 | S1 | [`promote` makes a release live with a damaged object](promote-keeps-a-damaged-object.md) | B71 | mended |
+| S1 | [`promote` misses a withdrawal beside another copy of the key](promote-misses-a-withdrawal-beside-another-key.md) | new | mended |
 | S1 | [`promote` publishes a private channel's password](promote-publishes-a-private-channels-password.md) | new | mended |
 | S1 | [`publish` signed a mix of two versions](publish-signed-a-mix.md) | new | mended |
 | S1 | [`release` overwrote the payloads of an earlier release](release-overwrote-earlier-payloads.md) | new | mended |
@@ -878,16 +880,21 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`mirror_down` stays after a promotion](mirror-down-stays-after-a-promotion.md) | new | mended |
 | S3 | [`patchswarm_free` returned while the job still held its folders](a-freed-job-still-held-its-folders.md) | O14 | mended |
 | S3 | [`planned` counted what was already fetched](planned-counts-what-is-already-fetched.md) | new | mended |
+| S3 | [`promote` and `unlock` leave out what the studio must do](three-commands-keep-their-advice-back.md) | new | mended |
 | S3 | [`promote` makes a folder that the web server cannot read](promote-makes-a-folder-that-the-web-server-cannot-read.md) | new | mended |
 | S3 | [`publish` could write its keys inside the patch](keys-got-into-the-patch-by-a-missing-folder.md) | new | mended |
 | S3 | [`publish` could write its keys inside the patch by way of a link that led nowhere yet](keys-got-into-the-patch-by-a-dangling-link.md) | new | mended |
 | S3 | [`release` made the withdrawn release again](releasing-again-gave-the-withdrawn-release.md) | new | mended |
+| S3 | [`release` signs a product with a stray space, and an address that nobody can call](release-signs-two-slips.md) | new | mended |
 | S3 | [`renew` signs an old copy after the folder has moved](renew-signs-an-old-copy-after-the-folder-moved.md) | new | mended |
 | S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 | mended |
 | S3 | [`status` beside a rewrite left the game half updated](status-beside-a-rewrite-leaves-the-game-half-updated.md) | new | mended |
+| S3 | [`status` cannot correct a clock](status-cannot-correct-a-clock.md) | new | mended |
 | S3 | [`status` offered a half updated game what `update` refused](status-still-offers-what-update-refuses.md) | new | mended |
 | S3 | [`update` exited with 1 after it had said "saved", if its download could not be deleted](update-failed-after-it-had-saved.md) | new | mended |
 | S3 | [`update` failed at its last step if a folder of the game became a link](update-synced-through-a-new-link.md) | new | mended |
+| S3 | [`vouch` exits with 1 at a dead share](vouch-exits-with-1-at-a-dead-share.md) | new | mended |
 | S3 | [`withdraw URL` told nobody if an earlier upload was cut short](a-cut-upload-stopped-a-withdrawal.md) | new | mended |
 | S3 | [`withdraw` and `amend` blamed the manifest for a wrong key](a-wrong-key-was-blamed-on-the-manifest.md) | new | mended |
+| S3 | [`withdraw` waits out a broken mirror](withdraw-waits-out-a-broken-mirror.md) | new | mended |
 | S4 | [A trickle from withholders passed for a full downlink](a-trickle-passed-for-a-full-downlink.md) | new | mended |

@@ -1,11 +1,15 @@
 # `vouch` exits with 1 at a dead share
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent test of the latest fixes, on the real programs.
 
 **How it showed.** With a dead mount among a release's copies, `vouch` exited with 1, and not with 7 or 11.
 
-**Cause.** Reading the copies fails before the command runs.
+**Cause.** Reading the copies failed before the command ran.
 
-**Still open.** `vouch` exits with 1 and no advice while a site's mount is dead. Unmount it. It has no expected failure yet.
+**Fix.** `vouch`, `amend` and `unlock` read only the copies that are in reach. `vouch` then asks the origins, and exits with 11 or 7.
+
+**Test.** `vouch_says_what_to_do_about_a_dead_share`.
+
+**Cost.** None.

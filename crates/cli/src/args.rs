@@ -288,6 +288,7 @@ impl PeerArgs {
             host: None,
             is_replaced: false,
             awaits_vouch: false,
+            is_vouched: false,
             ticket: self.ticket.as_deref().map(files::read_ticket).transpose()?,
             limits: self.limits(),
             map_port: self.map_port,
@@ -333,8 +334,12 @@ pub(crate) fn parse_mirror(text: &str) -> Result<String, patchswarm_trust::UrlEr
 }
 
 pub(crate) fn parse_origin(text: &str) -> Result<String, &'static str> {
+    let is_no_host = |it: SocketAddr| it.ip().is_unspecified() || it.ip().is_multicast();
     match text.rsplit_once(':').map(|(_, port)| port.parse::<u16>()) {
         Some(Ok(0)) => Err("nobody can call port 0"),
+        _ if text.parse().is_ok_and(is_no_host) => {
+            Err("nobody can call that address; give the one at which players reach the origin")
+        }
         _ => Ok(text.into()),
     }
 }

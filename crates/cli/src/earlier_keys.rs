@@ -8,8 +8,8 @@ use patchswarm_trust::{Identity, Manifest, Origin, PeerId};
 use patchswarm_update::Release;
 
 use crate::failure::Failure;
-use crate::statement_files::amended_in;
-use crate::studio::{folders_around, manifest_in};
+use crate::standing::amended_in;
+use crate::studio::{folders_around, if_sound, manifest_in};
 
 /// The folder of `--keys`.
 pub(crate) struct EarlierKeys<'a> {
@@ -247,10 +247,7 @@ fn amended(out: &Path, manifest: Manifest) -> Result<Manifest, Error> {
 
 /// `None` if the key's file is absent or damaged.
 fn id_in(path: &Path) -> Result<Option<PeerId>, Error> {
-    match files::read_key(path) {
-        Err(error @ Error::File { .. }) => Err(error),
-        key => Ok(key.ok().map(|it| it.id())),
-    }
+    Ok(if_sound(files::read_key(path))?.map(|it| it.id()))
 }
 
 fn index_of(origins: &[Origin], address: &str) -> Option<usize> {

@@ -227,8 +227,8 @@ pub(crate) enum Failure {
     AddressTaken { address: String, channel: String },
     #[error(
         "no origin can tell yet whether the release is withdrawn, so the key was told to nobody; run this \
-         again once one serves it and has no `no_yes` in its /health, for which a new origin needs `vouch`, \
-         or add --origins-down if nobody can have withdrawn the release"
+         again once one serves it and has no `no_yes` in its /health, for which a new origin needs `vouch` \
+         and an expired channel `renew`, or add --origins-down if nobody can have withdrawn the release"
     )]
     NoOriginCanTell,
     #[error(
@@ -253,6 +253,20 @@ pub(crate) enum Failure {
     WhichRelease(String),
     #[error("--release {name:?} does not single out one of these, so nothing was done: {choice}")]
     NoSuchRelease { name: String, choice: String },
+    #[error(
+        "{error}; that release may have this name too, so nothing was done: run this again, or give --release \
+         one of these ids: {choice}"
+    )]
+    NameUnsure { error: Error, choice: String },
+    #[error(
+        "{0}; so that release keeps the origin's old address: run this again once it can be read"
+    )]
+    NotMovedForAll(Error),
+    #[error(
+        "every origin has the withdrawal, but those that were moved or removed may not have: {0}; run this \
+         again once that can be read"
+    )]
+    FormersUnknown(Error),
     #[error("{0}; so those who look there have not heard: run this again once it can be written")]
     Unwritten(Error),
     #[error(
@@ -324,6 +338,9 @@ impl Failure {
             Self::ChannelInUse(_) | Self::StoreInUse(_) => Code::InUse,
             Self::LiveIsWithdrawn(_) => Code::Withdrawn,
             Self::LiveIsUnread(error) | Self::Unwritten(error) => error.code(),
+            Self::NameUnsure { error, .. }
+            | Self::NotMovedForAll(error)
+            | Self::FormersUnknown(error) => error.code(),
             Self::ByChannel { failure, .. } => failure.code(),
             Self::OldCopy(_) | Self::ClockBehind(_) | Self::DamagedObject(_) => Code::Conflict,
             Self::NoSuffix(_) | Self::SecretInPlace | Self::BaseInClear(_) => Code::Usage,

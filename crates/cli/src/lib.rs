@@ -27,6 +27,7 @@ mod screen;
 mod seeder_list;
 mod serve;
 mod site;
+mod standing;
 mod statement_files;
 mod statements;
 mod studio;

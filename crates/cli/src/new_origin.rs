@@ -7,7 +7,9 @@ use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_runtime::{Error, Options, is_url};
 use patchswarm_update::Release;
 
-use crate::statement_files::amended_in;
+use crate::failure::Failure;
+use crate::standing::Standing;
+use crate::statement_files::holds;
 
 /// For an origin that follows no channel. If its key or its manifest lies in the folder that `release` wrote
 /// for this release, it reads there what `vouch` would. Only an update needs a yes, so a plain patch needs neither.
@@ -20,16 +22,19 @@ pub(crate) fn catch_up_or_wait(options: &mut Options, key: &Path) -> Result<(), 
     let above_public = manifest.iter().filter_map(|it| Some(it.parent()?.parent()?.into()));
     // Servers are given the other keys, and copies of the public folder.
     let studios = above_public.chain([key.with_file_name("")]);
-    options.awaits_vouch = true;
+    let (mut known, mut is_at_home) = (Standing::of(&options.manifest), false);
     for folder in studios {
-        if !files::is_file(&folder.join("publisher.key"))? {
-            continue;
+        if files::is_file(&folder.join("publisher.key"))? {
+            is_at_home |= holds(&folder.join("public").join(Release::MANIFEST), &known.manifest)?;
+            known = known.around(&folder)?;
         }
-        let own = files::read_manifest(&folder.join("public").join(Release::MANIFEST));
-        options.awaits_vouch &= !own.is_ok_and(|it| it.id() == options.manifest.id());
-        let known = amended_in(&folder, &options.manifest)?;
-        let withdrawal = known.withdrawal().and(known.statement());
-        options.manifest = options.manifest.amended_by_any(withdrawal);
     }
+    for folder in &known.unread {
+        tracing::warn!("{}", Failure::CopyUnread(folder.clone()));
+    }
+    options.is_vouched = is_at_home && known.unread.is_empty();
+    options.awaits_vouch = !options.is_vouched;
+    let withdrawal = known.manifest.withdrawal().and(known.manifest.statement());
+    options.manifest = options.manifest.amended_by_any(withdrawal);
     Ok(())
 }

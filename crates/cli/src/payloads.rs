@@ -34,8 +34,8 @@ fn is_the_patch(path: &Path, manifest: &Manifest) -> bool {
 pub(crate) fn served(path: &Path) -> Result<PathBuf, Error> {
     // A seeder that has had its identity beside the payloads keeps it, since its ticket names it.
     let is_public = has_a_patchs_name(path)
-        && (path.with_file_name(Release::MANIFEST).exists()
-            || !files::with_suffix(path, ".seed-state").exists());
+        && (files::exists(&path.with_file_name(Release::MANIFEST))?
+            || !files::exists(&files::with_suffix(path, ".seed-state"))?);
     let path = if is_public { path.with_file_name(".") } else { path.into() };
     match path.file_name() {
         Some(_) => Ok(path),

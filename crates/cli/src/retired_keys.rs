@@ -3,10 +3,11 @@
 
 use std::path::{Path, PathBuf};
 
+use patchswarm_runtime::Error;
 use patchswarm_runtime::files::{self, Readers};
 use patchswarm_trust::{Identity, PeerId};
 
-use crate::studio::folders_around;
+use crate::studio::{folders_around, if_sound};
 
 /// As many as a channel holds. A circle of notes must end.
 const HANDOVERS_MAX: usize = 64;
@@ -26,23 +27,34 @@ pub(crate) fn note(previous: &Path, (new, new_file): (PeerId, &Path)) {
     }
 }
 
-/// The `wanted` key and its file, if it has handed over to the `given` one, and still lies where it did.
-pub(crate) fn find(wanted: PeerId, given: (PeerId, &Path)) -> Option<(Identity, PathBuf)> {
-    all(given).find(|(key, _)| key.id() == wanted)
+/// A key, and its file.
+type Found = (Identity, PathBuf);
+
+/// The `wanted` key, if it has handed over to the `given` one, and still lies where it did.
+pub(crate) fn find(wanted: PeerId, given: (PeerId, &Path)) -> Result<Option<Found>, Error> {
+    all(given).find(|it| it.as_ref().map_or(true, |(key, _)| key.id() == wanted)).transpose()
 }
 
-/// All those keys, the latest first.
-pub(crate) fn all(given: (PeerId, &Path)) -> impl Iterator<Item = (Identity, PathBuf)> {
-    std::iter::successors(previous(given), |(key, file)| previous((key.id(), file)))
-        .take(HANDOVERS_MAX)
+/// All those keys, the latest first. A note or a key that cannot be read ends them with an error.
+pub(crate) fn all(given: (PeerId, &Path)) -> impl Iterator<Item = Result<Found, Error>> {
+    let next = |last: &Result<Found, Error>| {
+        let (key, file) = last.as_ref().ok()?;
+        previous((key.id(), file)).transpose()
+    };
+    std::iter::successors(previous(given).transpose(), next).take(HANDOVERS_MAX)
 }
 
-fn previous((key, file): (PeerId, &Path)) -> Option<(Identity, PathBuf)> {
-    folders_around(&file.with_file_name("")).ok()?.iter().find_map(|folder| {
-        let text = files::text(&files::read_small(&folder.join(name(key))).ok()?);
-        let path = Some(PathBuf::from(text.lines().next()?)).filter(|it| it.is_file())?;
-        Some((files::read_key(&path).ok()?, path))
-    })
+fn previous((key, file): (PeerId, &Path)) -> Result<Option<Found>, Error> {
+    for note in folders_around(&file.with_file_name(""))?.iter().map(|it| it.join(name(key))) {
+        if files::is_file(&note)?
+            && let Some(path) = files::text(&files::read_small(&note)?).lines().next()
+            && files::is_file(path.as_ref())?
+            && let Some(found) = if_sound(files::read_key(path.as_ref()))?
+        {
+            return Ok(Some((found, path.into())));
+        }
+    }
+    Ok(None)
 }
 
 fn name(new: PeerId) -> String {

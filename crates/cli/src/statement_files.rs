@@ -15,7 +15,7 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Change, Digest, Identity, Manifest, Statement, StatementError};
 use patchswarm_update::Release;
 
-use crate::studio::{folders_around, manifest_at, unless_barred};
+use crate::studio::{folders_around, manifest_at, real_path, unless_barred};
 
 /// A file in a release's `--out`, with the way from there to each folder that `promote --copy` has made of it.
 pub(crate) const COPIES_NOTE: &str = "copies.txt";
@@ -126,6 +126,15 @@ pub(crate) struct Copies {
     pub(crate) out_of_reach: Vec<PathBuf>,
 }
 
+impl Copies {
+    /// The places that can be read. A dead mount and one that is not mounted are alike in this.
+    pub(crate) fn in_reach(&self) -> impl Iterator<Item = PathBuf> {
+        let is_in_reach =
+            |place: &&PathBuf| !self.out_of_reach.iter().any(|it| place.starts_with(it));
+        self.places.iter().filter(is_in_reach).cloned()
+    }
+}
+
 /// Those of the release whose manifest is at `own`: in that one's folder, in the public folder beside each
 /// of these `keys`, and where `promote --copy` has put it, as it may have `on_the_site` of the channel
 /// that was given.
@@ -135,7 +144,7 @@ pub(crate) fn copies(
     on_the_site: Option<PathBuf>,
     release: &Manifest,
 ) -> Result<Copies, Error> {
-    let real = unless_barred(files::if_present(own.canonicalize()).to("read", own))?;
+    let real = real_path(own)?;
     let mut folders =
         Vec::from_iter(real.iter().chain(&on_the_site).map(|it| it.with_file_name("")));
     folders.extend(keys.iter().map(|it| it.join("public")));
@@ -180,21 +189,6 @@ pub(crate) fn noted_copies(out: &Path) -> Result<Vec<PathBuf>, Error> {
     Ok(files::text(&note).lines().filter(|it| !it.is_empty()).map(|it| out.join(it)).collect())
 }
 
-/// The manifest under any statement that a command has left in this folder of keys, whether it was
-/// given the manifest's path or its URL, or in a copy that has been made from there. A site that is out of
-/// reach is passed over, so that a dead staging share cannot hold up the live channel.
-pub(crate) fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, Error> {
-    let amend = |it: Manifest, place: &PathBuf| Ok(it.amended_by_any(&signed_at(place, &it)?));
-    let own = keys.join("public").join(Release::MANIFEST);
-    let mut places = places_in(keys, manifest)?;
-    if holds(&own, manifest)? {
-        let Copies { places: copied, out_of_reach } = copies(&own, &[keys.into()], None, manifest)?;
-        let is_in_reach = |place: &PathBuf| !out_of_reach.iter().any(|it| place.starts_with(it));
-        places.extend(copied.into_iter().filter(is_in_reach));
-    }
-    places.iter().try_fold(manifest.clone(), amend)
-}
-
 /// Those in a folder of keys that may be this patch's.
 pub(crate) fn places_in(keys: &Path, manifest: &Manifest) -> Result<Vec<PathBuf>, Error> {
     let public = keys.join("public");
@@ -226,7 +220,7 @@ pub(crate) fn has_keys(out: &Path) -> Result<bool, Error> {
         .try_fold(false, |has_one, it| Ok(has_one || files::exists(&out.join(it))?))
 }
 
-fn holds(path: &Path, manifest: &Manifest) -> Result<bool, Error> {
+pub(crate) fn holds(path: &Path, manifest: &Manifest) -> Result<bool, Error> {
     Ok(manifest_at(path)?.is_some_and(|it| it.id() == manifest.id()))
 }
 

@@ -4,12 +4,13 @@
 use std::fs::File;
 use std::io;
 use std::io::ErrorKind::{
-    InvalidFilename, InvalidInput, NotConnected, PermissionDenied, StaleNetworkFileHandle,
+    InvalidFilename, InvalidInput, NotADirectory, NotConnected, NotFound, PermissionDenied,
+    StaleNetworkFileHandle,
 };
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::Error;
 use patchswarm_runtime::files::{self, FileContext};
+use patchswarm_runtime::{Error, Miss, is_url};
 use patchswarm_trust::Manifest;
 
 const MANIFESTS: [&str; 2] = ["public/release.manifest", "patch.manifest"];
@@ -17,8 +18,7 @@ const MANIFESTS: [&str; 2] = ["public/release.manifest", "patch.manifest"];
 /// This folder of keys, and then those beside it. They may be strangers', as in `/home`, so
 /// one that is closed to this user, or whose mount is dead, is left out.
 pub(crate) fn folders_around(keys: &Path) -> Result<Vec<PathBuf>, Error> {
-    let own = unless_barred(files::if_present(keys.join(".").canonicalize()).to("read", keys))?;
-    let Some(own) = own else { return Ok(Vec::new()) };
+    let Some(own) = real_path(&keys.join("."))? else { return Ok(Vec::new()) };
     let mut folders = vec![own.clone()];
     for path in unless_barred(own.parent().map_or(Ok(Vec::new()), files::children))? {
         if path != own && unless_barred(is_open(&path))? {
@@ -72,6 +72,29 @@ pub(crate) fn unless_barred<T: Default>(read: Result<T, Error>) -> Result<T, Err
     match read {
         Err(Error::File { reason, .. }) if is_barred(&reason) => Ok(T::default()),
         read => read,
+    }
+}
+
+/// Where a path leads. `None` for a URL, for what is not there, and past a folder that is closed to this user.
+pub(crate) fn real_path(path: &Path) -> Result<Option<PathBuf>, Error> {
+    let found = if is_url(path) { Ok(None) } else { files::if_present(path.canonicalize()) };
+    unless_barred(found.to("read", path))
+}
+
+/// `None` if the file is absent, or holds something else. One that cannot be read is still an error.
+pub(crate) fn if_sound<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
+    match read {
+        Err(error) if is_unread(&error) => Err(error),
+        read => Ok(read.ok()),
+    }
+}
+
+/// Whether this leaves it unknown what a file holds, or whether there is one.
+pub(crate) fn is_unread(error: &Error) -> bool {
+    match error {
+        Error::File { reason, .. } => !matches!(reason.kind(), NotFound | NotADirectory),
+        Error::Fetch { reason, .. } => reason.miss() != Miss::Absent,
+        _ => false,
     }
 }
 

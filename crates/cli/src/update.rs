@@ -125,6 +125,11 @@ pub(crate) struct StatusArgs {
     /// Ask about an update that would be given --replace
     #[arg(long)]
     replace: bool,
+    // Gains an answer where this computer's clock is past the channel's expiry. Off as for `update`, so that
+    // the two agree. Turn it on when the update will have it (journal/clocks-by-round-trip.md).
+    /// Ask about an update that would be given --correct-clock
+    #[arg(long)]
+    correct_clock: bool,
 }
 
 #[derive(Debug, Args)]
@@ -243,7 +248,7 @@ fn watch_ticket(path: PathBuf, controls: runtime::Controls) -> Result<(), runtim
 }
 
 pub(crate) fn status(args: &StatusArgs) -> Result<(), Failure> {
-    let StatusArgs { common: args, parts, allow_older, replace } = args;
+    let StatusArgs { common: args, parts, allow_older, replace, correct_clock } = args;
     let controls = runtime::Controls::default();
     let manifest =
         load_manifest_for_status(&args.manifest, args.publisher, &args.install, &controls)?;
@@ -252,6 +257,7 @@ pub(crate) fn status(args: &StatusArgs) -> Result<(), Failure> {
     options.parts.clone_from(parts);
     options.product.clone_from(&args.product);
     (options.allow_older, options.replace) = (*allow_older, *replace);
+    options.peer.correct_clock = *correct_clock;
     let status = patchswarm_update::status(&options, &controls)?;
     if args.json {
         return answer(json!(status));

@@ -50,6 +50,8 @@ pub struct Options {
     /// For an origin: it says no yes until the [publisher](crate::vouch_for) or another origin has vouched for
     /// the patch, in this run or an earlier one. Set it unless a withdrawal would lie beside the manifest.
     pub awaits_vouch: bool,
+    /// For an origin: its caller has read all that the publisher would have, so no later start need await that.
+    pub is_vouched: bool,
     /// Needed by all but origins, unless the patch is open.
     pub ticket: Option<Ticket>,
     /// The rates to start with.
@@ -168,6 +170,7 @@ impl Options {
             host: None,
             is_replaced: false,
             awaits_vouch: false,
+            is_vouched: false,
             ticket: None,
             limits: Limits::default(),
             map_port: false,

@@ -29,6 +29,10 @@ pub enum Mistake {
     )]
     NoProduct { earlier: String, product: String },
     #[error(
+        "--product {0:?} begins or ends with a space, and so is another game than the same name without"
+    )]
+    PaddedProduct(String),
+    #[error(
         "{earlier} has the number {number}, and its players tell a newer release by a higher --number"
     )]
     NumberDoesNotRise { earlier: String, number: u64 },
@@ -98,10 +102,15 @@ pub enum Mistake {
     )]
     PartLeftOut(String),
     #[error(
-        "the base {0} is still sealed, and this release would show its files; unlock it first, or add \
-         --sealed"
+        "the base {0} is still sealed, and this release would show its files; unlock it first, give \
+         the live release to --base or, if this one is to take its place, add --sealed"
     )]
     ShowsASealedBase(String),
+    #[error(
+        "the base {version} is still sealed, and unlocking this release would show files that only the base \
+         has; give the live release to --base: {}", some(.paths)
+    )]
+    WouldShowASealedBase { version: String, paths: Vec<String> },
     #[error(
         "the last release {0} is sealed and its unlock.key is not in --keys, so this one cannot take \
          over its kept files and its parts; give the live release to --keys or --base"

@@ -15,7 +15,7 @@ use crate::retired_keys;
 use crate::screen::print;
 use crate::site::channels_in;
 use crate::statement_files::take_turn_beside;
-use crate::studio::folders_around;
+use crate::studio::{folders_around, if_sound, unless_barred};
 
 #[derive(Debug, Args)]
 pub(super) struct KeyArgs {
@@ -107,7 +107,8 @@ impl KeyArgs {
         publisher: PeerId,
     ) -> Result<Record, Error> {
         let own = (publisher, &*self.publisher_key);
-        let retired = Vec::from_iter(retired_keys::all(own).map(|(_, file)| file));
+        let retired =
+            retired_keys::all(own).map(|it| Ok(it?.1)).collect::<Result<Vec<_>, Error>>()?;
         let keys = self.previous_key.iter().chain([&self.publisher_key]).chain(&retired);
         Record::of((path, channel), &Vec::from_iter(keys.map(PathBuf::as_path)))
     }
@@ -135,10 +136,10 @@ impl KeyArgs {
     /// Of the keys that the game's channels use, the only one, or the only one that `promote` has made unasked.
     fn usual_renewer(&self, mut used: BTreeSet<PeerId>) -> Result<PeerId, Failure> {
         if used.len() > 1 {
-            let folders = folders_around(&self.publisher_key.with_file_name(""))?;
-            let made = Vec::from_iter(
-                folders.iter().flat_map(|it| files::read_key(&it.join("renewal.key"))),
-            );
+            let mut made = Vec::new();
+            for folder in folders_around(&self.publisher_key.with_file_name(""))? {
+                made.extend(unless_barred(if_sound(files::read_key(&folder.join("renewal.key"))))?);
+            }
             used.retain(|key| made.iter().any(|it| it.id() == *key));
         }
         used.pop_first().filter(|_| used.is_empty()).ok_or(Failure::WhichRenewer)
@@ -226,7 +227,11 @@ impl Keys {
             print("to sign    the list of seeders again, with `list-seeders` and the new key");
         }
         let replaced = old.map(|it| it.grant().renewer).filter(|&it| it != self.renewer);
-        if replaced.is_some() {
+        if old.is_none() && self.unwritten.is_some() {
+            print(
+                "to give    that renewal key to the job that runs `renew`; no other renews this channel",
+            );
+        } else if replaced.is_some() {
             print(
                 "to give    the new renewal key to the job that runs `renew`; the old one no longer works",
             );

@@ -9,7 +9,7 @@ use patchswarm_update::Release;
 
 use crate::screen::print;
 use crate::site::channels_in;
-use crate::statement_files::amended_in;
+use crate::standing::amended_in;
 
 /// How many releases stay listed whose manifests cannot be read.
 const UNREAD_MAX: usize = 64;

@@ -20,7 +20,9 @@ use super::listing::Past;
 use crate::failure::Failure;
 use crate::screen::print;
 use crate::site;
-use crate::statement_files::{amended_in, ensure_stands, signed_at};
+use crate::standing::{Standing, is_confirmed_by_an_origin};
+use crate::statement_files::{ensure_stands, signed_at};
+use crate::studio::real_path;
 
 /// An expiry bounds a withdrawal only if it comes.
 const VALID: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(366 * 86_400));
@@ -57,6 +59,7 @@ struct Promotion<'a> {
     args: &'a PromoteArgs,
     old: Option<LoadedChannel>,
     release: Release,
+    standing: Standing,
 }
 
 pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
@@ -95,6 +98,7 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
     // Whatever would keep the channel from being signed must show before the release is published.
     let trial = Listed { patch: manifest.id(), place: Release::MANIFEST.into(), is_served: true };
     promotion.sign(vec![trial], &keys, &publisher)?;
+    promotion.ensure_no_withdrawal_is_missed()?;
 
     let (releases, pasts) = promotion.list()?;
     let unchecked = promotion.sign(releases.clone(), &keys, &publisher)?;
@@ -106,7 +110,7 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
     // Copying and checking may have taken long.
     let place = new.place_of(new.channel.live());
     for place in [promotion.source(), &place].into_iter().filter(|it| !is_url(it)) {
-        args.ensure_stands(&manifest.amended_by_any(&signed_at(place, manifest)?))?;
+        args.standing(&manifest.amended_by_any(&signed_at(place, manifest)?))?;
     }
     keys.write_secret(&args.channel)?;
     let channel = promotion.sign(releases, &keys, &publisher)?;
@@ -116,6 +120,7 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
     pasts[0].warn_of_moved_origins(&promotion.at(&place), index.number);
     pasts[0].print_what_new_keys_need(manifest, &args.channel);
     keys.print_what_is_left(&args.channel, old, &channel);
+    args.warn_of_keys_in(&folder);
     Ok(())
 }
 
@@ -143,7 +148,7 @@ impl PromoteArgs {
             Err(Error::UnpinnedUrl(_)) => load_manifest(&self.manifest, Some(publisher.id()))?,
             loaded => loaded?,
         };
-        self.ensure_stands(&manifest)?;
+        let standing = self.standing(&manifest)?;
         let release = Release::maybe_sealed(manifest, None)?;
         let load = || load_channel(&self.channel, None, &Controls::default());
         let old = self.channel_exists()?.then(load).transpose()?;
@@ -152,18 +157,36 @@ impl PromoteArgs {
             Some(held) => {
                 Err(Failure::OtherChannel { held: held.clone(), offered: offered.clone() })
             }
-            None => Ok(Promotion { args: self, old, release }),
+            None => Ok(Promotion { args: self, old, release, standing }),
         }
     }
 
-    /// What `withdraw` wrote may lie only beside the key, or only in one site's copy.
-    fn ensure_stands(&self, manifest: &Manifest) -> Result<(), Error> {
-        let in_the_copy = signed_at(&site::copy_of(manifest, &self.channel), manifest)?;
-        let known = amended_in(&self.key_folder(), manifest)?.amended_by_any(&in_the_copy);
-        let real = self.manifest.canonicalize().ok().filter(|_| manifest.via().is_none());
-        match real.as_ref().and_then(|it| it.ancestors().nth(2)) {
-            Some(out) => ensure_stands(&amended_in(out, &known)?),
-            None => ensure_stands(&known),
+    /// Fails if the release is withdrawn. What `withdraw` wrote may lie only beside a key, or only in one
+    /// site's copy.
+    fn standing(&self, manifest: &Manifest) -> Result<Standing, Error> {
+        let copy = site::copy_of(manifest, &self.channel);
+        let mut known = Standing::of(manifest).at(&[copy])?.around(&self.key_folder())?;
+        let real = if manifest.via().is_none() { real_path(&self.manifest)? } else { None };
+        if let Some(out) = real.as_ref().and_then(|it| it.ancestors().nth(2)) {
+            known = known.in_folder(out)?;
+        }
+        // This very site is in reach, though it may have been lost and be about to be made again.
+        let own = real_path(&self.channel.with_file_name("."))?;
+        let site = |copy: &PathBuf| copy.ancestors().nth(2)?.canonicalize().ok();
+        known.unread.retain(|it| own.is_none() || site(it) != own);
+        ensure_stands(&known.manifest).map(|()| known)
+    }
+
+    /// Only the studio knows whether it uploads the channel's whole folder.
+    fn warn_of_keys_in(&self, site: &Path) {
+        if let (Ok(site), Ok(key)) = (site.canonicalize(), self.keys.publisher_key.canonicalize())
+            && key.starts_with(site)
+        {
+            tracing::warn!(
+                "{} lies inside the channel's folder, so uploading or serving all of that would give it away; \
+                 keep each --out outside the site",
+                self.keys.publisher_key.display()
+            );
         }
     }
 
@@ -176,6 +199,23 @@ impl Promotion<'_> {
     /// The path or URL of the release's manifest.
     fn source(&self) -> &Path {
         self.release.manifest().via().map_or(&self.args.manifest, |via| &via.manifest_at[0])
+    }
+
+    /// A copy that is out of reach may hold one. But a withdrawal succeeds only once every origin has it, so
+    /// an origin's yes stands in for that copy. What the channel serves already needs none: its servers have
+    /// been told too, and a dead staging share must not hold up a rollback.
+    fn ensure_no_withdrawal_is_missed(&self) -> Result<(), Failure> {
+        let Standing { manifest, unread } = &self.standing;
+        let Some(folder) = unread.first() else { return Ok(()) };
+        let is_served = self.old.as_ref().is_some_and(|it| it.channel.serves(manifest.id()));
+        match is_confirmed_by_an_origin(manifest)? {
+            true => Ok(()),
+            false if is_served => {
+                print(format_args!("unchecked  {}, which is out of reach", folder.display()));
+                Ok(())
+            }
+            false => Err(Failure::CopyUnread(folder.clone())),
+        }
     }
 
     /// The releases of the new channel, and what was read of them. With `--copy`, this puts the live one in its place.

@@ -4,11 +4,11 @@
 
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::files::{self, FileContext, Readers};
-use patchswarm_runtime::{Error, is_url};
+use patchswarm_runtime::Error;
+use patchswarm_runtime::files::{self, Readers};
 use patchswarm_trust::{Channel, Digest, Listed};
 
-use crate::studio::{folders_around, manifest_in, unless_barred};
+use crate::studio::{folders_around, manifest_in, real_path};
 
 /// What the studio's own folders know of one channel's file.
 pub(super) struct Record {
@@ -79,8 +79,7 @@ impl Record {
 }
 
 fn real(path: &Path) -> Result<PathBuf, Error> {
-    let found = if is_url(path) { Ok(None) } else { files::if_present(path.canonicalize()) };
-    Ok(unless_barred(found.to("read", path))?.unwrap_or_else(|| path.into()))
+    Ok(real_path(path)?.unwrap_or_else(|| path.into()))
 }
 
 /// It goes by the file's [`real`] place, since a copy has the same id, and a thief can draw another.

@@ -15,7 +15,7 @@ use super::file::{ensure_latest, take_turn, write};
 use super::record::Record;
 use crate::failure::Failure;
 use crate::screen::print;
-use crate::statement_files::amended_in;
+use crate::standing::amended_in;
 
 /// By so much the clocks of the machines that promote and renew may differ.
 const CLOCK_SLACK_MS: u64 = 5 * 60_000;

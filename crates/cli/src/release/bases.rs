@@ -9,7 +9,7 @@ use patchswarm_update::{Base, Release};
 
 use crate::failure::Failure;
 use crate::statement_files::{places_in, signed_at};
-use crate::studio::{folders_around, manifest_in, unless_barred};
+use crate::studio::{folders_around, if_sound, manifest_in, real_path, unless_barred};
 
 /// The secret of a sealed release, in its `--out`.
 pub(super) const UNLOCK_KEY: &str = "unlock.key";
@@ -33,7 +33,10 @@ pub(crate) fn read(given: &Path, earlier_out: Option<&Path>) -> Result<Base, Fai
             let places = Vec::from_iter(listed.chain([path]));
             (live, places)
         }
-        false => (with_its_statements(files::read_manifest(&path)?, [path.clone()]), vec![path]),
+        false => {
+            let (manifest, places) = (files::read_manifest(&path)?, vec![path]);
+            (with_its_statements(manifest, &places)?, places)
+        }
     };
     // A site's copy has neither the secret of a sealed release nor the notes.
     let is_a_copy = !places[0].ends_with(Path::new("public").join(Release::MANIFEST));
@@ -69,10 +72,9 @@ pub(crate) fn folders(
         let mut first = || looks.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false));
         unless_barred(files::is_folder(folder).and_then(|is_one| Ok(is_one && first()?)))
     };
-    let real = |path: &Path| unless_barred(files::if_present(path.canonicalize()).to("read", path));
     let mut candidates = vec![path.with_file_name(Release::OBJECTS)];
     for out in outs {
-        let Some(out) = real(&out.join("."))? else { continue };
+        let Some(out) = real_path(&out.join("."))? else { continue };
         let note = files::if_present(std::fs::read(out.join(NOTE))).to("read", &out.join(NOTE))?;
         candidates.push(out.join("public").join(Release::OBJECTS));
         for noted in files::text(&note.unwrap_or_default()).lines().map(Path::new) {
@@ -84,7 +86,7 @@ pub(crate) fn folders(
     }
     let mut folders = Vec::new();
     for folder in candidates {
-        if let Some(folder) = real(&folder)?
+        if let Some(folder) = real_path(&folder)?
             && !folders.contains(&folder)
             && has_any(&folder)?
         {
@@ -102,21 +104,27 @@ fn after_a_move<'a>(noted: &'a Path, out: &'a Path) -> impl Iterator<Item = Path
 }
 
 /// They tell whether it has been unlocked. A damaged file of them is no reason not to release.
-fn with_its_statements(manifest: Manifest, places: impl IntoIterator<Item = PathBuf>) -> Manifest {
-    let statements =
-        places.into_iter().flat_map(|it| signed_at(&it, &manifest).unwrap_or_default());
-    manifest.amended_by_any(&Vec::from_iter(statements))
+fn with_its_statements(manifest: Manifest, places: &[PathBuf]) -> Result<Manifest, Error> {
+    places.iter().try_fold(manifest, |it, place| {
+        Ok(it.amended_by_any(&if_sound(signed_at(place, &it))?.unwrap_or_default()))
+    })
 }
 
 /// One that is still sealed is opened if one of these folders has the secret.
 pub(super) fn open(manifest: Manifest, outs: &[&Path]) -> Result<Release, Failure> {
     let places = outs.iter().map(|out| places_in(out, &manifest)).collect::<Result<Vec<_>, _>>()?;
-    let manifest = with_its_statements(manifest, places.concat());
-    let keys = outs.iter().filter_map(|out| files::read_unlock_key(&out.join(UNLOCK_KEY)).ok());
-    let mut tries = keys.filter_map(|key| Release::maybe_sealed(manifest.clone(), Some(key)).ok());
-    Ok(tries
-        .find(|it| !it.is_sealed())
-        .map_or_else(|| Release::maybe_sealed(manifest.clone(), None), Ok)?)
+    let mut release =
+        Release::maybe_sealed(with_its_statements(manifest, &places.concat())?, None)?;
+    for out in outs {
+        // A job that makes hotfixes may be kept from the secret on purpose.
+        if release.is_sealed()
+            && let Some(key) =
+                unless_barred(if_sound(files::read_unlock_key(&out.join(UNLOCK_KEY))))?
+        {
+            release = Release::maybe_sealed(release.manifest().clone(), Some(key))?;
+        }
+    }
+    Ok(release)
 }
 
 pub(super) fn note(out: &Path, base: Option<&Base>) -> Result<(), Failure> {

@@ -8,6 +8,7 @@ use patchswarm_update::{Mistake, Recipe, Release};
 use super::bases;
 use crate::failure::Failure;
 use crate::publish::{Launch, LaunchArgs, PATCH_MANIFEST};
+use crate::studio::{is_unread, real_path};
 
 /// A file in `--out`: the release's id, and then a line for each pattern of `--exclude`.
 pub(super) const NOTE: &str = "excluded.txt";
@@ -20,12 +21,13 @@ pub(super) fn add_to(
 ) -> Result<(), Failure> {
     match last_release(args) {
         Ok(release) => recipe.earlier = release,
+        Err(Failure::Runtime(error)) if is_unread(&error) => return Err(error.into()),
         Err(error) if recipe.followed().next().is_none() && recipe.keep.is_empty() => {
             recipe.mistakes.push(Mistake::LastReleaseUnknown(error.to_string()));
         }
         Err(error) => tracing::warn!("not compared with the last release: {error}"),
     }
-    let base = base.and_then(|it| it.canonicalize().ok());
+    let base = base.map_or(Ok(None), real_path)?;
     let of_objects = recipe.base.iter().flat_map(|it| &it.folders);
     let around = base.iter().chain(of_objects).flat_map(|it| it.ancestors().take(3));
     let outs = Vec::from_iter(args.earlier_out().into_iter().chain(around));

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::files::FileContext;
+use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_runtime::{LoadedChannel, is_url};
 use patchswarm_trust::{Manifest, Object, PatchId};
 use patchswarm_update::Release;
@@ -36,7 +36,8 @@ pub(crate) fn check_objects(
             }
             None => {
                 let own = source.with_file_name(Release::OBJECTS);
-                let is_known = listed.patch == live.id() && !is_url(source) && own.is_dir();
+                let is_known =
+                    listed.patch == live.id() && !is_url(source) && files::is_folder(&own)?;
                 missing.retain(|it| is_known && !has(&own, it));
             }
         }
@@ -56,11 +57,15 @@ fn missing_from(folders: &[PathBuf], release: &Manifest) -> Result<Vec<Object>, 
     let mut missing = Vec::new();
     'objects: for (generation, object) in (0..).zip(release.objects()) {
         let mut fault = None;
-        for path in folders.iter().map(|it| it.join(object.path())).filter(|it| it.exists()) {
-            let is_whole = path.metadata().is_ok_and(|it| it.len() == u64::from(object.len));
-            match is_whole.then(|| std::fs::read(&path).to("read", &path)) {
-                Some(Ok(bytes)) if release.matches(generation, &bytes) => continue 'objects,
-                Some(Err(error)) => fault = Some(error.into()),
+        for path in folders.iter().map(|it| it.join(object.path())) {
+            let Some(found) = files::if_present(path.metadata()).transpose() else { continue };
+            let is_whole = found.map(|it| it.len() == u64::from(object.len));
+            match is_whole
+                .and_then(|it| it.then(|| std::fs::read(&path)).transpose())
+                .to("read", &path)
+            {
+                Ok(Some(bytes)) if release.matches(generation, &bytes) => continue 'objects,
+                Err(error) => fault = Some(error.into()),
                 _ => fault = Some(Failure::DamagedObject(path)),
             }
         }

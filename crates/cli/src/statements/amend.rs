@@ -18,6 +18,7 @@ use crate::failure::Failure;
 use crate::payloads::{listed_mirror_urls, mirror_urls};
 use crate::screen::print;
 use crate::site;
+use crate::studio::if_sound;
 
 #[derive(Clone, Debug, Args)]
 pub(crate) struct AmendArgs {
@@ -52,7 +53,14 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
     let mut outcome = amend_one(args, args.purpose(), &mut left_behind);
     let mut of_another_key = Vec::new();
     // Each is written even if nobody can be told, as when the origin that is moved has died.
-    for (release, args) in left_behind {
+    for left in left_behind {
+        let (release, args) = match left {
+            Ok(left) => left,
+            Err(error) => {
+                outcome = outcome.and(Err(Failure::NotMovedForAll(error)));
+                continue;
+            }
+        };
         match amend_one(&args, Purpose::Move, &mut Vec::new()) {
             Err(Failure::Runtime(Error::Withdrawn(_))) => {}
             Err(Failure::NotThePublisher(_)) => of_another_key.push(release),
@@ -67,7 +75,7 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
 }
 
 /// The name of each release that is still to be amended, and how.
-type LeftBehind = Vec<(String, AmendArgs)>;
+type LeftBehind = Vec<Result<(String, AmendArgs), Error>>;
 
 fn amend_one(
     args: &AmendArgs,
@@ -149,7 +157,8 @@ fn ensure_free(subject: &Subject, added: &[Origin]) -> Result<(), Failure> {
     let sites = BTreeSet::from_iter(copies.filter_map(|it| it.ancestors().nth(3)).chain(given));
     let channels = sites.into_iter().map(site::channels_in).collect::<Result<Vec<_>, _>>()?;
     for other in channels.into_iter().flatten() {
-        let Ok(live) = other.load(other.channel.live(), &Controls::default()) else { continue };
+        let live = if_sound(other.load(other.channel.live(), &Controls::default()))?;
+        let Some(live) = live else { continue };
         let clashes =
             |it: &&Origin| added.iter().any(|new| new.address == it.address && new.key != it.key);
         if let Some(taken) =
@@ -189,15 +198,16 @@ impl AmendArgs {
         let served =
             channel.grant().releases[1..].iter().zip(others(live)).filter(|it| it.0.is_served);
         let read = served.filter_map(|(listed, manifest)| {
-            if manifest.is_none() {
+            if matches!(manifest, Ok(None)) {
                 tracing::warn!(
-                    "the earlier release {:.16} cannot be read, and keeps the old address",
+                    "the earlier release {:.16} is not where the channel says, and keeps the old address",
                     listed.patch
                 );
             }
-            manifest
+            manifest.transpose()
         });
-        read.map(args).filter(|(_, it)| !it.move_origin.is_empty()).collect()
+        let has_no_move = |(_, it): &(_, Self)| it.move_origin.is_empty();
+        read.map(|it| it.map(args)).filter(|it| !it.as_ref().is_ok_and(has_no_move)).collect()
     }
 
     /// A peer still holds `earlier` if it has missed the last amendment, which may have been this one.

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
 
 use patchswarm_protocol::statements::Meaning;
 use patchswarm_runtime::{
@@ -18,6 +20,9 @@ use super::subject::Subject;
 use crate::failure::Failure;
 use crate::screen::print;
 use crate::statement_files::{current, second_copy, write_statements};
+
+/// For a look at the mirrors that only chooses the words of the advice.
+const ADVICE_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// The files come first: with them, the statement takes effect even if nobody answers now. The peers
 /// are told though a file cannot be written, and the command then fails.
@@ -55,7 +60,12 @@ pub(super) fn announce(
         print("to run this again on any channel whose copy of this release is not named above");
     }
     match (informed.is_empty(), answered.is_empty()) {
-        (false, _) => Ok(exchange),
+        (false, _) => match earlier.unread.filter(|_| latest.withdrawal().is_some()) {
+            Some(error) if exchange.uninformed_origins().next().is_none() => {
+                Err(Failure::FormersUnknown(error))
+            }
+            _ => Ok(exchange),
+        },
         (true, _) if !unmoved.is_empty() => Err(Failure::OnlyFormerTold),
         (true, false) => Err(Failure::NobodySaved),
         (true, true) => Err(other_version(&exchange, &peers).unwrap_or(Failure::NobodyTold(path))),
@@ -121,7 +131,7 @@ fn print_uploads(subject: &Subject, path: &Path, urls: &[String], latest: &Manif
     }
     // The releases on one mirror share these names.
     let found = if latest.index().is_some() {
-        ask_all(urls, &|url| read_one(url, latest))
+        ask_all(urls, ADVICE_WAIT_MAX, &|url, controls| read_one(url, latest, controls))
     } else {
         Vec::new()
     };
@@ -141,20 +151,29 @@ fn print_uploads(subject: &Subject, path: &Path, urls: &[String], latest: &Manif
 }
 
 /// What a player would make of what lies beside this URL.
-pub(super) fn read_one(url: &str, manifest: &Manifest) -> Option<Meaning> {
-    Some(read_place(url.as_ref(), manifest, &Controls::default()).ok()?.meaning)
+pub(super) fn read_one(url: &str, manifest: &Manifest, controls: &Controls) -> Option<Meaning> {
+    Some(read_place(url.as_ref(), manifest, controls).ok()?.meaning)
 }
 
-/// A URL that is dead takes seconds, so all are asked at once.
+/// All are asked at once. One that has not answered `within` that time is silent.
 pub(super) fn ask_all(
     urls: &[String],
-    ask: &(dyn Fn(&str) -> Option<Meaning> + Sync),
+    within: Duration,
+    ask: &(dyn Fn(&str, &Controls) -> Option<Meaning> + Sync),
 ) -> Vec<Meaning> {
+    let (controls, (running, all_done)) = (&Controls::default(), mpsc::channel::<()>());
     std::thread::scope(|scope| {
-        let threads = Vec::from_iter(
-            urls.iter()
-                .map(|url| std::thread::Builder::new().spawn_scoped(scope, move || ask(url)).ok()),
-        );
+        let threads = Vec::from_iter(urls.iter().map(|url| {
+            let running = running.clone();
+            let ask = move || {
+                let _until_done = running;
+                ask(url, controls)
+            };
+            std::thread::Builder::new().spawn_scoped(scope, ask).ok()
+        }));
+        drop(running);
+        all_done.recv_timeout(within).ok();
+        controls.stop();
         let answers = threads.into_iter().map(|it| it?.join().ok()?);
         answers.map(|it| it.unwrap_or(Meaning::Silence)).collect()
     })

@@ -3,12 +3,13 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::{Exchange, ask_the_origins};
-use patchswarm_trust::{Manifest, Origin};
+use patchswarm_runtime::Exchange;
+use patchswarm_trust::Origin;
 
 use super::earlier::Earlier;
 use super::subject::Subject;
 use crate::failure::Failure;
+use crate::standing::is_confirmed_by_an_origin;
 use crate::statement_files::ensure_stands;
 
 /// An origin that has just started takes about 9 s to catch up, if a mirror is down.
@@ -45,20 +46,14 @@ impl Answers {
     /// Fails unless an origin says yes, as it would to a player. One on a new disk answers too, but knows
     /// nothing. One yes is enough, since a withdrawal succeeds only once every origin has it.
     pub(super) fn ensure_one_can_tell(&self) -> Result<(), Failure> {
-        // Without its channel, on which it need not be live.
-        let known = &self.exchange.manifest;
-        let bare = Manifest::from_bytes(&known.to_bytes()).expect("it has been read before");
-        let (manifest, began) = (bare.amended_by_any(known.statements()), Instant::now());
-        loop {
-            let (heard, is_confirmed) = ask_the_origins(&manifest)?;
-            ensure_stands(&heard)?;
-            if is_confirmed {
-                return Ok(());
-            } else if began.elapsed() > CATCH_UP_MAX {
+        let (manifest, began) = (&self.exchange.manifest, Instant::now());
+        while !is_confirmed_by_an_origin(manifest)? {
+            if began.elapsed() > CATCH_UP_MAX {
                 return Err(Failure::NoOriginCanTell);
             }
             sleep(ASK_EVERY);
         }
+        Ok(())
     }
 
     /// Fails unless every origin has answered. `failure` is given the address of one that has not.

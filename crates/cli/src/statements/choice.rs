@@ -3,11 +3,12 @@
 use std::path::Path;
 
 use patchswarm_runtime::files;
-use patchswarm_runtime::{LoadedChannel, load_manifest_as_published};
+use patchswarm_runtime::{Error, LoadedChannel, load_manifest_as_published};
 use patchswarm_trust::{Listed, Manifest, Via};
 use patchswarm_update::Release;
 
 use crate::failure::Failure;
+use crate::studio::if_sound;
 
 /// With fewer digits, a version's name could be taken for the start of an id.
 const ID_DIGITS_MIN: usize = 16;
@@ -15,12 +16,21 @@ const ID_DIGITS_MIN: usize = 16;
 /// The `given` patch, or any release of the channel by which it came, that has this name or id.
 pub(super) fn named(given: Manifest, name: &str) -> Result<Manifest, Failure> {
     let name = name.trim();
-    let all = Vec::from_iter([given.clone()].into_iter().chain(others(&given).flatten()));
-    let is_named = |it: &&Manifest| {
-        version(it).is_some_and(|it| it.trim() == name)
-            || (name.len() >= ID_DIGITS_MIN
-                && it.id().to_string().starts_with(&name.to_lowercase()))
+    let (read, unread): (Vec<_>, Vec<_>) = others(&given).partition(Result::is_ok);
+    let all =
+        Vec::from_iter([given.clone()].into_iter().chain(read.into_iter().flatten().flatten()));
+    let has_the_id = |it: &Manifest| {
+        name.len() >= ID_DIGITS_MIN && it.id().to_string().starts_with(&name.to_lowercase())
     };
+    // Two releases may have one name.
+    if let Some(error) = unread.into_iter().find_map(Result::err)
+        && !all.iter().any(has_the_id)
+    {
+        let choice = Vec::from_iter(all.iter().map(label)).join(", ");
+        return Err(Failure::NameUnsure { error, choice });
+    }
+    let is_named =
+        |it: &&Manifest| version(it).is_some_and(|it| it.trim() == name) || has_the_id(it);
     match Vec::from_iter(all.iter().filter(is_named))[..] {
         [only] => Ok(only.clone()),
         _ => {
@@ -39,7 +49,8 @@ pub(super) fn ensure_meant(live: &Manifest, keys: &Path) -> Result<(), Failure> 
     let is_an_out = files::is_taken(&own).unwrap_or(true);
     let is_singled_out = || match is_an_out {
         true => files::read_manifest(&own).is_ok_and(|it| it.id() == live.id()),
-        false => others(live).all(|it| it.is_some_and(|it| it.publisher() != live.publisher())),
+        false => others(live)
+            .all(|it| it.ok().flatten().is_some_and(|it| it.publisher() != live.publisher())),
     };
     let number = Release::maybe_sealed(live.clone(), None)?.index().number;
     let is_meant = number >= channel.grant().highest_number && is_singled_out();
@@ -56,15 +67,15 @@ fn version(manifest: &Manifest) -> Option<String> {
     Some(Release::maybe_sealed(manifest.clone(), None).ok()?.index().version.clone())
 }
 
-/// The other releases of the channel by which the `live` one came. `None` for each that cannot be read.
-pub(super) fn others(live: &Manifest) -> impl Iterator<Item = Option<Manifest>> {
+/// The other releases of the channel by which the `live` one came. `None` for each that is no longer there.
+pub(super) fn others(live: &Manifest) -> impl Iterator<Item = Result<Option<Manifest>, Error>> {
     let load = |via: &Via, listed: &Listed| {
         let Via { channel, location, .. } = via.clone();
         let place = LoadedChannel { channel, location, found_at: None }.place_of(listed);
-        let mut keys = via.channel.lineage().keys();
-        let manifest = keys.find_map(|key| load_manifest_as_published(&place, key).ok())?;
-        (manifest.id() == listed.patch)
-            .then(|| manifest.found_via(Via { manifest_at: vec![place], ..via.clone() }))
+        let by_key = |key| if_sound(load_manifest_as_published(&place, key)).transpose();
+        let found = via.channel.lineage().keys().find_map(by_key).transpose()?;
+        let via = Via { manifest_at: vec![place], ..via.clone() };
+        Ok(found.filter(|it| it.id() == listed.patch).map(|it| it.found_via(via)))
     };
     let listed = live.via().into_iter();
     listed

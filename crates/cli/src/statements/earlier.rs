@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, FileContext, Readers};
-use patchswarm_runtime::{Exchange, exchange_statements};
+use patchswarm_runtime::{Error, Exchange, exchange_statements};
 use patchswarm_trust::{Manifest, Origin};
 
 use crate::failure::Failure;
@@ -14,12 +14,12 @@ use crate::studio::folders_around;
 pub(crate) struct Earlier {
     path: PathBuf,
     lines: Vec<String>,
-    /// What could not be read is not replaced.
-    is_unread: bool,
+    /// Why it could not be read. It is then not replaced.
+    pub(super) unread: Option<Error>,
 }
 
 impl Earlier {
-    /// It only adds to what is tried and printed, so a file that cannot be read stops nothing.
+    /// It only adds to what is tried and printed, so a file that cannot be read holds up no statement.
     pub(crate) fn read(publisher_key: &Path, manifest: &Manifest) -> Self {
         let name = format!("{:.16}.servers-so-far", manifest.id());
         let mut path = publisher_key.with_file_name(&name);
@@ -35,14 +35,13 @@ impl Earlier {
         };
         let read =
             find().inspect_err(|error| tracing::warn!(%error, "removed mirrors may go unnamed"));
-        let is_unread = read.is_err();
-        let text = files::text(&read.ok().flatten().unwrap_or_default());
-        Self { path, lines: text.lines().map(String::from).collect(), is_unread }
+        let text = files::text(read.as_ref().ok().and_then(Option::as_deref).unwrap_or_default());
+        Self { path, lines: text.lines().map(String::from).collect(), unread: read.err() }
     }
 
     /// Where an `unmoved` origin has answered counts as later than an address at which it never did.
     pub(crate) fn note(&mut self, old: &Manifest, unmoved: &[Origin], new: &Manifest) {
-        if self.is_unread {
+        if self.unread.is_some() {
             return;
         }
         for (terms, found) in [(old.terms(), unmoved), (new.terms(), &[])] {

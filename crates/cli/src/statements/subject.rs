@@ -16,8 +16,9 @@ use crate::args::parse_contact;
 use crate::failure::Failure;
 use crate::retired_keys;
 use crate::screen::print;
+use crate::standing::beside_any_key;
 use crate::statement_files::{Copies, copies, out_near, places_in, signed_at, take_turns};
-use crate::studio::{folders_around, manifest_in};
+use crate::studio::manifest_in;
 
 #[derive(Clone, Debug, Args)]
 pub(super) struct StatementArgs {
@@ -54,6 +55,8 @@ pub(super) struct Subject {
     pub(super) publisher: Identity,
     pub(super) key_file: PathBuf,
     key_folders: Vec<PathBuf>,
+    /// Why the release's own folder may be missing from those. A withdrawal does all else before it fails for that.
+    unsearched: Option<Error>,
     contacts: Vec<Contact>,
 }
 
@@ -75,6 +78,7 @@ impl StatementArgs {
         places.extend([subject.own_place(), subject.key_file.clone()]);
         let _turns = take_turns(&places);
         let outcome = subject.read_statements(purpose).and_then(|()| work(&subject));
+        let outcome = outcome.and(subject.unsearched.map(Failure::Unwritten).map_or(Ok(()), Err));
         let passing = [Code::System, Code::Conflict, Code::Network, Code::NoSpace];
         outcome.map_err(|failure| {
             if subject.location == self.manifest || !passing.contains(&failure.code()) {
@@ -94,7 +98,7 @@ impl StatementArgs {
     fn key_of(&self, signer: PeerId, given: Identity) -> Result<(Identity, PathBuf), Failure> {
         match signer == given.id() {
             true => Ok((given, self.publisher_key.clone())),
-            false => retired_keys::find(signer, (given.id(), &self.publisher_key))
+            false => retired_keys::find(signer, (given.id(), &self.publisher_key))?
                 .ok_or_else(|| Failure::NotThePublisher(self.publisher_key.clone())),
         }
     }
@@ -134,12 +138,13 @@ impl StatementArgs {
             print(format_args!("signed by  {}, which has been handed over", key_file.display()));
             key_folders.push(key_file.with_file_name(""));
         }
+        let mut unsearched = None;
         match own_out(&key_folders[0], &manifest) {
-            Err(error) if purpose == Purpose::Withdraw => print(format_args!("unreadable {error}")),
+            Err(error) if purpose == Purpose::Withdraw => unsearched = Some(error),
             own => key_folders.extend(own?),
         }
         let contacts = self.contacts.clone();
-        Ok(Subject { manifest, location, publisher, key_file, key_folders, contacts })
+        Ok(Subject { manifest, location, publisher, key_file, key_folders, unsearched, contacts })
     }
 }
 
@@ -152,16 +157,14 @@ impl Subject {
         };
         let mut found = read(&|| self.beside_the_manifest())?;
         // A withdrawal meets that failure again, once it has written what it can.
-        let mut places =
-            self.copies().or_else(|it| is_withdrawing.then(Copies::default).ok_or(it))?.places;
+        let copies = self.copies().or_else(|it| is_withdrawing.then(Copies::default).ok_or(it))?;
+        let mut places = Vec::from_iter(copies.in_reach());
         for keys in &self.key_folders {
             let beside = places_in(keys, &self.manifest);
             places.extend(beside.or_else(|it| is_withdrawing.then(Vec::new).ok_or(it))?);
         }
         if purpose == Purpose::Vouch {
-            // A withdrawal by a URL lies beside whichever copy of the key made it.
-            let name = format!("{:.16}", self.manifest.id());
-            places.extend(folders_around(&self.key_folders[0])?.iter().map(|it| it.join(&name)));
+            places.extend(beside_any_key(&self.key_folders[0], &self.manifest)?);
         }
         for place in &places {
             found.extend(read(&|| signed_at(place, &self.manifest))?);

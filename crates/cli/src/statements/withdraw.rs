@@ -1,11 +1,13 @@
 //! `patchswarm withdraw`.
 
 use std::path::Path;
+use std::time::Duration;
 
 use clap::Args;
 use patchswarm_protocol::statements::Meaning;
 use patchswarm_runtime::{
-    Controls, load_manifest_as_published, read_place, statement_location, without_password,
+    Controls, Error, Miss, load_manifest_unless_stopped, read_place, statement_location,
+    without_password,
 };
 use patchswarm_trust::{Change, Manifest, WebUrl};
 
@@ -15,6 +17,9 @@ use super::asking::other_version;
 use super::subject::{Purpose, StatementArgs, Subject};
 use crate::failure::Failure;
 use crate::screen::print;
+
+/// A rollback may be waiting for this command. A mirror that takes longer counts as one that may still say yes.
+const READ_BACK_MAX: Duration = Duration::from_secs(20);
 
 #[derive(Debug, Args)]
 pub(crate) struct WithdrawArgs {
@@ -65,10 +70,11 @@ fn read_back(subject: &Subject, withdrawn: &Manifest) -> Vec<String> {
     let mut copies = site_copies(&urls, &subject.manifest);
     copies.retain(|it| !urls.contains(it));
     let all = [urls, copies.clone()].concat();
-    let meanings = ask_all(&all, &|url| match copies.iter().any(|it| it == url) {
-        true => read_copy(url, withdrawn),
-        false => read_one(url, withdrawn),
-    });
+    let meanings =
+        ask_all(&all, READ_BACK_MAX, &|url, controls| match copies.iter().any(|it| it == url) {
+            true => read_copy(url, withdrawn, controls),
+            false => read_one(url, withdrawn, controls),
+        });
     for (url, meaning) in all.iter().zip(meanings) {
         let shown = statement_location(without_password(url).as_ref()).display().to_string();
         match meaning {
@@ -106,18 +112,23 @@ fn site_copies(urls: &[String], release: &Manifest) -> Vec<String> {
 }
 
 /// A channel says yes by itself, so a manifest that one may name must have the withdrawal beside it.
-fn read_copy(url: &str, withdrawn: &Manifest) -> Option<Meaning> {
-    let reading = read_place(url.as_ref(), withdrawn, &Controls::default()).ok()?;
+fn read_copy(url: &str, withdrawn: &Manifest, controls: &Controls) -> Option<Meaning> {
+    let reading = read_place(url.as_ref(), withdrawn, controls).ok()?;
     let is_there = || {
-        load_manifest_as_published(url.as_ref(), withdrawn.publisher())
-            .is_ok_and(|it| it.id() == withdrawn.id())
+        let pin = Some(withdrawn.publisher());
+        match load_manifest_unless_stopped(url.as_ref(), pin, controls, &drop) {
+            Err(Error::Stopped) => None,
+            Err(Error::Fetch { reason, .. }) if reason.miss() == Miss::NoAnswer => None,
+            Err(Error::Statement { .. }) => Some(true),
+            loaded => Some(loaded.is_ok_and(|it| it.manifest.id() == withdrawn.id())),
+        }
     };
     let is_aware =
         reading.statements.iter().any(|it| matches!(it.change, Change::Withdrawal { .. }));
     Some(match reading.meaning {
         _ if is_aware => Meaning::Nothing,
         Meaning::Yes | Meaning::OldYes | Meaning::Silence => reading.meaning,
-        _ if is_there() => Meaning::Yes,
+        _ if is_there()? => Meaning::Yes,
         _ => Meaning::Nothing,
     })
 }

@@ -86,10 +86,13 @@ fn a_clock_that_is_to_be_corrected_ends_no_channel() {
     let mut origin = origin(&launch, LIVE, "");
     expect(&mut origin, "progress", &launch, 1);
     for (option, code) in [("", 13), ("--correct-clock", 0), ("--correct-clock", 0)] {
-        let mut command = launch.command(&format!("update {LIVE} --install game --json {option}"));
-        launch.preload(&mut command, A_MONTH_FAST);
-        let (ended, said) = Process::spawn(command).end();
-        assert_eq!(ended, Some(code), "{said}");
+        for verb in ["status", "update"] {
+            let mut command =
+                launch.command(&format!("{verb} {LIVE} --install game --json {option}"));
+            launch.preload(&mut command, A_MONTH_FAST);
+            let (ended, said) = Process::spawn(command).end();
+            assert_eq!(ended, Some(code), "{said}");
+        }
     }
     assert_holds(&launch, "game", "v1");
 }

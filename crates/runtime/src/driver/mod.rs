@@ -133,6 +133,10 @@ impl Driver {
         let workers = Workers::start(&custody.patch().store, settings.role);
         let at = clock.read();
         let (budget, is_vouched) = (Budget::new(state.resume().sent_bytes), state.is_vouched());
+        if options.is_vouched && !is_vouched {
+            // Without the note, a later start only asks for more.
+            state.keep_vouch().ok();
+        }
         let keeper = Keeper::new(state, kept, custody.patch(), &settings, at.now);
         let (peer, role, listen) = (settings.identity.id(), settings.role, links.local_addr());
         let is_resumed = role == Role::Player

@@ -55,6 +55,8 @@ impl Recipe {
     pub(super) fn plain_mistakes(&self, new: &Unhashed, old: &[Unhashed]) -> Vec<Mistake> {
         let mut mistakes = Vec::from_iter((new.size() == 0).then_some(Mistake::EmptyBuild));
         mistakes.extend(Some(new.strays()).filter(|it| !it.is_empty()).map(Mistake::Played));
+        let is_padded = self.product.trim() != self.product && self.followed().next().is_none();
+        mistakes.extend(is_padded.then(|| Mistake::PaddedProduct(self.product.clone())));
         let empty = old.iter().filter(|it| it.size() == 0);
         mistakes.extend(empty.map(|it| Mistake::EmptyOldBuild(it.root.display().to_string())));
         let base = self.base.iter().map(|it| &it.release);
@@ -140,6 +142,19 @@ impl Recipe {
             let mut added = later.build.leaves().filter(|it| !base.build.has_leaf(&it.path));
             base.number < later.number && !added.any(|it| new.has_leaf(&it.path))
         })
+    }
+
+    /// A sealed release lists its base's files too, and may be unlocked first.
+    pub(super) fn would_show_a_sealed_base(&self, new: &Build) -> Option<Mistake> {
+        let base = self.base.as_ref().filter(|it| self.seal.is_some() && it.release.is_secret())?;
+        let secret = base.release.index();
+        let former = secret.payloads.iter().map(|it| &it.from).chain(secret.history());
+        let others = Vec::from_iter(former.chain([new]));
+        let own =
+            secret.build.leaves().filter(|it| !others.iter().any(|other| other.has_leaf(&it.path)));
+        let (version, paths) =
+            (secret.version.clone(), Vec::from_iter(own.map(|it| it.path.clone())));
+        (!paths.is_empty()).then_some(Mistake::WouldShowASealedBase { version, paths })
     }
 
     /// An index lists each old build, so an open one must have none that is still sealed.

@@ -177,6 +177,7 @@ impl Recipe {
         mistakes.extend(self.mistakes_in_parts(&index));
         mistakes.extend(old.iter().filter_map(|it| self.played(it, &new.build, &old)));
         mistakes.extend(old.iter().filter_map(|it| self.shows_a_sealed_build(it, &new.build)));
+        mistakes.extend(self.would_show_a_sealed_base(&new.build));
         // One `--force` passes all, so a refusal must show all. Only the deltas can tell whether files
         // that seem lost have merely moved.
         if !self.force && !mistakes.is_empty() && self.unrelated(&index, &old).is_empty() {

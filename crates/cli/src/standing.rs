@@ -1,0 +1,71 @@
+//! What the studio's own folders know of a release, and which of them could not be asked.
+
+use std::path::{Path, PathBuf};
+
+use patchswarm_runtime::{Error, ask_the_origins};
+use patchswarm_trust::Manifest;
+use patchswarm_update::Release;
+
+use crate::statement_files::{copies, ensure_stands, holds, out_near, places_in, signed_at};
+use crate::studio::folders_around;
+
+pub(crate) struct Standing {
+    /// Under every statement that was found.
+    pub(crate) manifest: Manifest,
+    /// Its copies on sites that are out of reach. Any of them may be alone in holding a withdrawal.
+    pub(crate) unread: Vec<PathBuf>,
+}
+
+impl Standing {
+    pub(crate) fn of(manifest: &Manifest) -> Self {
+        Self { manifest: manifest.clone(), unread: Vec::new() }
+    }
+
+    /// Adds what a command has left in this folder of keys, whether it was given the manifest's path or its
+    /// URL, or in a copy that has been made from there.
+    pub(crate) fn in_folder(mut self, keys: &Path) -> Result<Self, Error> {
+        let own = keys.join("public").join(Release::MANIFEST);
+        let mut places = places_in(keys, &self.manifest)?;
+        if holds(&own, &self.manifest)? {
+            let copies = copies(&own, &[keys.into()], None, &self.manifest)?;
+            places.extend(copies.in_reach());
+            self.unread.extend(copies.out_of_reach);
+        }
+        self.at(&places)
+    }
+
+    /// The same, and what lies in the folders beside that one. They have other copies of the key, and one may
+    /// be the release's own.
+    pub(crate) fn around(self, keys: &Path) -> Result<Self, Error> {
+        let (own, places) =
+            (out_near(keys, &self.manifest)?, beside_any_key(keys, &self.manifest)?);
+        let mut folders = [keys].into_iter().chain(own.as_deref());
+        folders.try_fold(self, Self::in_folder)?.at(&places)
+    }
+
+    pub(crate) fn at(mut self, places: &[PathBuf]) -> Result<Self, Error> {
+        for place in places {
+            self.manifest = self.manifest.amended_by_any(&signed_at(place, &self.manifest)?);
+        }
+        Ok(self)
+    }
+}
+
+/// A statement about a manifest on the web lies beside whichever copy of the key has made it.
+pub(crate) fn beside_any_key(keys: &Path, manifest: &Manifest) -> Result<Vec<PathBuf>, Error> {
+    let name = format!("{:.16}", manifest.id());
+    Ok(folders_around(keys)?.iter().map(|it| it.join(&name)).collect())
+}
+
+/// For a command that makes no release live, and so need not be held up by a site that is out of reach.
+pub(crate) fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, Error> {
+    Ok(Standing::of(manifest).in_folder(keys)?.manifest)
+}
+
+/// Whether one says yes, as it would to a player. Fails if one knows of a withdrawal.
+pub(crate) fn is_confirmed_by_an_origin(known: &Manifest) -> Result<bool, Error> {
+    // Without its channel, on which it need not be live.
+    let bare = Manifest::from_bytes(&known.to_bytes()).expect("it has been read before");
+    let (heard, is_confirmed) = ask_the_origins(&bare.amended_by_any(known.statements()))?;
+    ensure_stands(&heard).map(|()| is_confirmed)
+}

@@ -1,0 +1,216 @@
+//! A site or a note that cannot be read may hold what a studio's command must know.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use crate::channels::{add_release, origin, update};
+use crate::following::id;
+use crate::harness::Launch;
+use crate::only_a_yes::waits;
+use crate::promotions::{LIVE, copy_of, follower, promotion, releases};
+use crate::uploads::site;
+use crate::web::scripted;
+
+const FIRST: &str = "r1/public/release.manifest";
+const SHARE: &str = "mnt/staging";
+
+/// A link to itself fails every read, as a dead mount or a failing disk does.
+fn spoil(launch: &Launch, path: &str) {
+    unmount(launch, path);
+    symlink(launch.path(path), launch.path(path)).unwrap();
+}
+
+fn unmount(launch: &Launch, path: &str) {
+    fs::rename(launch.path(path), launch.path(&format!("{path}.away"))).unwrap();
+}
+
+fn mend(launch: &Launch, path: &str) {
+    fs::remove_file(launch.path(path)).ok();
+    fs::rename(launch.path(&format!("{path}.away")), launch.path(path)).unwrap();
+}
+
+fn staged() -> Launch {
+    let launch = releases(2);
+    launch.succeed(&promotion(1).replace("www", SHARE));
+    launch
+}
+
+/// The origin that is told runs on a machine of its own, which is then lost.
+fn withdraw_apart(launch: &Launch, line: &str) {
+    launch.copy("r1/public", "far/away/public");
+    let _origin = origin(launch, "far/away/public", "--state far/state");
+    launch.succeed(&format!("withdraw {line} --reason crashes"));
+}
+
+fn withdrawn_on_the_share() -> Launch {
+    let launch = staged();
+    fs::create_dir_all(launch.path("safe/keys")).unwrap();
+    launch.copy("r1/publisher.key", "safe/keys/key");
+    withdraw_apart(&launch, &format!("{SHARE}/live.channel --publisher-key safe/keys/key"));
+    launch
+}
+
+#[test]
+fn a_release_is_not_promoted_past_a_share_that_may_hold_its_withdrawal() {
+    for lose in [spoil, unmount] {
+        let launch = withdrawn_on_the_share();
+        lose(&launch, SHARE);
+        launch.fail(&promotion(1), 7, "copies.txt");
+        let _told = origin(&launch, "far/away/public", "--state far/state");
+        launch.fail(&promotion(1), 11, "crashes");
+        assert!(!launch.has(LIVE) && !launch.has("www/objects"));
+    }
+}
+
+#[test]
+fn nor_does_a_new_origin_in_the_studios_folder_confirm_it() {
+    let launch = withdrawn_on_the_share();
+    spoil(&launch, SHARE);
+    let _origin = origin(&launch, "r1/public", "");
+    assert_eq!(waits(update(&launch, FIRST, "--ask-for 1s")), "origin_unsure");
+    let vouch = format!("vouch {FIRST} --publisher-key r1/publisher.key");
+    mend(&launch, SHARE);
+    launch.fail(&vouch, 11, "crashes");
+    update(&launch, FIRST, "").expect_failure(11, "crashes");
+}
+
+#[test]
+fn vouch_says_what_to_do_about_a_dead_share() {
+    let launch = withdrawn_on_the_share();
+    spoil(&launch, SHARE);
+    let vouch = format!("vouch {FIRST} --publisher-key r1/publisher.key");
+    launch.fail(&vouch, 7, "copies.txt");
+    let _told = origin(&launch, "far/away/public", "--state far/state");
+    launch.fail(&vouch, 11, "crashes");
+}
+
+#[test]
+fn an_origin_that_has_read_the_share_stands_in_for_it_after_a_restart() {
+    let launch = staged();
+    origin(&launch, "r1/public", "").terminate().expect_success();
+    unmount(&launch, SHARE);
+    let _origin = origin(&launch, "r1/public", "");
+    update(&launch, FIRST, "").expect_success();
+    launch.succeed(&promotion(1));
+}
+
+#[test]
+fn a_site_that_was_lost_is_made_again_with_no_origin() {
+    let launch = releases(2);
+    launch.succeed(&promotion(1));
+    fs::remove_dir_all(launch.path("www")).unwrap();
+    let said = launch.succeed(&promotion(1).replace("r1/publisher", "r2/publisher"));
+    assert!(said.contains("that renewal key to the job"), "{said}");
+}
+
+#[test]
+fn a_share_that_missed_a_withdrawal_is_no_source_for_a_promotion() {
+    let launch = staged();
+    unmount(&launch, SHARE);
+    withdraw_apart(&launch, &format!("{FIRST} --publisher-key r1/publisher.key"));
+    mend(&launch, SHARE);
+    let line = format!("promote {SHARE}/live.channel --copy --channel {LIVE}");
+    launch.fail(&format!("{line} --publisher-key r2/publisher.key"), 11, "crashes");
+}
+
+#[test]
+fn a_withdrawal_by_url_counts_beside_any_copy_of_the_key() {
+    let launch = releases(1);
+    fs::create_dir(launch.path("keys")).unwrap();
+    launch.copy("r1/publisher.key", "keys/key");
+    withdraw_apart(&launch, &format!("{}/{FIRST} --publisher-key keys/key", site(&launch)));
+    launch.fail(&promotion(1), 11, "crashes");
+    let _origin = origin(&launch, "r1/public", "");
+    update(&launch, FIRST, "").expect_failure(11, "crashes");
+}
+
+#[test]
+fn a_name_singles_out_no_release_while_another_cannot_be_read() {
+    let launch = releases(1);
+    add_release(&launch, 2, "--open --keys r1 --name v1");
+    (1..=2).for_each(|it| _ = launch.succeed(&promotion(it)));
+    let _origin = follower(&launch, 1);
+    spoil(&launch, &copy_of(&launch, 1));
+    let line = format!("withdraw {LIVE} --publisher-key r1/publisher.key --release");
+    launch.fail(&format!("{line} v1"), 1, "may have this name too");
+    update(&launch, LIVE, "").expect_success();
+    launch.succeed(&format!("{line} {}", id(&launch, 2)));
+}
+
+#[test]
+fn a_move_fails_while_an_earlier_release_cannot_be_read() {
+    let launch = releases(2);
+    (1..=2).for_each(|it| _ = launch.succeed(&promotion(it)));
+    let _origin = follower(&launch, 1);
+    spoil(&launch, &copy_of(&launch, 1));
+    let port = launch.port;
+    let line =
+        format!("amend {LIVE} --publisher-key r1/publisher.key --move-origin 0=127.0.0.1:{port}");
+    launch.fail(&line, 1, "keeps the origin's old address");
+    mend(&launch, &copy_of(&launch, 1));
+    assert!(launch.succeed(&line).contains("version    v1"));
+}
+
+#[test]
+fn a_withdrawal_fails_while_the_note_of_former_servers_cannot_be_read() {
+    let launch = releases(1);
+    let mut origin = origin(&launch, "r1/public", "");
+    let note = format!("r1/{}.servers-so-far", &id(&launch, 1)[..16]);
+    let release = format!("{FIRST} --publisher-key r1/publisher.key");
+    launch.succeed(&format!("amend {release} --move-origin 0=127.0.0.1:{}", launch.port));
+    unmount(&launch, &note);
+    fs::create_dir(launch.path(&note)).unwrap();
+    launch.fail(&format!("withdraw {release}"), 1, "moved or removed");
+    fs::remove_dir(launch.path(&note)).unwrap();
+    mend(&launch, &note);
+    origin.expect("withdrawn");
+    launch.succeed(&format!("withdraw {release}"));
+}
+
+#[test]
+fn a_retired_key_that_cannot_be_read_is_named() {
+    let launch = releases(1);
+    launch.succeed(&promotion(1));
+    launch.succeed("identity --state new");
+    let new = "--publisher-key new/identity.key";
+    launch.succeed(&format!(
+        "promote {FIRST} --copy --channel {LIVE} {new} --previous-key r1/publisher.key"
+    ));
+    spoil(&launch, "r1/publisher.key");
+    launch.fail(&format!("withdraw {FIRST} {new}"), 1, "r1/publisher.key");
+}
+
+#[test]
+fn a_release_is_not_made_past_a_file_of_its_base_that_cannot_be_read() {
+    let launch = releases(1);
+    spoil(&launch, "r1/public/release.manifest.statement");
+    launch.fail(
+        "release v1 --base r1 --out r2 --origin localhost:1",
+        1,
+        "release.manifest.statement",
+    );
+}
+
+#[test]
+fn an_object_that_cannot_be_looked_at_is_not_promoted() {
+    let launch = releases(1);
+    spoil(&launch, "r1/public/objects");
+    launch.fail(&promotion(1).replace("--copy", ""), 1, "objects");
+}
+
+#[test]
+fn withdraw_does_not_wait_out_a_mirror_that_hangs() {
+    let calls = Arc::new(AtomicUsize::new(0));
+    let count = calls.clone();
+    let url = scripted(move |_, caller| {
+        count.fetch_add(1, Ordering::Relaxed);
+        std::io::copy(caller, &mut std::io::sink()).ok();
+    });
+    let launch = Launch::new(1000, "");
+    add_release(&launch, 1, &format!("--open --mirror {url}"));
+    launch.fail(&format!("withdraw {FIRST} --publisher-key r1/publisher.key"), 7, "no peer");
+    // One for the objects' statement and one for the manifest's, and neither is tried again.
+    assert!(calls.load(Ordering::Relaxed) <= 2, "{calls:?}");
+}
