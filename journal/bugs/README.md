@@ -16,7 +16,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A manifest passes for a channel whose name has no suffix](a-manifest-passes-for-a-channel-with-no-suffix.md) | B70 | partly mended |
 | S1 | [A retired key still speaks for its releases](a-retired-key-still-speaks-for-its-releases.md) | B82 | partly mended |
 | S1 | [A retired publisher's key still makes an origin](a-retired-publisher-key-still-makes-an-origin.md) | new | partly mended |
-| S1 | [A rollback deletes a part that only a fetch left out](a-rollback-deletes-a-part-that-only-a-fetch-left-out.md) | new | open |
 | S1 | [A stale channel takes back a game that came by a manifest](a-stale-channel-takes-back-what-a-manifest-installed.md) | new | partly mended |
 | S1 | [An install undoes a rollback that it has seen](an-install-undoes-a-rollback-that-it-has-seen.md) | new | partly mended |
 | S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new | partly mended |
@@ -26,7 +25,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
 | S1 | [`promote` takes a release from a channel of the retired key](promote-takes-a-channel-of-the-retired-key.md) | new | partly mended |
 | S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | partly mended |
-| S2 | [A cancelled fetch takes back the game's choice of parts](a-cancelled-fetch-of-the-same-release-takes-back-parts.md) | new | open |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
 | S2 | [A dropped file that the game wrote again was set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | partly mended |
 | S2 | [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) | B9 | partly mended |
@@ -41,7 +39,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | partly mended |
 | S2 | [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) | new | partly mended |
 | S2 | [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) | new | no fix is possible |
-| S2 | [A sealed replacement in another channel forgets a pre-load's parts](a-replaced-pre-load-in-the-live-channel-loses-its-parts.md) | new | open |
 | S2 | [After a kill on a short disk, part of a pre-load is fetched again](a-kill-on-a-short-disk-loses-part-of-a-pre-load.md) | new | open |
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | open |
 | S2 | [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) | K19f | open |
@@ -78,8 +75,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | partly mended |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | open |
-| S3 | [A pre-load fetched parts that nobody chose](a-pre-load-fetches-parts-that-nobody-chose.md) | new | partly mended |
-| S3 | [A pre-load outlived the fix of its release](a-pre-load-outlives-the-fix-of-its-release.md) | new | partly mended |
 | S3 | [A rerun deletes the whole build that it had turned to](a-rerun-deletes-the-whole-build-that-it-had-turned-to.md) | new | open |
 | S3 | [A restarting origin makes a rollback a refusal](a-restarting-origin-makes-a-rollback-a-refusal.md) | new | partly mended |
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
@@ -176,6 +171,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A restored origin keeps a vouch under `--also`](a-restored-origin-keeps-a-vouch-under-also.md) | new | mended |
 | S1 | [A resumed `get` whose download was whole saved a withdrawn patch](a-resumed-download-was-saved-unasked.md) | new | mended |
 | S1 | [A resumed download did not ask an origin that it heard had moved](a-resumed-download-did-not-follow-a-moved-origin.md) | new | mended |
+| S1 | [A rollback deletes a part that only a fetch left out](a-rollback-deletes-a-part-that-only-a-fetch-left-out.md) | new | mended |
 | S1 | [A rollback from another folder misses an origin](a-rollback-from-another-folder-misses-an-origin.md) | new | mended |
 | S1 | [A rollback in the other order withdraws the good release](a-rollback-in-the-other-order-withdraws-the-good-release.md) | B122 | mended |
 | S1 | [A rollback with no record kept the withdrawn release's files](a-rollback-with-no-record-keeps-the-withdrawn-releases-files.md) | new | mended |
@@ -307,6 +303,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [The first folder's key withdraws the good release](the-first-folders-key-withdraws-the-good-release.md) | new | mended |
 | S1 | [The folder that `release` wrote goes on saying yes](the-folder-that-release-wrote-goes-on-saying-yes.md) | B62 | mended |
 | S1 | [The last look did not look beside a manifest that is a file](the-last-look-skipped-a-manifests-file.md) | new | mended |
+| S1 | [The parts of a stopped update outlived the withdrawal of its release](a-stopped-updates-parts-outlive-a-withdrawal.md) | new | mended |
 | S1 | [The parts of a withdrawn fetch deleted a part of the old game](a-withdrawn-fetchs-parts-delete-the-old-games.md) | new | mended |
 | S1 | [The printed uploads replace the live release's statement](the-printed-uploads-replace-the-live-releases-statement.md) | new | mended |
 | S1 | [The record of a download vouched for whatever later took its name](a-stale-record-vouched-for-another-file.md) | new | mended |
@@ -373,6 +370,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A call through an origin's relay ended the player's link by TCP to that origin](a-relayed-call-ended-a-link-by-tcp.md) | new | mended |
 | S2 | [A caller aims a player's probes at any IPv6 address](a-caller-aims-probes-at-any-ipv6-address.md) | new | mended |
 | S2 | [A caller with no ticket could stop a peer from dialling anyone but origins](stranger-says-full.md) | L4 | mended |
+| S2 | [A cancelled fetch takes back the game's choice of parts](a-cancelled-fetch-of-the-same-release-takes-back-parts.md) | new | mended |
 | S2 | [A change of release made a player forget its seeders](a-hotfix-makes-a-player-forget-its-seeders.md) | new | mended |
 | S2 | [A channel on an absent share stranded a half updated game](an-absent-share-strands-a-half-updated-game.md) | new | mended |
 | S2 | [A colluder could keep a witness from every holder, by giving a forwarder the case first](a-planted-case-swallowed-the-true-one.md) | J9 | mended |
@@ -475,6 +473,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A running player never looked beside its manifest again](a-running-player-never-looked-beside-its-manifest.md) | new | mended |
 | S2 | [A running server read the amendment beside its manifest, and threw it away](a-running-server-ignored-an-amendment-beside-it.md) | new | mended |
 | S2 | [A sealed live channel is called fine](a-sealed-live-channel-is-called-fine.md) | new | mended |
+| S2 | [A sealed replacement in another channel forgets a pre-load's parts](a-replaced-pre-load-in-the-live-channel-loses-its-parts.md) | new | mended |
 | S2 | [A second site locks players out of the first](a-second-site-locks-players-out-of-the-first.md) | new | mended |
 | S2 | [A seeder diverts a player's calls at the origin](a-seeder-diverts-a-players-calls-at-the-origin.md) | new | mended |
 | S2 | [A seeder that was started as `withdraw` advised did not tell a moved origin](a-seeder-that-was-started-as-advised-missed-a-moved-origin.md) | new | mended |
@@ -688,7 +687,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A player waited 22 s for its last two blocks, beside a seeder that was delivering](the-last-blocks-waited-out-backlogged-players.md) | new | mended |
 | S3 | [A player's new IPv6 address is never told](a-new-ipv6-address-is-never-told.md) | new | mended |
 | S3 | [A power cut could bring back the journal of a rewrite that had ended](finished-rewrite-came-back.md) | new | mended |
+| S3 | [A pre-load fetched parts that nobody chose](a-pre-load-fetches-parts-that-nobody-chose.md) | new | mended |
 | S3 | [A pre-load left out a part that its release renames](a-pre-load-misses-a-renamed-part.md) | new | mended |
+| S3 | [A pre-load outlived the fix of its release](a-pre-load-outlives-the-fix-of-its-release.md) | new | mended |
 | S3 | [A promotion during a call fails the update](a-promotion-during-a-call-fails-the-update.md) | new | mended |
 | S3 | [A promotion fails every server's health check](a-promotion-fails-every-servers-health-check.md) | new | mended |
 | S3 | [A promotion from another folder fails players behind a cache](an-up-to-date-game-does-not-wait-for-the-web.md) | new | mended |

@@ -1,6 +1,6 @@
 # A cancelled fetch takes back the game's choice of parts
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent test of the latest fixes, on the real programs.
 
@@ -8,4 +8,8 @@ Found as new. Severity S2. Open.
 
 **Cause.** The choice is taken back by release, whether or not the cancelled run only fetched.
 
-**Still open.** Cancelling a fetch takes back the parts that an unfinished update of the same release had chosen. It has no expected failure yet.
+**Fix.** [A choice stays under its release until that commits](a-rollback-deletes-a-part-that-only-a-fetch-left-out.md). A cancelled fetch ends only its own.
+
+**Test.** `a_cancelled_fetch_leaves_the_parts_of_a_stopped_update_of_its_release`, which failed before.
+
+**Cost.** None.

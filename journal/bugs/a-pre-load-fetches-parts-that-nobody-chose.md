@@ -1,6 +1,6 @@
 # A pre-load fetched parts that nobody chose
 
-Found as new. Severity S3. Partly mended.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent test of installs and pre-loads.
 
@@ -8,10 +8,8 @@ Found as new. Severity S3. Partly mended.
 
 **Cause.** Any new part may be the missing one under another name, and that guess was taken for a need.
 
-**Fix.** If the guessed parts do not fit, the pre-load goes on without them.
+**Fix.** A sealed release that drops a part's name signs which of its parts have no path of each old build. Those cannot be a renamed part, and are left out. So is a renamed one that does not fit.
 
-**Test.** `a_preload_leaves_out_a_guessed_part_that_does_not_fit`.
+**Test.** `a_preload_fetches_no_new_part_for_one_that_is_dropped`, which was an expected failure, and `a_preload_has_a_part_that_its_release_renames`.
 
-**Cost.** On a short disk, a renamed part is fetched at the unlock.
-
-**Still open.** If a sealed release drops a chosen part, `status` counts its new parts in, and a pre-load that has room fetches them. The expected failure is `a_preload_fetches_no_new_part_for_one_that_is_dropped`.
+**Cost.** Such a release shows that much more before its key, and earlier programs cannot read it.

@@ -12,4 +12,4 @@ Found as new. Severity S2. Mended.
 
 **Test.** `a_part_that_does_not_fit_is_not_chosen` and `a_new_choice_outlasts_a_stop_but_not_a_cancel`.
 
-**Cost.** An install has the new note `earlier-choice`.
+**Cost.** None. [One rule](a-rollback-deletes-a-part-that-only-a-fetch-left-out.md) has since replaced that note.

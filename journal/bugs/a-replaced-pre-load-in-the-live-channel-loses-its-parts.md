@@ -1,6 +1,6 @@
 # A sealed replacement in another channel forgets a pre-load's parts
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent test of installs and pre-loads.
 
@@ -8,4 +8,8 @@ Found as new. Severity S2. Open.
 
 **Cause.** A sealed release of another channel replaces a pre-load only if it builds on it. The install does not hear of the withdrawal, so the replacement looks like a sealed event of the old game. To let any sealed release replace it [deleted installed parts](a-sealed-hotfix-deletes-the-pre-load-and-a-part.md).
 
-**Still open.** If a pre-load's sealed replacement shares few of its objects and comes by another channel, the pre-load's `--parts` are forgotten, and its download stays for 30 days. Name the parts again, or fetch the replacement by the pre-load's channel. The expected failure is `a_sealed_replacement_takes_over_from_another_channels_preload`.
+**Fix.** The install reads the pre-load's own channel, in the folder of the one that it was given. The pre-load is replaced if that channel names the new release. So it is if it is withdrawn, and its parts take none from the game. A channel that lies elsewhere counts as unrelated, since an install keeps no URL.
+
+**Test.** `a_sealed_replacement_takes_over_from_another_channels_preload`, which was an expected failure, and `so_it_does_if_it_is_only_live_or_is_first_seen_after_its_unlock`.
+
+**Cost.** An update to a sealed release reads one more channel while another channel's pre-load is kept.

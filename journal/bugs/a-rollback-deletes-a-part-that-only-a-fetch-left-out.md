@@ -1,6 +1,6 @@
 # A rollback deletes a part that only a fetch left out
 
-Found as new. Severity S1. Open.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent test of the latest fixes, on the real programs.
 
@@ -8,4 +8,8 @@ Found as new. Severity S1. Open.
 
 **Cause.** `keep_choice` makes a fetch's parts the install's at admission, and only a lack of room or a withdrawal in that run takes them back.
 
-**Still open.** If an update to a release that was fetched with fewer parts meets a rollback, the old game loses the other parts. `update --parts` fetches them again. It has no expected failure yet.
+**Fix.** One rule replaces the notes of what to take back: a choice is kept under its own release, and becomes the game's only once the record shows that this release has committed.
+
+**Test.** `a_rollback_keeps_a_part_that_only_a_fetch_left_out`, which failed before.
+
+**Cost.** The note `choice` has format 2, which earlier programs refuse. `earlier-choice` is gone.

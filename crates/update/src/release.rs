@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use patchswarm_runtime::{Controls, load_channel};
-use patchswarm_trust::{Manifest, PatchId, UnlockKey};
+use patchswarm_runtime::{Controls, LoadedChannel, is_url, load_channel};
+use patchswarm_trust::{Manifest, PatchId, UnlockKey, WebUrl};
 
 use crate::format::{Build, Index, Outline, Payload, Sealed, ensure};
 use crate::{Error, Parts};
@@ -88,6 +88,16 @@ impl Release {
         let listed = via.channel.grant().releases.iter().find(|it| it.patch == other)?;
         let channel = load_channel(&via.location, Some(via.channel.publisher()), controls);
         channel.and_then(|it| it.load(listed, controls)).ok()
+    }
+
+    /// The channel of this name in the folder of its own, if the same publisher has signed it.
+    pub(crate) fn channel_beside(&self, name: &str, controls: &Controls) -> Option<LoadedChannel> {
+        let via = self.manifest.via()?;
+        let location = match is_url(&via.location) {
+            true => WebUrl::parse(via.location.to_str()?).ok()?.beside(name).to_string().into(),
+            false => via.location.with_file_name(name),
+        };
+        load_channel(&location, Some(via.channel.publisher()), controls).ok()
     }
 
     pub(crate) fn outline(&self) -> Option<&Outline> {

@@ -433,7 +433,8 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
         // The game is ready all the same, and the next run tries again.
         clear_away().inspect_err(|error| tracing::warn!("{error}")).ok();
     } else if pace.controls.is_cancelled() && updated.is_err() {
-        let is_cleared = crate::install::clear_cancelled(&disk, release.manifest())?;
+        let is_cleared =
+            crate::install::clear_cancelled(&disk, Some(release.manifest()), options.fetch_only)?;
         if matches!(updated, Err(Error::Stopped)) {
             ensure_nothing_kept(&disk, is_cleared)?;
         }
@@ -564,11 +565,7 @@ pub fn cancel_run(install: &Path, fetch_only: bool) -> Result<(), Error> {
         return Ok(());
     }
     let (_lock, disk) = lock(install)?;
-    let is_cleared = match fetch_only {
-        true => crate::install::clear_fetch(&disk),
-        false => crate::install::clear_away(&disk, None),
-    };
-    ensure_nothing_kept(&disk, is_cleared?)
+    ensure_nothing_kept(&disk, crate::install::clear_cancelled(&disk, None, fetch_only)?)
 }
 
 fn ensure_nothing_kept(disk: &Disk, is_cleared: bool) -> Result<(), Error> {

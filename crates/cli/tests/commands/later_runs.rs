@@ -10,7 +10,7 @@ use crate::update_faults::{can_run, under};
 use crate::updates::{MANIFEST, assert_holds, release, released};
 
 /// Releases `v{number}`, in which no file is like another version's.
-fn add(launch: &Launch, number: u8, options: &str) {
+pub(crate) fn add(launch: &Launch, number: u8, options: &str) {
     fs::create_dir(launch.path(&format!("v{number}"))).unwrap();
     launch.write(&format!("v{number}/data"), &launch.bytes[..100_000]);
     for (place, name) in ["en", "game", "hd"].iter().enumerate() {
@@ -153,20 +153,23 @@ fn a_fix_with_no_base_takes_over_from_a_preload() {
     assert!(takes_over_from_the_preload(LIVE));
 }
 
-/// See journal/bugs/a-pre-load-outlives-the-fix-of-its-release.md.
 #[test]
-#[should_panic(expected = "known issue: the pre-load stays")]
 fn a_fix_with_no_base_takes_over_from_a_preload_without_a_channel() {
-    assert!(
-        takes_over_from_the_preload("r3/public/release.manifest"),
-        "known issue: the pre-load stays"
-    );
+    assert!(takes_over_from_the_preload("r3/public/release.manifest"));
 }
 
-/// See journal/bugs/a-replaced-pre-load-in-the-live-channel-loses-its-parts.md.
 #[test]
-#[should_panic(expected = "known issue: the pre-load's parts are forgotten")]
 fn a_sealed_replacement_takes_over_from_another_channels_preload() {
+    assert_a_replacement_takes_over(true, true);
+}
+
+#[test]
+fn so_it_does_if_it_is_only_live_or_is_first_seen_after_its_unlock() {
+    assert_a_replacement_takes_over(false, true);
+    assert_a_replacement_takes_over(true, false);
+}
+
+fn assert_a_replacement_takes_over(is_in_both_channels: bool, is_preloaded: bool) {
     let launch = Launch::new(300_000, "");
     add(&launch, 1, "--part en=en --part hd=hd");
     for number in [2, 3] {
@@ -178,12 +181,12 @@ fn a_sealed_replacement_takes_over_from_another_channels_preload() {
     update(&launch, LIVE, "--parts en").expect_success();
     update(&launch, "next.channel", "--fetch-only --parts en,hd").expect_success();
     crate::channels::withdraw(&launch, 2);
-    launch.succeed(&crate::channels::promotion(3, "next.channel"));
+    is_in_both_channels.then(|| launch.succeed(&crate::channels::promotion(3, "next.channel")));
     promote(&launch, 3, "");
-    update(&launch, LIVE, "--fetch-only").expect_success();
+    is_preloaded.then(|| update(&launch, LIVE, "--fetch-only").expect_success());
     launch.succeed(&format!("unlock {LIVE} --key r3/unlock.key --publisher-key r1/publisher.key"));
     update(&launch, LIVE, "").expect_success();
-    assert!(launch.has("game/hd"), "known issue: the pre-load's parts are forgotten");
+    assert!(launch.has("game/hd") && !launch.has("game/.patchswarm/download"));
 }
 
 #[test]

@@ -257,3 +257,20 @@ fn a_first_install_that_names_no_product_takes_no_other_games_channel() {
     update(&launch, LIVE, "").end();
     assert!(!launch.has("game/puzzle.exe"), "known issue: the other game is installed");
 }
+
+#[test]
+fn a_player_leaves_a_large_beta_that_has_exchanged_a_helper() {
+    for live in [1, 3] {
+        let launch = Launch::new(1_000, "");
+        let maps = ["a.pak", "b.pak", "c.pak", "d.pak", "e.pak", "f.pak"].into_iter().zip(10..);
+        let with = |game, helper| [("sky.exe", game), ("main.pak", 2), helper];
+        publish(&launch, 1, &with(1, ("reporter.exe", 3)), "");
+        publish(&launch, 2, &Vec::from_iter(maps.chain(with(4, ("crashpad.exe", 5)))), "--keys r1");
+        publish(&launch, 3, &with(6, ("reporter.exe", 3)), "--keys r1");
+        promote(&launch, live, "");
+        launch.succeed(&promotion(2, "beta.channel"));
+        assert_gives(&launch, "beta.channel", "v2");
+        update(&launch, LIVE, "--allow-older").expect_success();
+        assert_holds(&launch, "game", &format!("v{live}"));
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 
-use patchswarm_trust::{Digest, ENTRIES_MAX, Layout};
+use patchswarm_trust::{Digest, ENTRIES_MAX, Layout, PatchId};
 use serde::{Deserialize, Serialize};
 
 use super::limits::{PATTERNS_MAX, at_most};
@@ -28,6 +28,8 @@ pub struct Index {
     pub number: u64,
     /// Tells an install whether this is the same game.
     pub ancestry: Ancestry,
+    /// The releases that were sealed, and from whose builds it has a delta. A pre-load knows its release only by the id.
+    pub mends: Vec<PatchId>,
     /// What an install must hold.
     pub build: Build,
     /// The chunks of its files, and of the old builds'.
@@ -136,6 +138,7 @@ impl Index {
             cuts,
             kept,
             ancestry: Ancestry::default(),
+            mends: Vec::new(),
             borrowed: Borrowed::default(),
             wishes: Wishes::default(),
             parts,

@@ -14,6 +14,15 @@ use super::{Build, DELTAS_MAX, FormatError, UNPACKED_MAX, ensure};
 /// Takes the place of an index's first byte.
 const SEALED: u8 = 3;
 
+/// The same, if [`NewParts`] follow.
+const SEALED_WITH_NEW_PARTS: u8 = 4;
+
+/// Each [`Preload::new_parts`].
+#[derive(Deserialize)]
+struct NewParts(
+    #[serde(deserialize_with = "at_most::<{ DELTAS_MAX + 1 }, _, _>")] Vec<BTreeSet<u8>>,
+);
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Outline {
     pub(crate) product: String,
@@ -37,6 +46,10 @@ pub(crate) struct Preload {
     /// For the files in no part, and then for each part.
     #[serde(deserialize_with = "at_most::<{ u8::MAX as usize + 1 }, _, _>")]
     pub(crate) needs: Vec<Need>,
+    /// The parts that have none of that build's paths, and so are none of its parts under another name. They are
+    /// given only if the release lacks one of the last one's names.
+    #[serde(skip)]
+    pub(crate) new_parts: BTreeSet<u8>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -76,16 +89,32 @@ pub(crate) struct Sealed {
 impl Sealed {
     pub(crate) fn to_bytes(outline: Outline, mut index: Vec<u8>, key: &UnlockKey) -> Vec<u8> {
         let seal = Seal::close(&key.0, &mut index);
-        let bytes = postcard::to_stdvec(&(SEALED, Self { outline, seal, index }));
+        let new_parts = Vec::from_iter(outline.preloads.iter().map(|it| it.new_parts.clone()));
+        let sealed = Self { outline, seal, index };
+        let bytes = match new_parts.iter().all(BTreeSet::is_empty) {
+            true => postcard::to_stdvec(&(SEALED, sealed)),
+            false => postcard::to_stdvec(&(SEALED_WITH_NEW_PARTS, sealed, new_parts)),
+        };
         zstd::bulk::compress(&bytes.expect("it is plain data"), 3).expect("it is all in memory")
     }
 
     /// `None` for an index that is not sealed.
     pub(crate) fn from_bytes(bytes: &[u8], layout: &Layout) -> Result<Option<Self>, FormatError> {
-        if decompress(bytes, 1)? != [SEALED] {
-            return Ok(None);
-        }
-        let (_, sealed): (u8, Self) = decode(&decompress(bytes, UNPACKED_MAX)?)?;
+        let sealed = match decompress(bytes, 1)?[..] {
+            [SEALED] => decode::<(u8, Self)>(&decompress(bytes, UNPACKED_MAX)?)?.1,
+            [SEALED_WITH_NEW_PARTS] => {
+                let (_, mut sealed, NewParts(all)): (u8, Self, _) =
+                    decode(&decompress(bytes, UNPACKED_MAX)?)?;
+                sealed
+                    .outline
+                    .preloads
+                    .iter_mut()
+                    .zip(all)
+                    .for_each(|(it, new)| it.new_parts = new);
+                sealed
+            }
+            _ => return Ok(None),
+        };
         let Outline { parts, preloads, .. } = &sealed.outline;
         let is_inside = |it: &Need| it.generations.last() < Some(&layout.generations());
         let fits =
@@ -106,18 +135,24 @@ impl Outline {
         Digest::of(&[salt, name.as_bytes()].concat())
     }
 
-    /// The payload's place, and all that these parts need. A build that is not listed needs the whole of them.
-    pub(crate) fn need(
-        &self,
-        Holding { names, absent }: &Holding,
-        parts: &BTreeSet<u8>,
-    ) -> (usize, Need) {
+    /// Those of the payloads for that player's build. One that is not listed needs the whole release.
+    fn places_for(&self, Holding { names, .. }: &Holding) -> Vec<usize> {
         let named = |name| {
             Vec::from_iter(
                 (1..self.preloads.len()).filter(|&it| self.preloads[it].from.contains(name)),
             )
         };
-        let places = names.iter().map(named).find(|it| !it.is_empty()).unwrap_or(vec![0]);
+        names.iter().map(named).find(|it| !it.is_empty()).unwrap_or(vec![0])
+    }
+
+    /// See [`Preload::new_parts`].
+    pub(crate) fn parts_new_to(&self, holding: &Holding) -> BTreeSet<u8> {
+        self.preloads[self.places_for(holding)[0]].new_parts.clone()
+    }
+
+    /// The payload's place, and all that these parts need.
+    pub(crate) fn need(&self, holding: &Holding, parts: &BTreeSet<u8>) -> (usize, Need) {
+        let (places, absent) = (self.places_for(holding), &holding.absent);
         let mut all = Need::default();
         for part in [0].iter().chain(parts).map(|&part| usize::from(part)) {
             let whole = absent.contains(&(part as u8)).then_some(&0);

@@ -30,12 +30,13 @@ pub(crate) const UNPACKED_MAX: usize = 64 << 20;
 const MAKERS_MAX: usize = 4;
 
 /// The tags of the additions: the encrypted segments' keys by their offsets, [`PartPatterns`], [`Wishes`],
-/// [`Ancestry`] and [`Borrowed`].
+/// [`Ancestry`], [`Borrowed`] and [`Index::mends`].
 const KEYS: u32 = 1;
 const PATTERNS: u32 = 2;
 const WISHES: u32 = 3;
 const ANCESTRY: u32 = 4;
 const BORROWED: u32 = 5;
+const MENDS: u32 = 6;
 
 const NEWER: &str = "its index is for a newer patchswarm";
 
@@ -208,6 +209,7 @@ impl Index {
             addition(WISHES, &self.wishes, self.wishes == Wishes::default()),
             addition(ANCESTRY, &self.ancestry, self.ancestry == Ancestry::default()),
             addition(BORROWED, &self.borrowed, self.borrowed == Borrowed::default()),
+            addition(MENDS, &self.mends, self.mends.is_empty()),
         ];
         all.into_iter().flatten().collect()
     }
@@ -240,6 +242,7 @@ impl Index {
                 WISHES => index.wishes = decode(bytes)?,
                 ANCESTRY => index.ancestry = decode(bytes)?,
                 BORROWED => index.borrowed = decode(bytes)?,
+                MENDS => index.mends = decode(bytes)?,
                 _ => return Err(FormatError::Malformed(NEWER)),
             }
         }

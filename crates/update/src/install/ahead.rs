@@ -142,8 +142,13 @@ impl Job<'_> {
         let is_finished = |objects: &[Object]| {
             objects.iter().all(|&it| is_present(&Download::path_of(self.disk, it)).unwrap_or(true))
         };
+        let (choice, reserved) = (Choice::read(self.disk)?, Reserved::read(self.disk)?);
+        let asked = wishes.parts.as_ref().or(choice.fetched_for(self.release, &reserved));
+        if let Some(named) = wishes.parts.clone() {
+            Choice::yield_to(self.disk, &(self.release.manifest().id(), named))?;
+        }
         Download::after_reserving(self.disk, [], || {
-            Reserved::add(self.disk, releases, is_finished, objects, (parts, wishes.parts.as_ref()))
+            Reserved::add(self.disk, releases, is_finished, objects, (parts, asked))
         })?;
         self.disk.make_own_folder(&self.disk.own(super::download::FOLDER))
     }
@@ -225,7 +230,8 @@ impl Job<'_> {
         if renamed.is_empty() || self.record.state.playable().is_none() {
             return Ok(parts.clone());
         }
-        Ok(parts | &(&renamed - &self.as_outlined(outline)?.absent))
+        let holding = self.as_outlined(outline)?;
+        Ok(parts | &(&(&renamed - &holding.absent) - &outline.parts_new_to(&holding)))
     }
 
     fn plan_preload(&self, outline: &Outline, parts: &BTreeSet<u8>) -> Result<Preload, Error> {

@@ -1,6 +1,10 @@
 //! What an install remembers beside its record: the player's parts, and a sealed release's key.
 //!
-//! Like the pin, this is kept twice. An install that has met neither has no such note.
+//! A choice of parts is kept under its own release until that release commits, and only then becomes the game's. An
+//! update's is [`Pending`] here, and a fetch's lies with [its objects](Reserved). The record says when one has committed,
+//! so no crash can leave the game with the choice of a release that it lacks.
+//!
+//! Like the pin, this is kept twice. An install that has met neither parts nor keys has no such note.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,123 +13,143 @@ use patchswarm_trust::{Digest, Manifest, PatchId, UnlockKey};
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
+use super::fetched::Open;
 use super::notes::Note;
 use super::record::Record;
 use super::reserved::{Asked, Reserved};
-use super::state::{Held, Start, State};
-use super::{Job, reading};
-use crate::format::{OWN_FOLDER, Prints};
+use super::state::{Held, Version};
+use crate::format::{Build, Prints};
 use crate::{Error, Parts, Release};
 
 const COPIES: [&str; 2] = ["choice", "choice.copy"];
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
+
+/// It has no pending choices.
+const FIRST_FORMAT: u8 = 1;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Choice {
-    parts: Parts,
+    /// The game's own.
+    pub(super) parts: Parts,
     /// For the releases that the record names, and the last to be begun.
-    releases: BTreeMap<PatchId, Noted>,
+    pub(super) releases: BTreeMap<PatchId, Noted>,
+    /// The oldest first.
+    pub(super) pending: Vec<Pending>,
+    /// The fetches' choices that a commit has ended since this was written.
+    #[serde(skip)]
+    pub(super) ended: Asked,
     /// Both copies are damaged, so nothing is known.
     #[serde(skip)]
-    is_lost: bool,
+    pub(super) is_lost: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Noted {
+pub(super) struct Noted {
     /// So that a half updated game can be finished with no network.
-    key: Option<UnlockKey>,
+    pub(super) key: Option<UnlockKey>,
     /// A path in each chosen part. The game is not ready while its record lacks one.
-    wanted: Vec<String>,
+    pub(super) wanted: Vec<String>,
 }
 
-/// What new choices have replaced. That counts again if their update is refused or cancelled before it changes the game.
-#[derive(Serialize, Deserialize)]
-struct Earlier {
-    /// The installed release, and the print of the files that the game has of it.
-    game: (PatchId, Digest),
-    /// The release that an update was last begun for.
-    begun: PatchId,
-    /// The oldest first.
-    replaced: Vec<Replaced>,
+/// The parts with which an update was begun.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Pending {
+    pub(super) release: PatchId,
+    pub(super) place: Open,
+    pub(super) parts: Parts,
+    /// See [`Noted::wanted`].
+    pub(super) wanted: Vec<String>,
+    /// Whether that update named them. If not, they count only as long as the choice from which it took them.
+    pub(super) is_named: bool,
+    /// What the game was, or was bound to become, without it.
+    pub(super) found: Option<Game>,
+    /// The fetches' choices in whose place it stands.
+    pub(super) outranks: Asked,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Replaced {
-    choice: Choice,
-    fetches: Asked,
-    /// Whether the new choice is that of a fetch.
-    is_by_a_fetch: bool,
-}
+/// A release, and the print of the files that the game has of it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Game(PatchId, Digest);
 
-impl Earlier {
-    const NOTE: &str = "earlier-choice";
-
-    fn game(disk: &Disk) -> Result<Option<(PatchId, Digest)>, Error> {
-        let Some(Record { state: State::Holds(held), .. }) = Record::read(disk)? else {
-            return Ok(None);
-        };
-        Ok(Some((held.version.release, Prints::of(&held.build).contents)))
-    }
-
-    fn read(disk: &Disk) -> Result<Option<Self>, Error> {
-        let Some(earlier) = disk.recall::<Self>(Self::NOTE)? else { return Ok(None) };
-        Ok((Self::game(disk)? == Some(earlier.game)).then_some(earlier))
-    }
-
-    fn keep(disk: &Disk, begun: PatchId, new: Option<Replaced>) -> Result<(), Error> {
-        let earlier = Self::read(disk)?;
-        if new.is_none() && earlier.as_ref().is_none_or(|it| it.begun == begun) {
-            return Ok(());
-        }
-        let Some(game) = Self::game(disk)? else { return Ok(()) };
-        let replaced = earlier.into_iter().flat_map(|it| it.replaced).chain(new).collect();
-        disk.keep(Self::NOTE, &Self { game, begun, replaced })
+impl Game {
+    pub(super) fn of(version: &Version, build: &Build) -> Self {
+        Self(version.release, Prints::of(build).contents)
     }
 }
 
-impl Replaced {
-    fn restore(&self, disk: &Disk) -> Result<(), Error> {
-        disk.keep_twice(COPIES, &(FORMAT, self.choice.clone()))?;
-        Reserved::ask_again(disk, &self.fetches)
+impl Pending {
+    fn counts_for(&self, release: &Release) -> bool {
+        self.is_named
+            && (self.release == release.manifest().id() || self.place.is_resumed_by(release))
     }
 }
 
 impl Choice {
-    /// Takes back all new choices, unless the cancel is for another release than theirs.
-    pub(super) fn cancel(disk: &Disk, release: Option<PatchId>) -> Result<(), Error> {
-        if let Some(Earlier { begun, replaced, .. }) = Earlier::read(disk)? {
-            if release.is_some_and(|it| it != begun) {
-                return Ok(());
-            }
-            replaced.first().map(|it| it.restore(disk)).transpose()?;
-        }
-        Self::confirm(disk)
-    }
-
-    /// Takes back the choice of an update that lacks room or is withdrawn.
-    pub(super) fn take_back(disk: &Disk, was_asked: bool) -> Result<(), Error> {
-        let Some(mut earlier) = Earlier::read(disk)? else { return Ok(()) };
-        let is_refused = |it: &mut Replaced| was_asked || it.is_by_a_fetch;
-        let Some(last) = earlier.replaced.pop_if(is_refused) else { return Ok(()) };
-        last.restore(disk)?;
-        match earlier.replaced.is_empty() {
-            true => disk.forget(Earlier::NOTE),
-            false => disk.keep(Earlier::NOTE, &earlier),
-        }
-    }
-
-    /// The game has the chosen parts.
-    pub(super) fn confirm(disk: &Disk) -> Result<(), Error> {
-        let is_noted = reading::is_present(&disk.own(Earlier::NOTE))?;
-        if is_noted { disk.forget(Earlier::NOTE) } else { Ok(()) }
-    }
-
     pub(crate) fn read(disk: &Disk) -> Result<Self, Error> {
-        Ok(match disk.read_twice(COPIES, FORMAT)? {
+        let mut choice = Self::as_written(disk)?;
+        if !choice.pending.is_empty()
+            && let Some(record) = Record::read(disk)?
+            && let Some(held) = record.state.playable()
+        {
+            let game = Game::of(&held.version, &held.build);
+            choice.adopt(|it| it.release == game.0 && it.found != Some(game));
+        }
+        Ok(choice)
+    }
+
+    pub(super) fn as_written(disk: &Disk) -> Result<Self, Error> {
+        let note = match disk.read_twice(COPIES, FORMAT) {
+            Err(Error::NewerInstall(_)) => disk
+                .read_twice(COPIES, FIRST_FORMAT)?
+                .map(|(parts, releases)| Self { parts, releases, ..Self::default() }),
+            note => note?,
+        };
+        Ok(match note {
             Note::Present(choice) => choice,
             Note::Absent => Self::default(),
             Note::Unknown => Self { is_lost: true, ..Self::default() },
         })
+    }
+
+    pub(super) fn write(self, disk: &Disk) -> Result<(), Error> {
+        // First, since only the note that this one replaces can tell of them again.
+        Reserved::forget_choices(disk, &self.ended)?;
+        disk.keep_twice(COPIES, &(FORMAT, Self { ended: Asked::new(), is_lost: false, ..self }))
+    }
+
+    /// The last choice that has committed becomes the game's, and ends those before it.
+    pub(super) fn adopt(&mut self, has_committed: impl Fn(&Pending) -> bool) {
+        let count = self.pending.iter().rposition(has_committed).map_or(0, |place| place + 1);
+        let Some(last) = self.pending.drain(..count).next_back() else { return };
+        self.releases.entry(last.release).and_modify(|it| it.wanted = last.wanted);
+        self.ended.extend(last.outranks);
+        self.parts = last.parts;
+    }
+
+    /// For an update that has succeeded, perhaps with no change to the game.
+    pub(super) fn confirm(disk: &Disk, release: PatchId) -> Result<(), Error> {
+        Self::change_pending(disk, |choice| choice.adopt(|it| it.release == release))
+    }
+
+    /// For updates that are refused or cancelled.
+    pub(super) fn give_up(disk: &Disk, ends: impl Fn(&Pending) -> bool) -> Result<(), Error> {
+        Self::change_pending(disk, |choice| choice.pending.retain(|it| !ends(it)))
+    }
+
+    /// For a fetch that names its parts, after all pending updates have named theirs.
+    pub(super) fn yield_to(disk: &Disk, fetch: &(PatchId, Parts)) -> Result<(), Error> {
+        Self::change_pending(disk, |choice| {
+            choice.pending.iter_mut().for_each(|it| it.outranks.retain(|it| it != fetch));
+        })
+    }
+
+    fn change_pending(disk: &Disk, change: impl FnOnce(&mut Self)) -> Result<(), Error> {
+        if Self::as_written(disk)?.pending.is_empty() {
+            return Ok(());
+        }
+        let mut choice = Self::read(disk)?;
+        change(&mut choice);
+        choice.write(disk)
     }
 
     /// Opens the release, if its key is out or has been used here.
@@ -142,9 +166,24 @@ impl Choice {
         asked: Option<&Parts>,
         controls: &Controls,
     ) -> Result<BTreeSet<u8>, Error> {
-        let mut reserved = disk.map(Reserved::read).transpose()?.unwrap_or_default();
-        reserved.learn_what_is_followed_by(release, controls);
-        self.numbers(disk, release, asked.or(reserved.parts_for(release).as_ref()))
+        let mut reserved = Reserved::default();
+        if let Some(disk) = disk.filter(|_| asked.is_none()) {
+            reserved = Reserved::read(disk)?.seen_from(disk, release, &self.parts, controls)?;
+        }
+        self.numbers(disk, release, asked.or(self.fetched_for(release, &reserved)))
+    }
+
+    /// What a fetch has named for this release, unless an update has named other parts since.
+    pub(super) fn fetched_for<'r>(
+        &self,
+        release: &Release,
+        reserved: &'r Reserved,
+    ) -> Option<&'r Parts> {
+        let later = self.pending.iter().filter(|it| it.counts_for(release));
+        let mut outranked = later.flat_map(|it| &it.outranks).chain(&self.ended);
+        let (id, parts) = reserved.last_choice_for(release)?;
+        let has_all = parts.names().iter().all(|name| release.number(name).is_some());
+        (has_all && !outranked.any(|it| it.0 == id && it.1 == *parts)).then_some(parts)
     }
 
     /// The parts that are `asked` for, or else the remembered ones. A remembered name may be missing, as
@@ -160,11 +199,13 @@ impl Choice {
         if let Some(disk) = disk.filter(|_| self.is_lost && has_parts && asked.is_none()) {
             return Err(Error::ChoiceDamaged(disk.root().into()));
         }
-        let chosen = asked.unwrap_or(self.remembered_for(release));
+        let remembered = self.remembered_for(disk, release)?;
+        let chosen = asked.unwrap_or(remembered);
         let mut numbers = release.numbers(chosen);
         let loses_all = numbers.is_empty() && has_parts && !is_a_step_back(disk, release)?;
         let missing = || chosen.names().iter().filter(|name| release.number(name).is_none());
-        if let Some(name) = missing().find(|name| loses_all || !self.parts.names().contains(name)) {
+        let is_known = |name| [remembered, &self.parts].iter().any(|it| it.names().contains(name));
+        if let Some(name) = missing().find(|name| loses_all || !is_known(name)) {
             let (version, parts) = (release.whole().version.clone(), release.whole().parts.clone());
             return Err(Error::NoSuchPart { version, name: name.clone(), parts });
         }
@@ -179,15 +220,26 @@ impl Choice {
         Ok(numbers)
     }
 
-    /// A choice that only a fetch has made says nothing of a release which has none of its parts.
-    fn remembered_for(&self, release: &Release) -> &Parts {
-        let is_foreign = !self.parts.names().is_empty() && release.numbers(&self.parts).is_empty();
-        if self.releases.is_empty() && is_foreign { &Parts::All } else { &self.parts }
+    /// A stopped update's, or else the game's.
+    fn last_named_for(&self, release: &Release) -> &Parts {
+        self.pending.iter().rfind(|it| it.counts_for(release)).map_or(&self.parts, |it| &it.parts)
     }
 
-    /// A sealed release hides its paths. So if it lacks a chosen name, any part of another name may be that one.
+    /// The same. But until a game is installed, a choice says nothing of a release which has none of its parts.
+    pub(super) fn remembered_for(
+        &self,
+        disk: Option<&Disk>,
+        release: &Release,
+    ) -> Result<&Parts, Error> {
+        let parts = self.last_named_for(release);
+        let is_foreign = !parts.names().is_empty() && release.numbers(parts).is_empty();
+        Ok(if is_foreign && installed(disk)?.is_none() { &Parts::All } else { parts })
+    }
+
+    /// The parts that a sealed release has under other names than the chosen ones, if it lacks one of those.
     pub(super) fn may_be_renamed(&self, release: &Release, asked: Option<&Parts>) -> BTreeSet<u8> {
-        match asked.unwrap_or(&self.parts).names().iter().all(|it| release.number(it).is_some()) {
+        let names = asked.unwrap_or(self.last_named_for(release)).names();
+        match names.iter().all(|it| release.number(it).is_some()) {
             true => BTreeSet::new(),
             false => &release.numbers(&Parts::All) - &release.numbers(&self.parts),
         }
@@ -198,87 +250,21 @@ impl Choice {
     }
 
     pub(super) fn has_parts_to_come(&self, held: &Held) -> bool {
-        let noted = self.releases.get(&held.version.release);
-        self.is_lost
-            || noted.is_some_and(|it| it.wanted.iter().any(|path| held.build.find(path).is_none()))
+        let id = held.version.release;
+        let pending = self.pending.iter().rfind(|it| it.release == id).map(|it| &it.wanted);
+        let wanted = pending.or(self.releases.get(&id).map(|it| &it.wanted));
+        self.is_lost || wanted.into_iter().flatten().any(|path| held.build.find(path).is_none())
     }
 }
 
-impl Job<'_> {
-    /// For a release that has been admitted.
-    pub(super) fn keep_choice(&self, asked: Option<&Parts>) -> Result<(), Error> {
-        let (before, release) = (Choice::read(self.disk)?, self.release);
-        // A fetch notes its parts under its own release. With no game to lose any, they are the install's too.
-        if !self.applies {
-            return match asked.cloned() {
-                Some(parts) if self.has_no_game()? => {
-                    self.disk.keep_twice(COPIES, &(FORMAT, Choice { parts, ..before }))
-                }
-                _ => Ok(()),
-            };
-        }
-        Reserved::change(self.disk, |it| {
-            it.learn_what_is_followed_by(release, &self.pace.controls)
-        })?;
-        let fetched = Reserved::read(self.disk)?.parts_for(release);
-        let parts = asked.or(fetched.as_ref());
-        let replaced = match !before.is_lost && parts.is_some_and(|it| *it != before.parts) {
-            true => Some(Replaced {
-                choice: before.clone(),
-                fetches: Reserved::read(self.disk)?.asked(),
-                is_by_a_fetch: parts == fetched.as_ref(),
-            }),
-            false => None,
-        };
-        Earlier::keep(self.disk, release.manifest().id(), replaced)?;
-        let mut choice = Choice {
-            parts: parts.unwrap_or(before.remembered_for(release)).clone(),
-            is_lost: false,
-            ..before.clone()
-        };
-        let (state, whole) = (&self.record.state, release.whole());
-        if release.key().is_some() || !whole.parts.is_empty() {
-            choice.releases.retain(|&id, _| is_on_record(state, id));
-            let paths = BTreeMap::from_iter(whole.part_of.iter().map(|(path, part)| (part, path)));
-            let parts = release.numbers(&choice.parts);
-            let wanted = parts.iter().filter_map(|it| paths.get(it).copied().cloned()).collect();
-            let noted = Noted { key: release.key(), wanted };
-            choice.releases.insert(release.manifest().id(), noted);
-        }
-        let parts = release.numbers(&choice.parts);
-        if choice != before || before != Choice::default() {
-            self.disk.keep_twice(COPIES, &(FORMAT, choice))?;
-        }
-        // To repeat the installed choice says nothing of a part that only the fetched release has.
-        Reserved::make_way_for(self.disk, release, &parts, |earlier| {
-            asked.is_some_and(|it| *it != before.parts || release.numbers(earlier) != parts)
-        })
-    }
-
-    /// A sealed release hides its paths, so any file may be its game's.
-    fn has_no_game(&self) -> Result<bool, Error> {
-        let may_be_the_games = |name: &str| {
-            name != OWN_FOLDER
-                && (self.release.is_sealed() || self.release.whole().build.find(name).is_some())
-        };
-        let children = reading::children(self.disk.root())?;
-        let mut names = children.iter().filter_map(|it| it.file_name()?.to_str());
-        Ok(matches!(self.record.state, State::Unrecorded(_)) && !names.any(may_be_the_games))
-    }
+fn installed(disk: Option<&Disk>) -> Result<Option<Version>, Error> {
+    let record = disk.map(Record::read).transpose()?.flatten();
+    Ok(record.and_then(|it| it.state.version().cloned()))
 }
 
 /// Or the release to which such a step has led.
 fn is_a_step_back(disk: Option<&Disk>, release: &Release) -> Result<bool, Error> {
-    let record = disk.map(Record::read).transpose()?.flatten();
-    Ok(record.as_ref().and_then(|it| it.state.version()).is_some_and(|installed| {
+    Ok(installed(disk)?.is_some_and(|installed| {
         installed.number > release.index().number || installed.release == release.manifest().id()
     }))
-}
-
-fn is_on_record(state: &State, id: PatchId) -> bool {
-    state.version().is_some_and(|it| it.release == id)
-        || state.commit().is_some_and(|commit| {
-            matches!(&commit.from, Start::Held(held) if held.version.release == id)
-                || commit.unfinished.iter().any(|it| it.version.release == id)
-        })
 }

@@ -19,6 +19,7 @@ mod aside;
 mod changes;
 mod channels;
 mod choice;
+mod choosing;
 mod clearing;
 mod commit;
 mod condition;
@@ -27,6 +28,7 @@ mod deleted;
 mod disk;
 mod download;
 mod faults;
+mod fetched;
 mod finding;
 mod finishing;
 mod flushes;
@@ -443,17 +445,21 @@ impl<'a> Job<'a> {
 /// Deletes the download and the stage, unless the game needs them to be whole again. Says
 /// whether it did. Another release's pre-load stays.
 pub(crate) fn clear_away(disk: &Disk, release: Option<&Manifest>) -> Result<bool, Error> {
-    clear(disk, release, release.is_none())
+    clear(disk, release, false)
 }
 
-/// The same for a cancelled fetch of any release, which has made no choice for the game.
-pub(crate) fn clear_fetch(disk: &Disk) -> Result<bool, Error> {
-    clear(disk, None, false)
-}
-
-/// The same, and what was fetched ahead for other parts of this release goes too.
-pub(crate) fn clear_cancelled(disk: &Disk, release: &Manifest) -> Result<bool, Error> {
-    clear(disk, Some(release), true)
+/// The same for a cancelled run. What was last fetched ahead for its release goes too. So do the choices of parts of
+/// all stopped updates, unless the run `only_fetches`.
+pub(crate) fn clear_cancelled(
+    disk: &Disk,
+    release: Option<&Manifest>,
+    only_fetches: bool,
+) -> Result<bool, Error> {
+    let is_cleared = clear(disk, release, true)?;
+    if is_cleared && !only_fetches {
+        Choice::give_up(disk, |_| true)?;
+    }
+    Ok(is_cleared)
 }
 
 /// Lets the next update of another release delete what was fetched ahead for this withdrawn one.
@@ -472,9 +478,6 @@ fn clear(disk: &Disk, release: Option<&Manifest>, is_cancelled: bool) -> Result<
         }
         release.map(|it| reserved::Reserved::end_with(disk, it, is_cancelled)).transpose()?;
         Download::discard(disk)?;
-        if is_cancelled {
-            Choice::cancel(disk, release.map(Manifest::id))?;
-        }
         disk.clear_stages(release.map(Manifest::id))?;
         rewrite::Rewrite::clear_away(disk)?;
     }

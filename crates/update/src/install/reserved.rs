@@ -3,18 +3,18 @@
 //! Its objects lie in the download's folder, and outlast updates to other releases, since the old game goes on
 //! getting its checks and hotfixes until the day. Its choice of parts counts only for that release.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
 use patchswarm_runtime::{Controls, unix_ms};
-use patchswarm_trust::{Digest, Manifest, Object, PatchId};
-use serde::{Deserialize, Serialize};
+use patchswarm_trust::{Manifest, Object, PatchId};
 
 use super::disk::Disk;
+use super::fetched::{Fetched, Known, Open, channel_of, new_objects};
 use super::found::time_of;
 use super::notes::Note;
 use super::reading::{is_present, metadata};
-use crate::format::Prints;
+use super::record::Record;
 use crate::{Error, Parts, Release};
 
 const COPIES: [&str; 2] = ["fetched", "fetched.copy"];
@@ -32,50 +32,14 @@ const WITHDRAWN_PRELOAD: &str = "withdrawn-preload";
 /// The release may never go live, and its objects must not take the disk for good.
 const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 
-/// The parts that were named for each fetch.
-pub(super) type Asked = BTreeMap<PatchId, Parts>;
+/// The parts that were named for some fetches, each after its release.
+pub(super) type Asked = Vec<(PatchId, Parts)>;
 
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Reserved {
     all: Vec<Fetched>,
     /// If both copies are damaged, when they were written. Any object may then be a pre-load's.
     unknown_since_ms: Option<u64>,
-}
-
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Fetched {
-    /// `None` if it is from the [`NAMELESS`] note.
-    release: Option<PatchId>,
-    /// The Unix time at which it was last asked for.
-    since_ms: u64,
-    objects: Vec<Object>,
-    /// Objects that its release was the first to have. Only a release that builds on it lists them.
-    new_objects: Vec<Object>,
-    known: Known,
-    /// What the launcher named.
-    asked: Option<Parts>,
-    /// The parts that it is for, and that no update of its release has chosen since.
-    awaited: BTreeSet<u8>,
-}
-
-/// What could be read of a release when it was fetched.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-enum Known {
-    /// It was sealed, and an earlier program has noted no more.
-    #[default]
-    Nothing,
-    Open(Open),
-    Sealed {
-        number: u64,
-        channel: Option<String>,
-    },
-}
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Open {
-    number: u64,
-    channel: Option<String>,
-    build: Digest,
 }
 
 impl Reserved {
@@ -125,14 +89,32 @@ impl Reserved {
     }
 
     /// The parts that were named for fetching this release, or one that it mends or replaces.
-    pub(super) fn parts_for(&self, release: &Release) -> Option<Parts> {
-        let ours = self.all.iter().rfind(|it| {
-            it.is_of(release.manifest()) || it.is_followed_by(release) || it.is_replaced_by(release)
-        });
-        ours?
-            .asked
-            .clone()
-            .filter(|it| it.names().iter().all(|name| release.number(name).is_some()))
+    pub(super) fn last_choice_for(&self, release: &Release) -> Option<(PatchId, &Parts)> {
+        let last = self.all.iter().rfind(|it| it.leads_to(release))?;
+        last.release.zip(last.asked.as_ref())
+    }
+
+    /// All such choices, and any other that `is_outranked`.
+    pub(super) fn choices_ended_by(
+        &self,
+        release: &Release,
+        is_outranked: impl Fn(&Parts) -> bool,
+    ) -> Asked {
+        let ends = |it: &&Fetched| {
+            it.asked.as_ref().is_some_and(|parts| is_outranked(parts) || it.leads_to(release))
+        };
+        self.all.iter().filter(ends).filter_map(|it| it.release.zip(it.asked.clone())).collect()
+    }
+
+    pub(super) fn forget_choices(disk: &Disk, ended: &Asked) -> Result<(), Error> {
+        Self::change(disk, |reserved| {
+            for (id, parts) in ended {
+                reserved.all.retain_mut(|it| {
+                    let ended = it.asked.take_if(|asked| it.release == Some(*id) && asked == parts);
+                    ended.is_none() || !it.objects.is_empty()
+                });
+            }
+        })
     }
 
     /// Reserves these objects. That ends what was fetched for a release that this one has succeeded in its channel,
@@ -160,7 +142,7 @@ impl Reserved {
                 objects: objects.into(),
                 new_objects: new_objects(release),
                 known,
-                asked: asked.cloned().or_else(|| reserved.parts_for(release)),
+                asked: asked.cloned(),
                 awaited: parts.clone(),
             };
             reserved.all.retain(|it| match it.is_of(manifest) {
@@ -208,56 +190,37 @@ impl Reserved {
         &objects(ending) - &objects(staying)
     }
 
-    pub(super) fn asked(&self) -> Asked {
-        self.all.iter().filter_map(|it| it.release.zip(it.asked.clone())).collect()
-    }
-
-    pub(super) fn ask_again(disk: &Disk, asked: &Asked) -> Result<(), Error> {
-        Self::change(disk, |reserved| {
-            for it in reserved.all.iter_mut().filter(|it| it.asked.is_none()) {
-                it.asked = it.release.and_then(|id| asked.get(&id)).cloned();
-            }
-        })
-    }
-
-    /// A pre-load is noted while it is sealed, so only its objects tell which releases follow it. Once the channel
-    /// has gone on to this release, the pre-load's own manifest may tell more.
-    pub(super) fn learn_what_is_followed_by(&mut self, release: &Release, controls: &Controls) {
-        let is_unclear = |it: &&mut Fetched| {
-            it.open().is_none()
-                && !release.is_sealed()
-                && !it.is_of(release.manifest())
-                && !it.is_followed_by(release)
-        };
-        for sealed in self.all.iter_mut().filter(is_unclear) {
-            let listed = sealed.release.and_then(|it| release.listed_beside(it, controls));
-            let Some(unlocked) = listed.and_then(|it| Release::new(it).ok()) else { continue };
-            // After a rollback, the channel goes on with hotfixes of the old game.
-            let open = Fetched {
-                known: Known::Open(Open { channel: None, ..Open::of(&unlocked) }),
-                ..sealed.clone()
-            };
-            if open.is_followed_by(release) {
-                *sealed = open;
-            }
-        }
-    }
-
-    /// For a release that is about to be installed with these parts. What was fetched for one that it follows
-    /// becomes an ordinary download. A fetch's choice of parts is forgotten if it `is_outranked`.
-    pub(super) fn make_way_for(
+    /// With what the channels say of the pre-loads that this release takes over. `installed` is the game's own choice.
+    pub(super) fn seen_from(
+        mut self,
         disk: &Disk,
         release: &Release,
-        parts: &BTreeSet<u8>,
-        is_outranked: impl Fn(&Parts) -> bool,
-    ) -> Result<(), Error> {
+        installed: &Parts,
+        controls: &Controls,
+    ) -> Result<Self, Error> {
+        let unclear = Vec::from_iter(self.all.iter_mut().filter(|it| it.is_unclear_to(release)));
+        let holds_it = |it: Record| {
+            it.state.playable().is_some_and(|it| it.version.release == release.manifest().id())
+        };
+        if !unclear.is_empty() && !Record::read(disk)?.is_some_and(holds_it) {
+            unclear.into_iter().for_each(|it| it.learn_from(release, installed, controls));
+        }
+        Ok(self)
+    }
+
+    /// For a release that is about to be installed with the parts of its index. What was fetched for one that it
+    /// follows becomes an ordinary download. The choices of parts stay until the commit.
+    pub(super) fn make_way_for(disk: &Disk, release: &Release) -> Result<(), Error> {
         Self::change(disk, |reserved| {
-            reserved.all.retain(|it| !it.is_followed_by(release));
-            for fetched in &mut reserved.all {
-                let is_ours = fetched.is_of(release.manifest());
-                fetched.awaited.retain(|it| !is_ours || !parts.contains(it));
-                fetched.asked.take_if(|it| is_ours || is_outranked(it));
-            }
+            reserved.all.retain_mut(|it| {
+                if it.is_of(release.manifest()) {
+                    it.awaited = &it.awaited - &release.whole().parts_in(&release.index().build);
+                } else if it.is_followed_by(release) {
+                    it.objects.clear();
+                    return it.asked.is_some();
+                }
+                true
+            });
         })
     }
 
@@ -332,77 +295,6 @@ impl Reserved {
         }
         Ok(())
     }
-}
-
-impl Open {
-    fn of(release: &Release) -> Self {
-        let (index, channel) = (release.whole(), channel_of(release.manifest()).cloned());
-        Self { number: index.number, channel, build: Prints::of(&index.build).contents }
-    }
-}
-
-impl Fetched {
-    fn is_of(&self, manifest: &Manifest) -> bool {
-        let lists_all = || listed(&self.objects, manifest) == self.objects.len();
-        self.release.map_or_else(lists_all, |it| it == manifest.id())
-    }
-
-    fn open(&self) -> Option<&Open> {
-        if let Known::Open(open) = &self.known { Some(open) } else { None }
-    }
-
-    /// An install keeps one sealed pre-load for each channel, since the old game may have a sealed event too.
-    fn is_replaced_by(&self, release: &Release) -> bool {
-        let has_its_place = match (&self.known, channel_of(release.manifest())) {
-            (Known::Open(_), _) => return false,
-            (Known::Sealed { channel: Some(channel), .. }, Some(other)) => channel == other,
-            (Known::Sealed { number, .. }, _) => *number <= release.whole().number,
-            (Known::Nothing, _) => true,
-        };
-        release.is_sealed()
-            && (has_its_place || self.is_of(release.manifest()) || self.is_followed_by(release))
-    }
-
-    /// Whether this release has come after it in its channel.
-    fn is_succeeded_by(&self, release: &Release) -> bool {
-        self.open().is_some_and(|it| {
-            release.whole().number > it.number
-                && it.channel.is_some()
-                && it.channel.as_ref() == channel_of(release.manifest())
-        })
-    }
-
-    /// Whether this other release builds on it, or has succeeded it. A hotfix of the old game
-    /// has a higher number too, and shares the old game's objects, so neither of those tells.
-    fn is_followed_by(&self, release: &Release) -> bool {
-        let (manifest, index) = (release.manifest(), release.whole());
-        let has_a_delta = |it: &Open| {
-            index.number > it.number
-                && index.builds().any(|old| Prints::of(old).contents == it.build)
-        };
-        let is_older = self.open().is_some_and(|it| index.number < it.number);
-        !self.is_of(manifest)
-            && !is_older
-            && (2 * listed(&self.new_objects, manifest) > self.new_objects.len()
-                || self.is_succeeded_by(release)
-                || self.open().is_some_and(has_a_delta))
-    }
-}
-
-/// Those that a player of the nearest old version needs.
-fn new_objects(release: &Release) -> Vec<Object> {
-    let old_versions = 1..release.whole().payloads.len();
-    let nearest = old_versions.min_by_key(|&it| release.chain_size(it)).unwrap_or(0);
-    release.chain(nearest).into_iter().filter_map(|it| release.manifest().object(it)).collect()
-}
-
-fn listed(objects: &[Object], manifest: &Manifest) -> usize {
-    let listed: HashSet<_> = manifest.objects().collect();
-    objects.iter().filter(|it| listed.contains(it)).count()
-}
-
-fn channel_of(manifest: &Manifest) -> Option<&String> {
-    manifest.channel().map(|it| &it.grant().name)
 }
 
 /// When its channel was last signed.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use patchswarm_runtime::{self as runtime, Code};
 
-use super::choice::Choice;
+use super::choice::{Choice, Pending};
 use super::disk::Disk;
 use super::download::{Download, Supply};
 use super::pace::{Pace, Report};
@@ -36,12 +36,19 @@ pub(crate) fn run(
         true => stages.with_room(&BTreeSet::new(), |mut job, supply| job.run(wishes, supply)),
         false => stages.run(),
     };
+    let id = release.manifest().id();
+    let is_this_runs = |it: &Pending| !it.is_named || Some(&it.parts) == wishes.parts.as_ref();
     let noted = match ended.as_ref().map_err(Error::code) {
-        Ok(()) => Choice::confirm(disk),
-        Err(Code::NoSpace | Code::Withdrawn) => Choice::take_back(disk, wishes.parts.is_some()),
+        Ok(()) => Choice::confirm(disk, id),
+        // Its commit has begun, and will be finished.
+        Err(_) if Job::new(disk, release, pace).is_ok_and(|it| it.is_committing()) => Ok(()),
+        Err(Code::NoSpace) => Choice::give_up(disk, |it| it.release == id && is_this_runs(it)),
+        Err(Code::Withdrawn) => Choice::give_up(disk, |it| it.release == id),
         Err(_) => Ok(()),
     };
-    noted.inspect_err(|error| tracing::warn!(%error, "the new choice of parts stays")).ok();
+    noted
+        .inspect_err(|error| tracing::warn!(%error, "the new choice of parts is still pending"))
+        .ok();
     ended
 }
 

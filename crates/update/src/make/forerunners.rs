@@ -1,5 +1,7 @@
 //! The releases that a new one follows, and the mistakes that they show.
 
+use patchswarm_trust::PatchId;
+
 use super::Recipe;
 use super::listing::Unhashed;
 use super::tree::Tree;
@@ -123,6 +125,18 @@ impl Recipe {
             }
         }
         ancestry
+    }
+
+    /// See [`Index::mends`]. The objects that it shares with its base tell of that one.
+    pub(super) fn mended(&self, old: &[Tree]) -> Vec<PatchId> {
+        let is_given = |it: &&Release| {
+            let sealed = Prints::of(&it.index().build);
+            old.iter().map(|tree| Prints::of(tree.released())).any(|it| {
+                it == sealed || it.piece_len != sealed.piece_len && it.shape == sealed.shape
+            })
+        };
+        let sealed = self.followed().filter(|it| it.key().is_some() && !self.is_base(it));
+        sealed.filter(is_given).map(|it| it.manifest().id()).collect()
     }
 
     /// The predecessors whose loss of files has been weighed, the newest first. Only theirs are listed as dropped.

@@ -198,6 +198,7 @@ impl Recipe {
         mistakes.extend(self.unrelated(&index, &maker.old));
         self.refuse_unless_forced(mistakes)?;
         index.ancestry = self.ancestry(&index, &maker.old);
+        index.mends = self.mended(&maker.old);
         self.add_history(&mut index, &maker.old)?;
         let layout =
             Layout::of_objects(&objects, block_len).map_err(|it| Error::Manifest(it.into()))?;
@@ -224,7 +225,9 @@ impl Recipe {
     fn bytes_of(&self, index: &Index, layout: &Layout, parts: &Partition, old: &[Tree]) -> Vec<u8> {
         let Some(key) = &self.seal else { return index.to_bytes() };
         let base = self.base.as_ref().map(|it| &it.release);
-        Sealed::to_bytes(sealing::outline(index, layout, parts, (base, old)), index.to_bytes(), key)
+        let outline =
+            sealing::outline(index, layout, parts, (base, old), self.predecessors().next());
+        Sealed::to_bytes(outline, index.to_bytes(), key)
     }
 
     /// Objects and chunks are cut to suit the block length, so only releases of the same share them.

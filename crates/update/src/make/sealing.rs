@@ -1,6 +1,6 @@
 //! Works out what each player must fetch of a sealed release, since the player cannot.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use patchswarm_trust::{Digest, Layout, folded};
 
@@ -14,8 +14,16 @@ pub(super) fn outline(
     layout: &Layout,
     parts: &Partition,
     (base, given): (Option<&Release>, &[Tree]),
+    last: Option<&Index>,
 ) -> Outline {
     let kept = HashSet::<_>::from_iter(index.kept.iter().map(|it| folded(it)));
+    let renamed = last.filter(|it| it.parts.iter().any(|name| !index.parts.contains(name)));
+    let new_parts = |old: &Build| {
+        let Some(last) = renamed else { return BTreeSet::new() };
+        // Whoever has no delta of its own is likeliest to have the last release.
+        let had = index.parts_in(if old.size() > 0 { old } else { &last.build });
+        (1..=index.parts.len() as u8).filter(|it| !had.contains(it)).collect()
+    };
     let preload = |old: &Build| {
         // A player takes one route for all its parts.
         let first = if old.size() > 0 { index.route_from(Some(old), layout).payload } else { 0 };
@@ -34,6 +42,7 @@ pub(super) fn outline(
         Preload {
             from: carried.unwrap_or_else(|| names(released.unwrap_or(old), base)),
             needs: (0..=index.parts.len() as u8).map(need).collect(),
+            new_parts: new_parts(old),
         }
     };
     let salt = rand::random();

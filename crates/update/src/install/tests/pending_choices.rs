@@ -12,8 +12,13 @@ fn choose_and_stop(player: &mut Player, parts: &str, made: &Made) {
     assert!(matches!(player.choose(parts, made), Err(Error::Stopped)));
 }
 
-fn cancel(player: &Player, made: &Made) {
-    clear_cancelled(&Disk::new(player.root()).unwrap(), made.release.manifest()).unwrap();
+fn cancel(player: &Player, made: &Made, only_fetches: bool) {
+    clear_cancelled(
+        &Disk::new(player.root()).unwrap(),
+        Some(made.release.manifest()),
+        only_fetches,
+    )
+    .unwrap();
 }
 
 #[test]
@@ -36,7 +41,7 @@ fn a_cancelled_preload_leaves_the_live_games_choice() {
     let next = adjusted_on(&first, &game(1, 20), |_| true, seal);
     choose_and_stop(&mut player, "linux", &first);
     player.fetch(None, &next.locked()).unwrap();
-    cancel(&player, &next);
+    cancel(&player, &next, true);
     player.update(&first).unwrap();
     player.assert_holds(&[&only(&game(0, 20), "linux")]);
 }
@@ -50,7 +55,7 @@ fn a_refusal_takes_back_one_choice_and_a_cancel_the_rest() {
         player.choose("windows", &next).unwrap_err();
         if is_cancelled {
             choose_and_stop(&mut player, "linux", &first);
-            cancel(&player, &first);
+            cancel(&player, &first, false);
         }
         player.update(&first).unwrap();
         player.assert_holds(&[&only(&game(0, 20), parts)]);
@@ -79,11 +84,9 @@ fn a_preload_leaves_out_a_guessed_part_that_does_not_fit() {
     assert!(preloaded_within(400 * PIECE as u64) < 400 * PIECE);
 }
 
-/// See journal/bugs/a-pre-load-fetches-parts-that-nobody-chose.md.
 #[test]
-#[should_panic(expected = "known issue: the new part is fetched")]
 fn a_preload_fetches_no_new_part_for_one_that_is_dropped() {
-    assert!(preloaded_within(u64::MAX) < 400 * PIECE, "known issue: the new part is fetched");
+    assert!(preloaded_within(u64::MAX) < 400 * PIECE);
 }
 
 #[test]

@@ -4,8 +4,8 @@ use super::bases::{adjusted_on, on};
 use super::parts::{game, in_parts, only};
 use super::sealed::seal;
 use super::*;
+use crate::install::clear_cancelled;
 use crate::install::disk::Change;
-use crate::install::{clear_away, clear_cancelled};
 
 pub(super) fn installed(parts: &str) -> (Player, Made) {
     let (first, mut player) =
@@ -34,7 +34,12 @@ fn a_refused_or_cancelled_fetch_of_other_parts_keeps_a_preload() {
         player.wishes.disk_max = if is_refused { 1 } else { u64::MAX };
         assert_eq!(player.fetch(Some("windows"), &next.locked()).is_err(), is_refused);
         if !is_refused {
-            clear_cancelled(&Disk::new(player.root()).unwrap(), next.release.manifest()).unwrap();
+            clear_cancelled(
+                &Disk::new(player.root()).unwrap(),
+                Some(next.release.manifest()),
+                true,
+            )
+            .unwrap();
         }
         player.wishes.disk_max = u64::MAX;
         assert_eq!(player.update(&next).unwrap().bytes, 0);
@@ -57,7 +62,8 @@ fn a_new_choice_outlasts_a_stop_but_not_a_cancel() {
         let (mut player, first) = installed("linux,hd");
         player.while_asking = Some(Box::new(Controls::stop));
         assert!(matches!(player.choose("linux", &first), Err(Error::Stopped)));
-        is_cancelled.then(|| clear_away(&Disk::new(player.root()).unwrap(), None).unwrap());
+        is_cancelled
+            .then(|| clear_cancelled(&Disk::new(player.root()).unwrap(), None, false).unwrap());
         player.update(&first).unwrap();
         player.assert_holds(&[&only(&game(0, 20), parts)]);
     }
@@ -106,7 +112,7 @@ fn a_cancel_frees_a_full_disk_before_it_writes_to_it() {
         true => Err(io::ErrorKind::StorageFull.into()),
         false => Ok(()),
     }));
-    clear_cancelled(&disk, hotfix.release.manifest()).unwrap();
+    clear_cancelled(&disk, Some(hotfix.release.manifest()), true).unwrap();
     assert_eq!(count(), preloaded);
 }
 

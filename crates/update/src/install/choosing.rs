@@ -1,0 +1,121 @@
+//! Notes the [choice of parts](super::choice) with which a run begins.
+
+use std::collections::BTreeMap;
+
+use patchswarm_trust::PatchId;
+
+use super::choice::{Choice, Game, Noted, Pending};
+use super::fetched::Open;
+use super::reserved::Reserved;
+use super::state::{Start, State};
+use super::{Job, reading};
+use crate::format::OWN_FOLDER;
+use crate::{Error, Parts};
+
+/// A launcher may stop any number of updates. The oldest choices are forgotten first.
+const PENDING_MAX: usize = 16;
+
+impl Job<'_> {
+    /// For a release that has been admitted.
+    pub(super) fn keep_choice(&self, asked: Option<&Parts>) -> Result<(), Error> {
+        let (disk, release) = (self.disk, self.release);
+        let (mut choice, id) = (Choice::read(disk)?, release.manifest().id());
+        let reserved =
+            Reserved::read(disk)?.seen_from(disk, release, &choice.parts, &self.pace.controls)?;
+        Reserved::change(disk, |it| *it = reserved.clone())?;
+        // With no game to lose any parts, a choice is the install's at once.
+        if !self.applies {
+            return match asked.cloned() {
+                Some(parts) if self.has_no_game()? => Choice { parts, ..choice }.write(disk),
+                _ => Ok(()),
+            };
+        }
+        let state = &self.record.state;
+        if release.key().is_some() || !release.whole().parts.is_empty() {
+            choice.releases.retain(|&id, _| is_on_record(state, id));
+            let wanted = self.wanted_paths(&choice.parts);
+            choice.releases.insert(id, Noted { key: release.key(), wanted });
+        }
+        choice.pending.retain(|it| it.is_named || state.commit().is_some());
+        if let Some(mut new) = self.new_choice(&choice, &reserved, asked)? {
+            if let Some(same) =
+                choice.pending.pop_if(|it| it.release == id && it.parts == new.parts)
+            {
+                (new.found, new.is_named) = (same.found, new.is_named || same.is_named);
+                new.outranks.retain(|it| !same.outranks.contains(it));
+                new.outranks.extend(same.outranks);
+            }
+            choice.pending.push(new);
+            choice.pending.drain(..choice.pending.len().saturating_sub(PENDING_MAX));
+            if choice.is_lost || self.has_no_game()? {
+                choice.adopt(|_| true);
+            }
+        }
+        if choice != Choice::default() || Choice::as_written(disk)? != choice {
+            choice.write(disk)?;
+        }
+        Reserved::make_way_for(disk, release)
+    }
+
+    /// `None` if its commit would change no choice.
+    fn new_choice(
+        &self,
+        choice: &Choice,
+        reserved: &Reserved,
+        asked: Option<&Parts>,
+    ) -> Result<Option<Pending>, Error> {
+        let (release, id, state) = (self.release, self.release.manifest().id(), &self.record.state);
+        let remembered = choice.remembered_for(Some(self.disk), release)?;
+        let parts = asked.or(choice.fetched_for(release, reserved)).unwrap_or(remembered);
+        // To repeat the installed choice says nothing of a part that only the fetched release has.
+        let outranks = reserved.choices_ended_by(release, |earlier| {
+            asked.is_some_and(|it| {
+                *it != choice.parts || release.numbers(earlier) != release.numbers(it)
+            })
+        });
+        let ends_another = choice.pending.iter().any(|it| asked.is_some() || it.release == id);
+        if *parts == choice.parts && outranks.is_empty() && !ends_another {
+            return Ok(None);
+        }
+        let found = match state.half_done() {
+            Some(commit) => Some(Game::of(&commit.to.version, &commit.to.build)),
+            None => state.playable().map(|held| Game::of(&held.version, &held.build)),
+        };
+        Ok(Some(Pending {
+            release: id,
+            place: Open::of(release),
+            parts: parts.clone(),
+            wanted: self.wanted_paths(parts),
+            is_named: asked.is_some(),
+            found,
+            outranks,
+        }))
+    }
+
+    /// See [`Noted::wanted`].
+    fn wanted_paths(&self, parts: &Parts) -> Vec<String> {
+        let part_of = &self.release.whole().part_of;
+        let paths = BTreeMap::from_iter(part_of.iter().map(|(path, part)| (part, path)));
+        let numbers = self.release.numbers(parts);
+        numbers.iter().filter_map(|it| paths.get(it).copied().cloned()).collect()
+    }
+
+    /// A sealed release hides its paths, so any file may be its game's.
+    fn has_no_game(&self) -> Result<bool, Error> {
+        let may_be_the_games = |name: &str| {
+            name != OWN_FOLDER
+                && (self.release.is_sealed() || self.release.whole().build.find(name).is_some())
+        };
+        let children = reading::children(self.disk.root())?;
+        let mut names = children.iter().filter_map(|it| it.file_name()?.to_str());
+        Ok(matches!(self.record.state, State::Unrecorded(_)) && !names.any(may_be_the_games))
+    }
+}
+
+fn is_on_record(state: &State, id: PatchId) -> bool {
+    state.version().is_some_and(|it| it.release == id)
+        || state.commit().is_some_and(|commit| {
+            matches!(&commit.from, Start::Held(held) if held.version.release == id)
+                || commit.unfinished.iter().any(|it| it.version.release == id)
+        })
+}

@@ -1,0 +1,185 @@
+//! One fetch that was made ahead of its update, and the later releases that take it over.
+
+use std::collections::{BTreeSet, HashSet};
+
+use patchswarm_runtime::Controls;
+use patchswarm_trust::{Digest, Manifest, Object, PatchId};
+use serde::{Deserialize, Serialize};
+
+use crate::format::Prints;
+use crate::{Parts, Release};
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Fetched {
+    /// `None` if it is from the [`NAMELESS`] note.
+    pub(super) release: Option<PatchId>,
+    /// The Unix time at which it was last asked for.
+    pub(super) since_ms: u64,
+    pub(super) objects: Vec<Object>,
+    /// Objects that its release was the first to have. Only a release that builds on it lists them.
+    pub(super) new_objects: Vec<Object>,
+    pub(super) known: Known,
+    /// What the launcher named.
+    pub(super) asked: Option<Parts>,
+    /// The parts that it is for, and that no update of its release has chosen since.
+    pub(super) awaited: BTreeSet<u8>,
+}
+
+/// What could be read of a release when it was fetched.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum Known {
+    /// It was sealed, and an earlier program has noted no more.
+    #[default]
+    Nothing,
+    Open(Open),
+    Sealed {
+        number: u64,
+        channel: Option<String>,
+    },
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Open {
+    pub(super) number: u64,
+    pub(super) channel: Option<String>,
+    pub(super) build: Digest,
+}
+
+impl Open {
+    pub(super) fn of(release: &Release) -> Self {
+        let (index, channel) = (release.whole(), channel_of(release.manifest()).cloned());
+        Self { number: index.number, channel, build: Prints::of(&index.build).contents }
+    }
+
+    /// Whether an update that was begun for it may go on with this later release.
+    pub(super) fn is_resumed_by(&self, release: &Release) -> bool {
+        let channels = self.channel.as_ref().zip(channel_of(release.manifest()));
+        release.whole().number > self.number && channels.is_none_or(|(ours, its)| ours == its)
+            || self.has_a_delta_to(release)
+    }
+
+    fn has_a_delta_to(&self, release: &Release) -> bool {
+        let index = release.whole();
+        index.number > self.number && index.builds().any(|it| Prints::of(it).contents == self.build)
+    }
+}
+
+impl Fetched {
+    pub(super) fn is_of(&self, manifest: &Manifest) -> bool {
+        let lists_all = || listed(&self.objects, manifest) == self.objects.len();
+        self.release.map_or_else(lists_all, |it| it == manifest.id())
+    }
+
+    pub(super) fn open(&self) -> Option<&Open> {
+        if let Known::Open(open) = &self.known { Some(open) } else { None }
+    }
+
+    /// An install keeps one sealed pre-load for each channel, since the old game may have a sealed event too.
+    pub(super) fn is_replaced_by(&self, release: &Release) -> bool {
+        let has_its_place = match (&self.known, channel_of(release.manifest())) {
+            (Known::Open(_), _) => return false,
+            (Known::Sealed { channel: Some(channel), .. }, Some(other)) => channel == other,
+            (Known::Sealed { number, .. }, _) => *number <= release.whole().number,
+            (Known::Nothing, _) => true,
+        };
+        release.is_sealed()
+            && (has_its_place || self.is_of(release.manifest()) || self.is_followed_by(release))
+    }
+
+    /// Whether this release has come after it in its channel.
+    pub(super) fn is_succeeded_by(&self, release: &Release) -> bool {
+        self.open().is_some_and(|it| {
+            release.whole().number > it.number
+                && it.channel.is_some()
+                && it.channel.as_ref() == channel_of(release.manifest())
+        })
+    }
+
+    /// Whether this other release builds on it, or has succeeded it. A hotfix of the old game
+    /// has a higher number too, and shares the old game's objects, so neither of those tells.
+    pub(super) fn is_followed_by(&self, release: &Release) -> bool {
+        let (manifest, index) = (release.manifest(), release.whole());
+        let is_older = self.open().is_some_and(|it| index.number < it.number);
+        !self.is_of(manifest)
+            && !is_older
+            && (2 * listed(&self.new_objects, manifest) > self.new_objects.len()
+                || self.is_succeeded_by(release)
+                || self.release.is_some_and(|it| index.mends.contains(&it))
+                || self.open().is_some_and(|it| it.has_a_delta_to(release)))
+    }
+
+    /// Whether its choice of parts counts for this release.
+    pub(super) fn leads_to(&self, release: &Release) -> bool {
+        self.is_of(release.manifest())
+            || self.is_followed_by(release)
+            || self.is_replaced_by(release)
+    }
+
+    /// Whether it is a pre-load that this release may take over, though what was noted of it does not show that.
+    pub(super) fn is_unclear_to(&self, release: &Release) -> bool {
+        self.open().is_none() && release.manifest().via().is_some() && !self.leads_to(release)
+    }
+
+    /// Asks the channels about such a one. `installed` is the game's own choice.
+    pub(super) fn learn_from(&mut self, release: &Release, installed: &Parts, controls: &Controls) {
+        let known = self.as_mended_by(release, controls);
+        if let Some(known) = known.or_else(|| self.as_replaced_by(release, installed, controls)) {
+            self.known = known;
+        }
+    }
+
+    /// Once the channel has gone on to this release, the pre-load's own manifest can be opened.
+    fn as_mended_by(&self, release: &Release, controls: &Controls) -> Option<Known> {
+        let listed =
+            release.listed_beside(self.release.filter(|_| !release.is_sealed())?, controls);
+        // After a rollback, the channel goes on with hotfixes of the old game.
+        let open = Open { channel: None, ..Open::of(&Release::new(listed?).ok()?) };
+        open.has_a_delta_to(release).then_some(Known::Open(open))
+    }
+
+    /// A later sealed release replaces it if the pre-load's own channel has gone on to that. If it is only withdrawn,
+    /// that may be an event of the old game, which must not lose a part by it.
+    fn as_replaced_by(
+        &self,
+        release: &Release,
+        installed: &Parts,
+        controls: &Controls,
+    ) -> Option<Known> {
+        let Known::Sealed { number, channel: Some(ref name) } = self.known else { return None };
+        if release.whole().number <= number || !release.is_sealed() && release.key().is_none() {
+            return None;
+        }
+        let own = release.channel_beside(name, controls)?;
+        let is_withdrawn = || {
+            let mut listed = own.channel.grant().releases.iter();
+            let listed = listed.find(|it| Some(it.patch) == self.release);
+            listed
+                .is_some_and(|it| own.load(it, controls).is_ok_and(|it| it.withdrawal().is_some()))
+        };
+        let keeps_all = |asked| release.numbers(asked).is_superset(&release.numbers(installed));
+        let is_replaced = own.channel.live().patch == release.manifest().id()
+            || self.asked.as_ref().is_none_or(keeps_all) && is_withdrawn();
+        let channel = channel_of(release.manifest()).cloned();
+        is_replaced.then(|| match release.is_sealed() {
+            true => Known::Sealed { number, channel },
+            // Its build was never shown.
+            false => Known::Open(Open { number, channel, build: Digest([0; 32]) }),
+        })
+    }
+}
+
+/// Those that a player of the nearest old version needs.
+pub(super) fn new_objects(release: &Release) -> Vec<Object> {
+    let old_versions = 1..release.whole().payloads.len();
+    let nearest = old_versions.min_by_key(|&it| release.chain_size(it)).unwrap_or(0);
+    release.chain(nearest).into_iter().filter_map(|it| release.manifest().object(it)).collect()
+}
+
+fn listed(objects: &[Object], manifest: &Manifest) -> usize {
+    let listed: HashSet<_> = manifest.objects().collect();
+    objects.iter().filter(|it| listed.contains(it)).count()
+}
+
+pub(super) fn channel_of(manifest: &Manifest) -> Option<&String> {
+    manifest.channel().map(|it| &it.grant().name)
+}
