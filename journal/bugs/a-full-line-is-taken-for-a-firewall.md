@@ -10,6 +10,6 @@ Found as new. Severity S3. Mended.
 
 **Fix.** [A trickle must last for three stretches](a-call-back-by-udp-undoes-the-turn-to-tcp.md).
 
-**Test.** The tester's script, on real processes. The project has no test of its own for it.
+**Test.** The tester's script, on real processes. And `a_slow_line_that_loses_packets_only_at_first_stays_on_udp`, which was seen to fail with one stretch in place of three.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A housemate's link has an upload limit of its own
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent review of the documents, which found two pages in disagreement.
 
@@ -8,6 +8,8 @@ Found as new. Severity S3. Open.
 
 **Cause.** The internet and the home's own network each have a pacer (`crates/net/src/lines.rs`), and each pacer is given the whole limit.
 
-**What to try.** Have both draw on one allowance for the user's limit, as they already do for `--down-mbit`.
+**Fix.** Both also draw on one allowance (`crates/net/src/allowance.rs`), which holds back their blocks while both are in use. The line that has had less goes first.
 
-**Still open.** `--up-mbit` applies separately to links behind the same router, so a player with a housemate can send twice the limit in all. What it sends to the internet keeps to the limit. The expected failure is `the_limit_covers_a_housemates_link_and_the_internet_together`.
+**Test.** `the_limit_covers_a_housemates_link_and_the_internet_together` was the expected failure. It now also requires that neither line shuts the other out.
+
+**Cost.** With a limit, what goes to a housemate is taken from what goes to the internet.

@@ -6,14 +6,13 @@ use patchswarm_pacing::{Bucket, HandshakeRoom, Sample, Uplink};
 
 use crate::{
     Lane,
+    allowance::{Allowance, LIMIT_DEPTH},
     wire::{DATAGRAM_MAX, Echo, PACKET_HEADERS, PACKET_PAYLOAD},
 };
 
 /// The most unused time that is saved up in front of a real link: a nap, and the queue that
 /// we aim for. With less, a thread that wakes late could never refill that queue.
 const LINK_DEPTH: Duration = Duration::from_millis(25);
-/// The same under a configured limit, where no link's buffer works on through a late wake-up.
-pub(crate) const LIMIT_DEPTH: Duration = Duration::from_millis(30);
 /// A chunk lasts this long: short enough for Control to cut in, long enough for large send batches.
 const CHUNK_TIME: Duration = Duration::from_millis(5);
 /// The same while a configured limit sets the rate. The link is then faster than that, so a chunk
@@ -36,6 +35,9 @@ pub const HANDSHAKE_BYTES: f64 = 2_700.0;
 pub(crate) struct Budget {
     estimator: Uplink,
     bucket: Bucket<Instant>,
+    /// The configured limit in bytes a second, and how it is shared with the other line.
+    limit: Option<f64>,
+    allowance: Option<Allowance>,
     handshakes: HandshakeRoom<Instant>,
     /// When the budget was last brought up to date, and the bytes a second since.
     now: Instant,
@@ -55,6 +57,8 @@ impl Budget {
         Self {
             estimator,
             bucket,
+            limit: None,
+            allowance: None,
             handshakes,
             now,
             rate,
@@ -64,11 +68,21 @@ impl Budget {
         }
     }
 
+    pub(crate) fn share_limit(&mut self, allowance: Allowance) {
+        self.allowance = Some(allowance);
+    }
+
+    /// In bytes a second.
+    pub(crate) fn limit(&self) -> Option<f64> {
+        self.limit
+    }
+
     /// A limit holds from `now`: time that was saved up before it cannot be spent under it.
     pub(crate) fn set_limit(&mut self, limit: Option<u64>, now: Instant) {
         self.bucket.charge(now, Duration::ZERO);
         self.now = self.now.max(now);
-        self.estimator.set_limit(limit.map(bytes_per_second));
+        self.limit = limit.map(bytes_per_second);
+        self.estimator.set_limit(self.limit);
         self.rate = self.estimator.rate();
     }
 
@@ -132,7 +146,11 @@ impl Budget {
             Lane::Control => debt.saturating_sub(CONTROL_OVERDRAFT + self.handshake_time()),
             // Longer chunks must not make a proof wait longer.
             Lane::Evidence => debt.saturating_sub(self.chunk_time() - CHUNK_TIME),
-            Lane::Bulk => self.draining_until.map_or(debt, |until| debt.max(until - now)),
+            Lane::Bulk => {
+                let shared = self.limit.and(self.allowance.as_ref()).map(|it| it.wait(self.now));
+                let drain = self.draining_until.map(|until| until - now);
+                [shared, drain].into_iter().flatten().fold(debt, Duration::max)
+            }
         }
     }
 
@@ -178,6 +196,11 @@ impl Budget {
         let share = (self.estimator.speed() / self.rate).min(1.0);
         let depth = if self.is_at_limit() { LIMIT_DEPTH } else { LINK_DEPTH.mul_f64(share) };
         self.bucket.charge(self.now - depth, Duration::from_secs_f64(bytes as f64 / self.rate));
+        if let Some((limit, allowance)) =
+            self.limit.zip(self.allowance.as_ref()).filter(|_| bytes > 0)
+        {
+            allowance.charge(Duration::from_secs_f64(bytes as f64 / limit), self.now);
+        }
     }
 
     fn chunk_time(&self) -> Duration {

@@ -125,6 +125,7 @@ pub(crate) struct Reporter(Arc<RwLock<Swarms>>);
 struct Swarms {
     by_number: BTreeMap<usize, Swarm>,
     next_number: usize,
+    awaited: Vec<Vec<u8>>,
 }
 
 /// One of the swarms that share the port. A slow owner holds up no other's links.
@@ -162,7 +163,7 @@ impl Reporter {
 
     pub(crate) fn join_with(&self, takes: Takes, frame_max: Option<[usize; 3]>) -> (usize, Events) {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let Swarms { by_number, next_number } = &mut *self.swarms_mut();
+        let Swarms { by_number, next_number, .. } = &mut *self.swarms_mut();
         // A port may outlast any number of swarms.
         by_number.retain(|_, it| it.takes.is_some() || !it.sender.is_closed());
         let mut numbers = (*next_number..SWARM_NUMBERS).chain(0..*next_number);
@@ -182,6 +183,16 @@ impl Reporter {
 
     pub(crate) fn alpns(&self) -> Vec<Vec<u8>> {
         self.swarms().by_number.values().filter_map(Swarm::alpn).map(Vec::from).collect()
+    }
+
+    pub(crate) fn set_awaited(&self, alpns: Vec<Vec<u8>>) {
+        self.swarms_mut().awaited = alpns;
+    }
+
+    /// Those that a probe finds here.
+    pub(crate) fn present_or_awaited(&self) -> Vec<Vec<u8>> {
+        let awaited = self.swarms().awaited.clone();
+        [self.alpns(), awaited].concat()
     }
 
     pub(crate) fn alpn_of(&self, swarm: usize) -> Option<Vec<u8>> {

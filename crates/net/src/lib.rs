@@ -5,6 +5,7 @@
 //! just within a link. It runs the controllers of `patchswarm_pacing`, which keep both ends' queues
 //! short. Peers behind NAT find each other with the origins' help. No outside service is ever contacted.
 
+mod allowance;
 mod bell;
 mod budget;
 mod callers;

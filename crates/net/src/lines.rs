@@ -6,6 +6,7 @@ use std::{
 };
 
 use crate::{
+    allowance::Allowance,
     bell::Bell,
     config::Config,
     event::Reporter,
@@ -63,6 +64,9 @@ impl Lines {
                 shared,
             )
         });
+        for ((pacer, _), allowance) in pacers.iter().zip(Allowance::pair(Instant::now())) {
+            lock(pacer).share_limit(allowance);
+        }
         Self { pacers }
     }
 

@@ -26,8 +26,9 @@ use self::{
     memory::{Holding, Memory},
 };
 use crate::{
+    allowance::Allowance,
     bell::Bell,
-    budget::{Budget, bytes_per_second},
+    budget::Budget,
     channel::{Channel, Hearing, Traffic},
     event::{Event, Reporter},
     feedback::Feedback,
@@ -57,8 +58,6 @@ pub(crate) struct Pacer {
     dropped_at: Option<Instant>,
     scheduler: Scheduler,
     budget: Budget,
-    /// The configured limit on what is sent, in bytes a second.
-    limit: Option<f64>,
     downlink: Downlink,
     pools: Pools,
     memory: Memory,
@@ -143,7 +142,6 @@ impl Pacer {
             dropped_at: None,
             scheduler: Scheduler::default(),
             budget: Budget::new(now),
-            limit: None,
             downlink: Downlink::default(),
             pools: Pools::default(),
             memory: Memory::for_links(links_max),
@@ -159,8 +157,11 @@ impl Pacer {
         }
     }
 
+    pub(crate) fn share_limit(&mut self, allowance: Allowance) {
+        self.budget.share_limit(allowance);
+    }
+
     pub(crate) fn set_limit(&mut self, limit: Option<u64>) {
-        self.limit = limit.map(bytes_per_second);
         self.budget.set_limit(limit, Instant::now());
         self.shared.bell.ring();
     }

@@ -69,7 +69,7 @@ pub(crate) async fn probe(host: &Host, swarm: usize, key: [u8; 32], at: SocketAd
 }
 
 async fn shake_hands(host: &Host, swarm: usize, key: [u8; 32], at: SocketAddr) -> Option<Found> {
-    match link::call(host, (swarm, Some(b"probe")), key, &Path::udp(reachable(at))).await {
+    match link::call(host, (swarm, Some(link::PROBE)), key, &Path::udp(reachable(at))).await {
         Ok(_) | Err(Failure::Full) => Some(Found::Origin),
         Err(Failure::Stranger) => Some(Found::Stranger),
         Err(Failure::OtherVersion) => Some(Found::OtherVersion),

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use patchswarm_pacing::{Bucket, Lane};
 
-use crate::budget::{LIMIT_DEPTH, bytes_per_second};
+use crate::{allowance::LIMIT_DEPTH, budget::bytes_per_second};
 
 /// With this much queue, packets of Evidence and Bulk are dropped.
 const QUEUE_MAX: Duration = Duration::from_millis(500);

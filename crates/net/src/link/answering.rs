@@ -203,7 +203,7 @@ impl Door {
         let alpns = match asked.filter(|it| host.reporter.swarm_for(it).is_some()) {
             Some(taken) => vec![taken],
             // A host with no swarm is stopping. To call it another swarm's would blame the caller's manifest.
-            None => Some(host.reporter.alpns()).filter(|it| !it.is_empty())?,
+            None => Some(host.reporter.present_or_awaited()).filter(|it| !it.is_empty())?,
         };
         let Some(mut callee) =
             Callee::new(&host.identity, alpns, hello, !path.is_tcp(), Instant::now())

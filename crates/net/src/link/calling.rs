@@ -14,6 +14,9 @@ use crate::{
 /// The callee's datagrams that may wait to be read.
 const WAITING_MAX: usize = 4;
 
+/// The second name in a call that is to open no link.
+pub(crate) const PROBE: &[u8] = b"probe";
+
 /// Has the callee's datagrams passed on, until it is dropped.
 struct Listening<'a>(&'a Host, u64);
 

@@ -11,7 +11,7 @@ use std::{
 
 use tokio::time::{sleep, timeout};
 
-use super::{HANDSHAKE_WAIT_MAX, calling::call, room_for_handshake, trickle};
+use super::{HANDSHAKE_WAIT_MAX, calling::call, returning, room_for_handshake, trickle};
 use crate::{
     Address, Event,
     handshake::{self, Agreement, LastFlight},
@@ -49,7 +49,7 @@ pub(crate) async fn dial(host: Arc<Host>, swarm: usize, peer: [u8; 32], address:
         return host.reporter.report_to(swarm, Event::DialFailed { peer });
     };
     host.answered.send((swarm, peer)).ok();
-    let watch = dial.leave_a_trickle(link.number, &path);
+    let watch = dial.leave_for_a_better_way(link.number, &path);
     let was_mute = tokio::select! {
         was_mute = link.run(&host) => was_mute,
         never = watch => match never {},
@@ -156,12 +156,16 @@ impl Dial<'_> {
         Some((outcome.ok()?, remote))
     }
 
-    /// The owner then dials again, and that dial goes by TCP.
-    async fn leave_a_trickle(&self, link: u64, remote: &Path) -> Infallible {
+    /// The owner then dials again, and that dial goes the other way.
+    async fn leave_for_a_better_way(&self, link: u64, remote: &Path) -> Infallible {
         if let Some(at) = self.public(remote) {
             trickle::found(self.host, link, self.id, at).await;
             self.host.nat.on_udp_throttled(self.id);
             self.host.pacer_of(link).remove_throttled(link, Instant::now());
+        } else if let (&Path::Tunnel(at), Some(_)) = (remote, &self.host.config.serve_relay) {
+            // Boxed, or every link would keep room for it.
+            Box::pin(returning::udp_is_back(self.host, self.swarm, self.id, at)).await;
+            self.host.pacer_of(link).close(link);
         }
         pending().await
     }

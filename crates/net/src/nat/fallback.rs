@@ -21,6 +21,8 @@ use crate::path::Key;
 const DOUBT_MAX: u8 = 8;
 /// UDP then gets one more try after this long.
 const TCP_FOR: Duration = Duration::from_secs(60);
+/// Only a link shows a firewall that harms links alone, so after such a failure one is seldom risked.
+const RETURN_AFTER_A_BAD_LINK: Duration = Duration::from_secs(3600);
 /// More than the origins and seeders that one peer dials.
 const PEERS_MAX: NonZero<usize> = NonZero::new(64).unwrap();
 
@@ -35,8 +37,8 @@ pub(crate) enum Failure {
     Throttled,
 }
 
-/// For each peer, our doubt and when it last grew.
-pub(super) struct Fallback(LruCache<Key, (u8, Instant)>);
+/// For each peer, our doubt, and when and why it last grew.
+pub(super) struct Fallback(LruCache<Key, (u8, Instant, Failure)>);
 
 impl Default for Fallback {
     fn default() -> Self {
@@ -52,12 +54,12 @@ impl Fallback {
             Failure::Unanswered => DOUBT_MAX / 2,
             Failure::Mute | Failure::Throttled => DOUBT_MAX,
         };
-        let (doubt, at) = self.0.get_or_insert_mut(peer, || (0, now));
-        (*doubt, *at) = ((*doubt + weight).min(DOUBT_MAX), now);
+        let doubt = self.0.peek(&peer).map_or(0, |it| it.0);
+        self.0.put(peer, ((doubt + weight).min(DOUBT_MAX), now, failure));
     }
 
     fn holds(&self, peer: &Key, now: Instant) -> bool {
-        self.0.peek(peer).is_some_and(|&(doubt, at)| doubt == DOUBT_MAX && now - at < TCP_FOR)
+        self.0.peek(peer).is_some_and(|&(doubt, at, _)| doubt == DOUBT_MAX && now - at < TCP_FOR)
     }
 }
 
@@ -96,6 +98,13 @@ impl Nat {
 
     pub(super) fn on_tcp_failed(&self, peer: &Key) {
         lock(&self.fallback).0.pop(peer);
+    }
+
+    pub(crate) fn may_return_to_udp(&self, peer: &Key) -> bool {
+        let had_a_bad_link = lock(&self.fallback).0.peek(peer).is_some_and(|&(_, at, why)| {
+            why != Failure::Unanswered && at.elapsed() < RETURN_AFTER_A_BAD_LINK
+        });
+        !had_a_bad_link && !self.falls_back(peer)
     }
 
     pub(crate) fn falls_back(&self, peer: &Key) -> bool {

@@ -15,8 +15,9 @@ use super::{
     subscriber,
 };
 
-/// The seeders that keep an address's ration. The second is there for when the first is down.
-const KEEPERS: usize = 2;
+/// The seeders that keep an address's ration. Each has an equal part, and the second is asked when the first
+/// is down or has spent its own.
+pub(super) const KEEPERS: usize = 2;
 /// The next is asked after this long. Both waits together are two round trips by satellite.
 const ANSWER_MAX: Duration = Duration::from_millis(700);
 

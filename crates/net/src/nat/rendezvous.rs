@@ -21,6 +21,7 @@ use std::{
 
 use self::ration::{Cost, Rations};
 use super::{
+    leave::KEEPERS,
     signal::{
         Cookie, Ipv6Claim, Key, Kind, Nonce, Permit, Reach, Registration, Request, Signal, Token,
         Way,
@@ -73,6 +74,9 @@ pub(super) struct Rendezvous {
     share: usize,
     calls: HashMap<Nonce, Call>,
     rations: Rations,
+    /// What is given by [leave](super::leave), and how many seeders give that for each address.
+    leaves: Rations,
+    keepers: usize,
 }
 
 /// The two ends of a datagram's path. An origin with several addresses must answer from the one
@@ -116,7 +120,14 @@ impl Rendezvous {
             share: keeper.entries_max() / ADDRESS_SHARE,
             calls: HashMap::new(),
             rations: Rations::new(keeper.entries_max() * 2),
+            leaves: Rations::new(keeper.entries_max() * 2),
+            keepers: if keeper == Keeper::Origin { 1 } else { KEEPERS },
         }
+    }
+
+    /// An address has keepers in each of the list's regions.
+    pub(super) fn among_regions(self, regions: usize) -> Self {
+        Self { keepers: self.keepers * regions.max(1), ..self }
     }
 
     /// Returns the datagram to send, if any. `allow` says which keys may register.
@@ -155,8 +166,9 @@ impl Rendezvous {
             Request::Reply { nonce, accepted } => self.reply(now, nonce, (route, token), accepted),
             // The asker pays as much, or one could use up the rations of all addresses.
             Request::Scan { nonce, address, kind } => {
-                let mut payers = [route.remote.ip(), address].into_iter().map(subscriber);
-                let is_paid = payers.all(|it| self.rations.take(now, it, scan_cost(kind)));
+                let (asker, cost) = (subscriber(route.remote.ip()), scan_cost(kind));
+                let is_paid = self.rations.take(now, asker, cost)
+                    && self.leaves.take_of_a_part(now, subscriber(address), cost, self.keepers);
                 is_paid.then_some((route, Signal::Leave { token, nonce }))
             }
         }

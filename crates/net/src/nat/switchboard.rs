@@ -61,7 +61,8 @@ pub(super) async fn run(nat: Arc<Nat>, mut signals: mpsc::Receiver<(Path, Signal
         Some(_) => Keeper::Seeder,
         None => Keeper::Player,
     };
-    let rendezvous = Rendezvous::new(keeper, nat.transport.id(), rand::random(), Instant::now());
+    let rendezvous = Rendezvous::new(keeper, nat.transport.id(), rand::random(), Instant::now())
+        .among_regions(nat.config.seeders.regions().len());
     let (offers, taken, taken_from, ipv6_checked_at) = Default::default();
     let settled = LruCache::sparse(SETTLED_MAX);
     let mut board =

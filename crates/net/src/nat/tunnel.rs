@@ -58,10 +58,15 @@ pub(crate) async fn has_room_by_tcp(peer: Key, at: SocketAddr) -> bool {
 
 /// For a peer that has just answered by TCP.
 pub(crate) async fn open_tunnel(nat: &Arc<Nat>, peer: Key, at: SocketAddr) -> Option<Path> {
+    echoes(nat, peer, Path::Tunnel(at)).await.then_some(Path::Tunnel(at))
+}
+
+/// Whether the peer answers a probe on this path.
+pub(crate) async fn echoes(nat: &Arc<Nat>, peer: Key, path: Path) -> bool {
     let mut attempt = Attempt::new(nat.clone(), rand::random());
-    let (probe, paths) = (Signal::probe(attempt.nonce, &peer), [Path::Tunnel(at)]);
+    let (probe, paths) = (Signal::probe(attempt.nonce, &peer), [path]);
     tokio::select! {
-        heard = timeout(OPENING_MAX, attempt.hear()) => heard.ok().map(|_| Path::Tunnel(at)),
+        heard = timeout(OPENING_MAX, attempt.hear()) => heard.is_ok(),
         never = repeat(nat, &paths, &probe) => match never {},
     }
 }

@@ -13,15 +13,19 @@ use super::{Pacer, copies::Copies};
 const PER_LINK: usize = 256 << 10;
 /// The least budget. It is more than the honest links of a player or an origin ever hold.
 const BUDGET_MIN: usize = 384 << 20;
-/// Sweeps in a row, a second apart, between which there may be no room for another block.
+/// Sweeps in a row, a second apart, before each of which the room for blocks may have run out.
 const PAUSED_SWEEPS_MAX: u8 = 3;
+/// Less than one part in so many of the room counts as none. The owner queues only whole blocks, and
+/// keeps some room for those that it is mixing.
+const ROOM_PARTS: usize = 64;
 
 pub(super) struct Memory {
     /// The sum over the links, which counts a frame again for each that shares it.
     held: usize,
     pub(super) copies: Copies,
     budget: usize,
-    /// Since there last was [room](Pacer::send_room).
+    /// Whether the [room](Pacer::send_room) has run out since the last sweep, and before how many in a row it had.
+    has_paused: bool,
     paused_sweeps: u8,
 }
 
@@ -36,12 +40,16 @@ pub(super) struct Holding {
 impl Memory {
     pub(super) fn for_links(links_max: usize) -> Self {
         let budget = BUDGET_MIN.max(links_max * PER_LINK);
-        Self { held: 0, copies: Copies::default(), budget, paused_sweeps: 0 }
+        Self { held: 0, copies: Copies::default(), budget, has_paused: false, paused_sweeps: 0 }
     }
 
     /// The rest is for what cannot wait, such as tag pages and the frames that arrive.
     fn pause_at(&self) -> usize {
         self.budget / 5 * 4
+    }
+
+    fn is_paused(&self) -> bool {
+        self.used() > self.pause_at() - self.pause_at() / ROOM_PARTS
     }
 
     fn used(&self) -> usize {
@@ -50,9 +58,7 @@ impl Memory {
 
     pub(super) fn update(&mut self, link: &mut Holding, held: usize) {
         self.held = self.held + held - std::mem::replace(&mut link.held, held);
-        if self.paused_sweeps > 0 && self.used() < self.pause_at() {
-            self.paused_sweeps = 0;
-        }
+        self.has_paused |= self.is_paused();
     }
 }
 
@@ -68,20 +74,24 @@ impl Pacer {
     }
 
     pub(super) fn keep_within_memory(&mut self) {
-        self.keep_within(self.memory.budget);
+        self.keep_within(self.memory.budget, i64::MIN);
     }
 
-    /// Neighbours that take nothing must not stop the blocks of all others.
+    /// Neighbours that take little must not stop or slow the blocks of all others. One that has lately
+    /// moved as much as it holds is not of those.
     pub(super) fn end_a_long_pause(&mut self) {
-        self.memory.paused_sweeps += u8::from(self.send_room() == 0);
-        if self.memory.paused_sweeps >= PAUSED_SWEEPS_MAX {
-            self.memory.paused_sweeps = 0;
-            self.keep_within(self.memory.pause_at() / 8 * 7);
+        let memory = &mut self.memory;
+        let has_paused = std::mem::take(&mut memory.has_paused) || memory.is_paused();
+        memory.paused_sweeps = if has_paused { memory.paused_sweeps + 1 } else { 0 };
+        if memory.paused_sweeps >= PAUSED_SWEEPS_MAX {
+            self.keep_within(self.memory.pause_at() / 8 * 7, 0);
+            (self.memory.has_paused, self.memory.paused_sweeps) = (false, 0);
         }
     }
 
-    /// Frees a sixteenth of the `limit` besides the excess, so that the search is rare.
-    fn keep_within(&mut self, limit: usize) {
+    /// Frees a sixteenth of the `limit` besides the excess, so that the search is rare. It closes only links
+    /// that hold more than `stuck_min` beyond what they have lately moved.
+    fn keep_within(&mut self, limit: usize, stuck_min: i64) {
         if self.memory.used() <= limit {
             return;
         }
@@ -91,7 +101,7 @@ impl Pacer {
             let moved = state.channel.traffic().delivered_bytes - delivered[0];
             (Reverse(held as i64 - moved as i64), link)
         });
-        let mut stuck: Vec<_> = stuck.collect();
+        let mut stuck: Vec<_> = stuck.filter(|(Reverse(it), _)| *it > stuck_min).collect();
         stuck.sort_unstable();
         for (_, link) in stuck {
             if self.memory.used() <= limit / 16 * 15 {
@@ -213,5 +223,23 @@ mod tests {
         }
         assert!(pacer.channel(0).is_some(), "the neighbour was evicted");
         assert!(pacer.memory.held < 3 << 20);
+    }
+
+    /// The owner mixes only whole blocks, so it never uses the last of the room.
+    #[test]
+    fn hoarders_that_leave_room_for_a_block_or_less_are_closed_too() {
+        for blocks_left in [0, 1, 100] {
+            let (reporter, (meter, bell, throttle)) = (Reporter::new(), Default::default());
+            let (_events, now) = (reporter.join(Vec::new()), Instant::now());
+            let mut pacer = Pacer::new(Shared { meter, bell, throttle, reporter }, 896, 0, now);
+            let (block, mut links) = (Bytes::from(vec![0; 256 << 10]), (0..800).cycle());
+            (0..800).for_each(|link| _ = add(&mut pacer, link));
+            while pacer.send_room() / block.len() > blocks_left {
+                pacer.send(links.next().unwrap(), Lane::Bulk, [block.clone(), Bytes::new()]);
+            }
+            (0..3).for_each(|_| pacer.end_a_long_pause());
+            assert!(pacer.send_room() / block.len() >= 100, "{blocks_left}");
+            assert_eq!(pacer.links().len() == 800, blocks_left == 100);
+        }
     }
 }

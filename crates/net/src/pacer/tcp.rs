@@ -18,7 +18,7 @@ const BURST_S: f64 = 0.05;
 impl Pacer {
     /// Takes a number of packets that have come or gone by TCP.
     pub(super) fn count_tcp(&self, packets: usize) {
-        if self.limit.is_some() {
+        if self.budget.limit().is_some() {
             self.shared.meter.add(packets * PER_PACKET);
         }
     }
@@ -33,7 +33,7 @@ impl Pacer {
         let is_by_tcp =
             |link: &u64| self.links.get(link).is_some_and(|it| it.route.path().is_tcp());
         let cap = self.downlink.cap(link);
-        let Some(limit) = self.limit.filter(|_| is_by_tcp(&link)) else { return cap };
+        let Some(limit) = self.budget.limit().filter(|_| is_by_tcp(&link)) else { return cap };
         let others = self.downlink.senders().filter(|it| *it != link && is_by_tcp(it)).count();
         let least = 2.0 * PACKET_PAYLOAD as f64;
         let rate = (limit * RECEIVED_PER_LIMIT / (1 + others) as f64).clamp(least, u32::MAX.into());

@@ -6,7 +6,7 @@ use patchswarm_net::{Address, Config, Event, Lane, RelayService};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    internet::{Internet, Nat, PORT, ip, public},
+    internet::{Internet, Nat, PORT, Power, ip, public},
     nat::{at_origin, home, is_direct, member, origin, player, serving, transfer},
     peer::{Peer, pattern},
 };
@@ -286,4 +286,42 @@ async fn a_player_without_udp_links_with_a_seeder_in_a_cloud() {
     player.network.dial(seeder.network.id(), address);
     let link = player.linked().await;
     transfer(&player, link, &mut seeder).await;
+}
+
+async fn seeder_on_tcp(
+    internet: &mut Internet,
+    origin: &mut Peer,
+    dropped: &str,
+) -> (Peer, u64, Power) {
+    let serve_relay = serving(true).map(|it| RelayService { is_origin: false, ..it });
+    let (mut seeder, power) =
+        internet.start(3, Nat::None, Config { serve_relay, ..member(3) }).await;
+    drop_udp(internet, dropped);
+    let link = link_by_tcp(&mut seeder, origin).await;
+    (seeder, link, power)
+}
+
+#[tokio::test]
+async fn a_seeder_leaves_tcp_once_udp_works_again() {
+    let Some(mut internet) = Internet::new() else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut seeder, link, _seeder_power) = seeder_on_tcp(&mut internet, &mut origin, "").await;
+    internet.at_edge(3, "nft delete table ip office");
+    seeder.expect(Event::Closed { link }).await;
+    let link = greet(&mut seeder, &mut origin).await.unwrap();
+    assert!(is_direct(&seeder, link));
+}
+
+#[tokio::test]
+async fn a_seeder_stays_on_tcp_while_any_part_of_udp_is_dropped() {
+    let stays = async |dropped| {
+        let Some(mut internet) = Internet::new() else { return };
+        let (mut origin, _power) = origin(&mut internet, 1, true).await;
+        let (seeder, link, _seeder_power) =
+            seeder_on_tcp(&mut internet, &mut origin, dropped).await;
+        sleep(Duration::from_secs(25)).await;
+        assert!(seeder.network.connection(link).is_some(), "{dropped}");
+    };
+    // Handshakes, all but those, and the links' own packets.
+    tokio::join!(stays("@th,64,1 1"), stays("@th,64,2 0"), stays("@th,64,3 1"));
 }

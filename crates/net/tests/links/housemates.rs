@@ -6,9 +6,8 @@ use crate::internet::{Internet, Nat, PORT};
 use crate::nat::{at_origin, home, member, origin, player, transfer};
 
 #[tokio::test]
-#[should_panic(expected = "known issue: each has the whole limit")]
 async fn the_limit_covers_a_housemates_link_and_the_internet_together() {
-    let mut internet = Internet::new().expect("known issue: each has the whole limit");
+    let Some(mut internet) = Internet::new() else { return };
     let (mut origin, _power) = origin(&mut internet, 1, true).await;
     let (mut housemate, address, _power) = player(&mut internet, 3, Nat::Cone, &mut origin).await;
     let (mut sender, _power) = internet.start_beside(3, PORT + 1, member(4)).await;
@@ -21,6 +20,13 @@ async fn the_limit_covers_a_housemates_link_and_the_internet_together() {
     // Each megabyte takes 8 s of the limit.
     sender.network.set_limits(Some(1_000_000), None);
     let start = Instant::now();
-    tokio::join!(transfer(&sender, outward, &mut origin), transfer(&sender, local, &mut housemate));
-    assert!(start.elapsed() > Duration::from_secs(16), "known issue: each has the whole limit");
+    let times = tokio::join!(
+        transfer(&sender, outward, &mut origin),
+        transfer(&sender, local, &mut housemate)
+    );
+    assert!(start.elapsed() > Duration::from_secs(16), "each has the whole limit");
+    assert!(
+        times.0.min(times.1) > Duration::from_secs(11),
+        "one has shut the other out: {times:?}"
+    );
 }

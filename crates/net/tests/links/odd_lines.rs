@@ -85,6 +85,29 @@ async fn a_player_whose_line_loses_tcp_too_stays_on_udp() {
     }
 }
 
+/// A download loses packets while it finds a slow line's speed. By the time TCP is tried, that is over.
+#[tokio::test]
+async fn a_slow_line_that_loses_packets_only_at_first_stays_on_udp() {
+    let router = Router::new(Duration::from_millis(20));
+    let Some(mut internet) = Internet::routed(router) else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut player, _player_power) = internet.start(3, Nat::None, member(3)).await;
+    drop_incoming_udp(
+        &internet,
+        "meta length gt 1300 numgen inc mod 1000000 { 9, 14, 19, 24, 29, 34, 39, 44 }",
+    );
+    player.network.dial(origin.network.id(), at_origin());
+    let (link, theirs) = (player.linked().await, origin.linked().await);
+    for _ in 0..120 {
+        origin.network.send(theirs, Lane::Bulk, pattern(4000));
+        sleep(Duration::from_millis(100)).await;
+        while let Some(event) = player.events.try_recv() {
+            assert_ne!(event, Event::Closed { link });
+        }
+    }
+    assert!(player.network.traffic(link).unwrap().missed_packets >= 8);
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue: the seeder is relayed")]
 async fn a_public_seeder_that_calls_the_origin_on_a_private_network_links_directly() {
@@ -129,4 +152,38 @@ async fn acknowledgements_keep_to_the_least_upload_limit() {
     let sent: usize = router.take_log().iter().filter(|it| it.from == 3).map(|it| it.len).sum();
     let share = (8 * sent) as f64 / start.elapsed().as_secs_f64() / LIMIT as f64;
     assert!(share < 1.3, "the limit is passed {share:.1} times over");
+}
+
+/// A launcher's every command gives the limits again.
+#[tokio::test]
+async fn the_same_limits_again_keep_what_is_known_of_a_slower_uplink() {
+    const LIMIT: u64 = 20_000_000;
+    let Some(mut internet) = Internet::routed(Router::slow(Duration::from_millis(20), LIMIT / 4))
+    else {
+        return;
+    };
+    let (mut sender, _power) =
+        internet.start(3, Nat::None, Config { up_limit: Some(LIMIT), ..member(3) }).await;
+    let mut takers = Vec::new();
+    for host in 4..7 {
+        let (taker, power) = internet.start(host, Nat::None, member(host)).await;
+        sender
+            .network
+            .dial(taker.network.id(), Address { direct: public(host).parse().ok(), home: None });
+        takers.push((sender.linked().await, taker, power));
+    }
+    let start = Instant::now();
+    while sender.network.uplink_speed() > LIMIT / 2 {
+        assert!(start.elapsed() < PATIENCE, "the line's speed is not found");
+        for (link, taker, _) in &mut takers {
+            if sender.network.queued(*link, Lane::Bulk) < 200_000 {
+                sender.network.send(*link, Lane::Bulk, pattern(100_000));
+                taker.network.expect(0, 1);
+            }
+            while taker.events.try_recv().is_some() {}
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+    sender.network.set_limits(Some(LIMIT), None);
+    assert!(sender.network.uplink_speed() < LIMIT);
 }

@@ -37,12 +37,20 @@ pub(crate) struct Router {
 
 impl Router {
     pub(crate) fn new(round_trip: Duration) -> Self {
+        Self::slow(round_trip, u64::MAX)
+    }
+
+    /// All packets also queue for one line of so many bits a second.
+    pub(crate) fn slow(round_trip: Duration, speed: u64) -> Self {
         let (line, in_flight) = mpsc::channel();
         let router = Self { ports: Arc::default(), log: Arc::default(), line };
         let ports = router.ports.clone();
         thread::spawn(move || {
+            let mut free_at = Instant::now();
             for (packet, bytes) in in_flight {
-                let due = packet.sent + round_trip / 2;
+                let time = Duration::from_nanos(packet.len as u64 * 8_000_000_000 / speed);
+                free_at = free_at.max(packet.sent) + time;
+                let due = free_at + round_trip / 2;
                 thread::sleep(due.saturating_duration_since(Instant::now()));
                 if let Some(port) = ports.lock().unwrap().get(&packet.to) {
                     port.send(&bytes).ok();

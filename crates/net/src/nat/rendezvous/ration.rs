@@ -41,8 +41,20 @@ impl Rations {
     }
 
     pub(super) fn take(&mut self, now: Instant, address: IpAddr, cost: Cost) -> bool {
+        self.take_of_a_part(now, address, cost, 1)
+    }
+
+    /// For one of so many that share a ration. However small its part, it can save up for one scan.
+    pub(super) fn take_of_a_part(
+        &mut self,
+        now: Instant,
+        address: IpAddr,
+        cost: Cost,
+        parts: usize,
+    ) -> bool {
         let (time, saved) = cost.time_and_saved();
-        self.0.of(address, now).spend(now, time, saved - time)
+        let time = time * parts as u32;
+        self.0.of(address, now).spend(now, time, saved.saturating_sub(time))
     }
 }
 

@@ -253,7 +253,6 @@ fn leave_to_scan_an_address_runs_out_however_many_ask_and_one_asker_drains_only_
 }
 
 #[test]
-#[should_panic(expected = "known issue: each keeper has a ration")]
 fn an_address_has_one_ration_of_scans_though_it_has_two_keepers() {
     let leaves = |keeper| {
         let mut rig = Rig::new();
@@ -262,8 +261,38 @@ fn an_address_has_one_ration_of_scans_though_it_has_two_keepers() {
             Request::Scan { nonce: [1; 8], address: [192, 0, 2, 1].into(), kind: Kind::Symmetric };
         (1..100).filter_map(|it| rig.ask(&player(it, it, Kind::Cone), scan.clone())).count()
     };
+    assert!(2 * leaves(Keeper::Seeder) <= leaves(Keeper::Origin), "each keeper has a ration");
+}
+
+#[test]
+fn the_keepers_of_all_regions_together_allow_a_thousand_probes_a_second() {
+    for regions in [1, 3, 12] {
+        let (mut rig, mut probes) = (Rig::new(), 0);
+        rig.rendezvous =
+            Rendezvous::new(Keeper::Seeder, SERVER, [7; 32], rig.now).among_regions(regions);
+        let scan =
+            Request::Scan { nonce: [1; 8], address: [192, 0, 2, 1].into(), kind: Kind::Symmetric };
+        for asker in 1..=1000 {
+            rig.now += Duration::from_millis(100);
+            let has_leave = rig.ask(&player(asker, asker, Kind::Cone), scan.clone()).is_some();
+            probes += usize::from(has_leave) * SCANNED_MAX * KEEPERS * regions;
+        }
+        let at_first = 16_000.max(SCANNED_MAX * KEEPERS * regions);
+        assert!((90_000..=at_first + 100_000).contains(&probes), "{regions}: {probes}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: each home has a ration of punches")]
+fn an_address_has_one_ration_of_punches_however_many_homes_it_calls_through() {
+    let punches = |keeper| {
+        let (mut rig, [caller, callee]) = (Rig::new(), [1, 2].map(|it| player(it, it, Kind::Cone)));
+        rig.rendezvous = Rendezvous::new(keeper, SERVER, [7; 32], rig.now);
+        rig.register(&callee);
+        (0..2000).filter(|_| rig.meet(&caller, &callee) == Some(Way::Punch)).count()
+    };
     assert!(
-        2 * leaves(Keeper::Seeder) <= leaves(Keeper::Origin),
-        "known issue: each keeper has a ration"
+        2 * punches(Keeper::Seeder) <= punches(Keeper::Origin),
+        "known issue: each home has a ration of punches"
     );
 }

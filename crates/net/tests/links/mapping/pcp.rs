@@ -11,8 +11,9 @@ use patchswarm_net::Event;
 use tokio::time::sleep;
 
 use crate::{
-    internet::{Internet, Nat, ip},
+    internet::{Internet, Nat, ip, shell},
     nat::{home, member, origin},
+    peer::{PATIENCE, Peer},
 };
 
 pub(super) const PCP_PORT: u16 = 5351;
@@ -54,12 +55,13 @@ fn grant(
 type Habits = (u32, &'static [u8], usize);
 type Request = (u32, Vec<u8>);
 
-/// Waits until a player behind a symmetric NAT has its port, and stops it `later`. Returns what it has
-/// asked, and in how long.
-async fn requests(habits: Habits, later: Duration) -> Option<(Vec<Request>, Duration)> {
-    let mut internet = Internet::new()?;
-    let _origins = [origin(&mut internet, 1, true).await, origin(&mut internet, 2, true).await];
-    let (mut player, _power) = internet.start(3, Nat::Symmetric, member(3)).await;
+/// Starts two origins, and a player behind a symmetric NAT. Returns once that has its port.
+async fn mapped_player(
+    internet: &mut Internet,
+    habits: Habits,
+) -> (Peer, impl Sized + use<>, mpsc::Receiver<Request>, Instant) {
+    let origins = [origin(internet, 1, true).await, origin(internet, 2, true).await];
+    let (mut player, power) = internet.start(3, Nat::Symmetric, member(3)).await;
     internet.at_edge(3, "nft add rule ip home input iifname lan accept");
     let socket = internet.bind_at_edge(3, ([192, 168, 3, 1], PCP_PORT).into()).unwrap();
     let (granted, grants) = mpsc::channel();
@@ -71,6 +73,13 @@ async fn requests(habits: Habits, later: Duration) -> Option<(Vec<Request>, Dura
     player
         .wait(|it| matches!(it, Event::HomeChanged(Some(it)) if !it.symmetric).then_some(()))
         .await;
+    (player, (origins, power), grants, start)
+}
+
+/// Stops such a player `later`. Returns what it has asked, and in how long.
+async fn requests(habits: Habits, later: Duration) -> Option<(Vec<Request>, Duration)> {
+    let mut internet = Internet::new()?;
+    let (player, _power, grants, start) = mapped_player(&mut internet, habits).await;
     sleep(later).await;
     let span = start.elapsed();
     internet.at_home(3, || patchswarm_net::runtime().unwrap().block_on(player.network.shutdown()));
@@ -106,4 +115,17 @@ async fn a_lease_is_renewed_and_given_back_under_the_nonce_that_got_it() {
         "{requests:?}"
     );
     assert_eq!(requests.last().unwrap().0, 0);
+}
+
+#[tokio::test]
+async fn a_player_that_has_moved_asks_its_new_router() {
+    let Some(mut internet) = Internet::new() else { return };
+    let _player = mapped_player(&mut internet, (3_600, &[], 0)).await;
+    internet.at_edge(3, "ip addr add 192.168.33.1/24 dev lan");
+    let router = internet.bind_at_edge(3, ([192, 168, 33, 1], PCP_PORT).into()).unwrap();
+    let script = "ip addr flush dev eth0; ip addr add 192.168.33.2/24 dev eth0
+        ip route add default via 192.168.33.1";
+    internet.at_home(3, || assert!(shell(script)));
+    router.set_read_timeout(Some(PATIENCE)).unwrap();
+    assert!(router.recv(&mut [0; 1500]).is_ok(), "it keeps to the old router's lease");
 }
