@@ -35,6 +35,7 @@ static SIGNED_CHANNEL: LazyLock<Channel> = LazyLock::new(|| {
     let live =
         Listed { patch: LAUNCH.manifest.id(), place: "../1/manifest".into(), is_served: true };
     let grant = ChannelGrant {
+        id: Some([7; 32]),
         product: "game".into(),
         name: "live.channel".into(),
         serial: 5,
