@@ -12,3 +12,15 @@ Independent tests left these without a reproduction. None breaks a promise.
 | Two bad blocks got no verdict at a change of release. | From the judge's report. | The players had not asked for them, and promise 4e lets such blocks be dropped unchecked. |
 | A game without `--product` cannot gain one. | By reading. | That is the rule which keeps an add-on from replacing such a game, and `release` warns of it. The change takes a new channel, and `--replace` once. |
 | A server does not hash a large copy again at a restart. | By reading. | It checks each generation before it first serves it, as [the manual](../docs/commands.md) says. |
+| Players count culprits twice after an origin has lost its log. | `culprits_that_an_origin_lists_again_after_losing_its_log_are_counted_once`, with 525. | The count stayed right. It was seen when logs still had short ids. |
+| A saved `get` that holds a proof takes 10 s offline, and exits with 11 after a withdrawal. | On real processes. | Both are so, and we kept them. `saved` came after 0.1 s, and the output stayed. The wait is a witness's two intervals, and promise W3 asks for the 11. The manual now says so. |
+| A ticket for a newer release keeps a half updated game from being finished while its channel is gone. | An update was stopped in a rewrite, and run again with each release's ticket. | The mix was finished both times. With the newer ticket, the game went on to that release. |
+| Rot in an object that a new release shares ends that release at a following origin. | Every object was damaged before each of four promotions. | No release ended, and a player installed each. |
+| A following server deletes too much, or nothing, while a channel is unread. | `while_a_channel_is_unread_only_what_another_has_dropped_is_deleted` | It deletes just what the other channel has dropped. |
+| `wrong_port` is wrong behind a NAT. | A real origin behind a router that lets no machine call itself. | With no forwarded port it warned throughout. With one, it warned until its first caller, [as its page says](bugs/the-dashboard-is-fine-while-the-origin-is-on-the-wrong-port.md). |
+| A stranger keeps its place when a server drops the release. | `a_swarm_that_leaves_gives_its_places_back`, whose callers show no ticket. | Leaving now closes every link of the swarm. |
+| A witness leaves at once if its budget runs out long after its save. | `a_witness_has_its_whole_stay_whenever_the_linger_ends` | Its stay now counts from the end of the linger. |
+| `Retry-After` for an object silences the channel on that site. | `retry_after_binds_the_whole_site_in_seconds_or_by_its_own_clock_up_to_a_limit` | It does, for six minutes at most, as the site has asked. An origin that follows the channel hands it over meanwhile. |
+| The Node wrapper's koffi types clash with a launcher's. | By reading. | The wrapper no longer uses koffi. |
+| Following servers grow with each promotion. | The long run, to 309 promotions. | Links, descriptors and threads stayed level. Memory stayed between 10 and 18 MB. Files grew by six or seven for each withdrawal, which is kept for good. |
+| The siege fails with the new wire format. | `tools/siege/run 120` | Everything held. |

@@ -69,10 +69,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
 | S3 | [A hotfix strands an earlier run's proof](a-hotfix-strands-an-earlier-runs-proof.md) | new | open |
 | S3 | [A hotfix with one file of a pre-load made that older](a-backported-fix-makes-a-pre-load-older.md) | new | open |
-| S3 | [A housemate's link has an upload limit of its own](a-housemates-link-has-an-upload-limit-of-its-own.md) | new | open |
 | S3 | [A later part waits while the last part's peer stays as a witness](a-later-part-waits-for-a-witness.md) | new | open |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | B44 | open |
-| S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | partly mended |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | open |
 | S3 | [A rerun deletes the whole build that it had turned to](a-rerun-deletes-the-whole-build-that-it-had-turned-to.md) | new | open |
@@ -95,8 +93,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | B94 | partly mended |
 | S3 | [Jitter is taken for a full line](jitter-is-taken-for-a-full-line.md) | new | partly mended |
 | S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5, B52 | open |
-| S3 | [Links that hold just under the memory mark may slow a seeder](links-just-under-the-memory-mark-may-slow-a-seeder.md) | B84 | open |
-| S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | open |
+| S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | partly mended |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
 | S3 | [`get` of a release refuses its own state folder](get-refuses-its-own-state-folder.md) | new | open |
 | S3 | [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) | new | partly mended |
@@ -383,6 +380,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A deadline covered only the download](a-deadline-covered-only-the-download.md) | new | mended |
 | S2 | [A deadline left no time to sync many files](a-deadline-left-no-time-for-syncs.md) | new | mended |
 | S2 | [A deadline left no time to sync many folders](a-deadline-left-no-time-to-sync-folders.md) | new | mended |
+| S2 | [A download that was deleted freed its polluter](a-deleted-download-frees-its-polluter.md) | new | mended |
 | S2 | [A dropped release still decides who fits the port](a-dropped-release-still-decides-who-fits-the-port.md) | new | mended |
 | S2 | [A failed listing of the site gave a new channel another renewal key](a-failed-listing-gives-a-channel-another-renewal-key.md) | new | mended |
 | S2 | [A file named `public` beside the publisher's key stopped `withdraw`](a-file-named-public-stopped-a-withdrawal.md) | new | mended |
@@ -511,6 +509,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [After one stall, a busy origin never again made a tag page in time](origin-never-catches-up-with-tags.md) | L1 | mended |
 | S2 | [An added origin gets another key for each channel](an-added-origin-gets-another-key-for-each-channel.md) | new | mended |
 | S2 | [An added origin never starts after one failure](an-added-origin-never-starts-after-one-failure.md) | new | mended |
+| S2 | [An archive that was unreadable at the start was never read again](an-archive-that-was-unreadable-stays-partial.md) | new | mended |
 | S2 | [An earlier program's install cannot leave a large beta](an-earlier-programs-install-cannot-leave-a-large-beta.md) | new | mended |
 | S2 | [An earlier statement that could not be read stopped `withdraw`](an-unreadable-statement-stopped-a-withdrawal.md) | new | mended |
 | S2 | [An empty file on a mirror stopped an update whose neighbour was behind a NAT](a-mirror-stopped-an-update-behind-a-nat.md) | new | mended |
@@ -523,6 +522,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An origin with `--also` went back to the port of a withdrawn release](also-listened-on-a-withdrawn-releases-port.md) | new | mended |
 | S2 | [An origin's full disk stopped updates from the mirror](an-origins-full-disk-stops-updates-from-the-mirror.md) | new | mended |
 | S2 | [An unlock by the manifest is lost with the origin's disk](an-unlock-by-the-manifest-is-lost-with-the-origins-disk.md) | B109 | mended |
+| S2 | [An unreadable note of a redirect hid a withdrawal](an-unreadable-note-of-a-redirect-hides-a-withdrawal.md) | new | mended |
 | S2 | [An unsigned manifest or statement made a pinned player take 1.6 GB](unsigned-bytes-filled-memory.md) | O8 | mended |
 | S2 | [An untouched game stayed half updated while the player was offline](an-untouched-game-stays-half-updated-offline.md) | new | mended |
 | S2 | [An update left with the only proof against a polluter](an-update-leaves-with-the-only-proof.md) | new | mended |
@@ -665,6 +665,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A handover to a key that lay apart stopped half way](a-handover-to-a-key-that-lies-apart-stops-half-way.md) | new | mended |
 | S3 | [A hotfix is refused for a sealed release's parts](a-hotfix-is-refused-for-a-later-releases-parts.md) | new | mended |
 | S3 | [A hotfix of the old game deleted a pre-load](a-hotfix-deletes-a-pre-load.md) | new | mended |
+| S3 | [A housemate's link has an upload limit of its own](a-housemates-link-has-an-upload-limit-of-its-own.md) | new | mended |
 | S3 | [A journal of culprits that one start could not read was never read again](unread-journal-of-culprits-was-never-read-again.md) | new | mended |
 | S3 | [A killed player leaves a port forwarded for good](a-killed-player-leaves-a-port-forwarded-for-good.md) | new | mended |
 | S3 | [A late reader was not told of every file that was set aside](set-aside-files-went-unreported.md) | new | mended |
@@ -672,6 +673,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A later part took `playable` back](a-later-part-takes-playable-back.md) | new | mended |
 | S3 | [A lease of one second made a player flood its router and its origin](a-short-lease-made-a-flood.md) | A6 | mended |
 | S3 | [A lingering `get` kept a game from locking its own file](a-lingering-get-kept-the-game-from-its-file.md) | new | mended |
+| S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | mended |
 | S3 | [A missing key exited with 1, and a new seeder's `--repair` wanted its folder to exist](a-missing-key-gave-the-wrong-code.md) | O16 | mended |
 | S3 | [A mode that could not be set was found out only after a rewrite in place](a-mode-was-found-out-after-the-rewrite.md) | new | mended |
 | S3 | [A neighbour that flooded a link with packets of no frame could come straight back](a-frameless-flood-was-not-banned.md) | K19c | mended |
@@ -684,6 +686,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A player blamed its firewall for a cut that had just healed](udp-was-blamed-for-a-cut.md) | new | mended |
 | S3 | [A player exited without confirming a withdrawal that it had kept](a-player-exited-without-a-receipt.md) | new | mended |
 | S3 | [A player said that UDP was blocked while its links by UDP were working](udp-was-blamed-for-a-lost-handshake.md) | new | mended |
+| S3 | [A player that had moved kept to its old router's lease](a-moved-player-keeps-the-old-routers-lease.md) | new | mended |
 | S3 | [A player waited 22 s for its last two blocks, beside a seeder that was delivering](the-last-blocks-waited-out-backlogged-players.md) | new | mended |
 | S3 | [A player's new IPv6 address is never told](a-new-ipv6-address-is-never-told.md) | new | mended |
 | S3 | [A power cut could bring back the journal of a rewrite that had ended](finished-rewrite-came-back.md) | new | mended |
@@ -712,10 +715,12 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A rollback was refused for a player of a new part](a-rollback-is-refused-for-a-player-of-a-new-part.md) | new | mended |
 | S3 | [A rotating name server gave dials the same dead address again and again](a-rotating-name-server-gave-dials-a-dead-address.md) | new | mended |
 | S3 | [A saved `get` failed for the sake of a proof](a-saved-get-fails-for-the-sake-of-a-proof.md) | new | mended |
+| S3 | [A sealed pre-load was taken for a live channel that was unread](a-sealed-pre-load-is-taken-for-the-live-channel.md) | new | mended |
 | S3 | [A second run deleted a whole download, and fetched the same change from another payload](a-rerun-gave-up-a-whole-download.md) | new | mended |
 | S3 | [A second upload stalled a limited player at the cache](a-second-upload-stalls-a-limited-player-at-the-cache.md) | new | mended |
 | S3 | [A seeder keeps the blocks of a dropped release for ever](a-seeder-keeps-the-blocks-of-a-dropped-release-for-ever.md) | new | mended |
 | S3 | [A seeder's key lay in the public folder if the manifest did not](a-seeders-key-lay-beside-the-payloads.md) | new | mended |
+| S3 | [A short outage of UDP left a seeder on TCP](an-outage-leaves-a-seeder-on-tcp.md) | new | mended |
 | S3 | [A site that sends missing files to a plain-HTTP page stopped every run](an-error-page-by-plain-http-stopped-every-run.md) | new | mended |
 | S3 | [A source that was given any free port could find it taken on TCP](a-free-port-was-taken-on-tcp.md) | new | mended |
 | S3 | [A source whose repair waited for room judged no block](a-full-disk-kept-a-source-from-judging.md) | new | mended |
@@ -759,7 +764,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An install with no record had its own empty folder refused as "in the way"](unrecorded-install-was-in-its-own-way.md) | F22 | mended |
 | S3 | [An origin at port 0 was signed](an-origin-could-have-port-zero.md) | new | mended |
 | S3 | [An origin said that its wrong clock was right again when its doubters were cut off](a-doubt-went-unreported-behind-a-cut.md) | new | mended |
+| S3 | [An origin that was still copying had the live manifest called out of date](a-copying-origin-calls-the-live-manifest-out-of-date.md) | new | mended |
 | S3 | [An origin went on handing out a rotten proof over HTTP](a-rotten-proof-was-served-over-http.md) | new | mended |
+| S3 | [An origin with a new key reported that a release had ended](a-new-origin-key-reports-an-ended-release.md) | new | mended |
 | S3 | [An update said `saved` and then failed, and `saved` left bytes out](an-update-failed-after-saved.md) | new | mended |
 | S3 | [An update that was aimed at the wrong folder left its pin there](the-wrong-folder-got-a-pin.md) | new | mended |
 | S3 | [An update that was stopped while it asked about a withdrawal began to rewrite the game](a-stop-while-asking-began-a-rewrite.md) | new | mended |
@@ -771,6 +778,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Commands with two copies of a key take no turns](commands-with-two-copies-of-a-key-take-no-turns.md) | new | mended |
 | S3 | [Counters fall while an update runs](counters-fall-while-an-update-runs.md) | new | mended |
 | S3 | [Errors still showed a password with a space, or with a mark that divides a URL](odd-passwords-were-still-printed.md) | new | mended |
+| S3 | [Every command from a launcher made a peer forget its uplink's speed](every-command-forgot-the-uplinks-speed.md) | new | mended |
 | S3 | [Exit code 13 called an updated game unchanged](exit-13-says-unchanged-of-an-updated-game.md) | new | mended |
 | S3 | [Finishing a half updated game ignored `--max-disk`](finishing-a-mix-ignores-max-disk.md) | new | mended |
 | S3 | [Finishing a mix set files aside without a word](finishing-a-mix-sets-files-aside-unreported.md) | new | mended |
@@ -785,6 +793,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [If the disk was still full when `get` ended, later rot needed `--repair`](disk-that-stayed-full-left-the-save-unnoted.md) | new | mended |
 | S3 | [In Node, an undefined `publisher` meant no pin](node-took-undefined-for-no-pin.md) | O16 | mended |
 | S3 | [In a flood of throwaway proofs, honest peers banned each other](honest-peers-banned-each-other-in-a-flood-of-proofs.md) | new | mended |
+| S3 | [Links that hold just under the memory mark may slow a seeder](links-just-under-the-memory-mark-may-slow-a-seeder.md) | B84 | mended |
+| S3 | [Looks for statements passed `--down-mbit`](looks-for-statements-pass-the-limit.md) | new | mended |
 | S3 | [Newcomers' blocks held up their first stamps](a-newcomers-blocks-held-up-its-first-stamp.md) | new | mended |
 | S3 | [News of a stranded peer aimed dials at a third party, and nobody paid](news-of-the-stranded-aimed-at-a-former-address.md) | new | mended |
 | S3 | [No alert fires for an origin that lacks the release](no-alert-fires-for-an-origin-that-lacks-the-release.md) | new | mended |
@@ -807,6 +817,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Playing mode kept a trickle's speed on TCP](playing-mode-keeps-the-trickles-speed-on-tcp.md) | new | mended |
 | S3 | [Publishing the same file with the same keys gave the withdrawn patch again](publishing-again-gave-the-withdrawn-patch.md) | new | mended |
 | S3 | [Redirects led from HTTPS to HTTP](redirects-led-from-https-to-http.md) | new | mended |
+| S3 | [Releases that changed places lost their labels](releases-that-change-places-swap-their-labels.md) | new | mended |
 | S3 | [Rot in an earlier release fails an origin's health](rot-in-an-earlier-release-fails-an-origins-health.md) | new | mended |
 | S3 | [Rot that a server found at its start was mended, but not reported](rot-at-a-start-was-not-reported.md) | new | mended |
 | S3 | [Rot was weighed only after the download](rot-is-weighed-only-after-the-download.md) | B114 | mended |
@@ -831,6 +842,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The example launchers said nothing of a file that was set aside](launchers-said-nothing-of-what-was-set-aside.md) | new | mended |
 | S3 | [The fetch of a manifest ignored the limits](a-manifests-fetch-ignored-the-limits.md) | new | mended |
 | S3 | [The fuzz target for text failed on one of its own seeds](the-text-fuzzer-failed-on-a-seed.md) | A8 | mended |
+| S3 | [The fuzz targets did not build](the-fuzz-targets-did-not-build.md) | new | mended |
 | S3 | [The heads of a mirror's answers did not count against `--down-mbit`](the-heads-of-answers-were-not-counted.md) | new | mended |
 | S3 | [The help, and errors about a malformed URL, still showed its password](passwords-in-refused-urls-were-printed.md) | new | mended |
 | S3 | [The judge of histories and the lab's checker let too much pass](the-judges-let-too-much-pass.md) | new | mended |

@@ -1,6 +1,6 @@
 # A mirror passed `--down-mbit` in bursts
 
-Found as new. Severity S3. Partly mended.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent tester, who tried to break the fixes to mirrors.
 
@@ -9,18 +9,16 @@ Found as new. Severity S3. Partly mended.
 **Cause.** Only our reads were held back, so each new connection first filled its buffer at the line's speed.
 
 **Fix.** Under a limit, each request waits for its turn and asks for 0.4 s of it, which is paid for beforehand. A manifest is fetched in the same way, and again as a whole if its slices are not plainly of one
-file. A server that ignores ranges is held back only by our reads. A small receive buffer would hold it, and `client/connector.rs` could set one.
-But it would have to follow the limit while the connection lasts, or a download would stay slow once its limit was lifted. That has not been tried.
+file. A server that ignores ranges is held back by a receive buffer of about one slice, if that is less than the system's first. Each size has its own pool of connections, so the next request after a change of the limit gets the right one.
 
 **Test.** `a_generation_and_a_manifest_come_in_slices_that_keep_to_the_limit` and `a_manifest_that_is_replaced_between_slices_is_no_mix` in `crates/mirror/tests/slices.rs`, and
 `a_mirror_keeps_to_the_limit_from_its_first_byte` in `crates/cli/tests/commands/slow_web.rs`, whose server now honours the range. The first and the last were run without the fix, and failed.
+`a_server_that_ignores_ranges_is_held_to_the_limit` was the expected failure.
 
 **Cost.** A player with a limit makes up to 2.5 requests a second for large files. A request that fails has still used its 0.4 s.
+An answer that began under a low limit keeps its small buffer to its end, even if the limit is lifted. From a server that ignores ranges, that is a whole file.
 The first form of this fix made [some downloads never finish](one-failed-slice-threw-a-generation-away.md).
 
 **Independent check.** An independent tester found a sound mirror as quick as before under a limit. But if every 20th request failed, or a redirect's
 link expired after 10 s, a download that had taken 26 s had nothing after 100 s (2 of 2 each), since a failed slice threw its generation away.
 What that tester found was mended afterwards.
-
-**Still open.** A download from the web can exceed `--down-mbit` in a burst as large as the system's receive buffer. This happens if the server ignores ranges, or a manifest is fetched again as a whole. The mean rate keeps to the limit.
-The expected failure is `a_server_that_ignores_ranges_is_held_to_the_limit`.

@@ -29,7 +29,7 @@ static BUSY_SITES: LazyLock<BusySites> = LazyLock::new(BusySites::default);
 /// share what servers have said in `Retry-After`.
 #[derive(Clone, Debug)]
 pub struct Client {
-    http: connector::Http,
+    pools: Arc<connector::Pools>,
     proxies: Arc<Proxies>,
     certificates: Arc<Certificates>,
     busy: &'static BusySites,
@@ -60,8 +60,8 @@ impl Client {
 
     fn through(proxies: Proxies) -> Result<Self, FetchError> {
         let (proxies, (tls, certificates)) = (Arc::new(proxies), Certificates::load());
-        let http = connector::http(proxies.clone(), tls.into());
-        Ok(Self { http, proxies, certificates: Arc::new(certificates), busy: &BUSY_SITES })
+        let pools = Arc::new(connector::Pools::new(proxies.clone(), tls.into()));
+        Ok(Self { pools, proxies, certificates: Arc::new(certificates), busy: &BUSY_SITES })
     }
 
     /// Asks for as much of the start of the request's range as the limit allows at once.
@@ -74,7 +74,8 @@ impl Client {
         let prepaid = throttle.prepay(wanted.end - wanted.start).await;
         let range = request.range.as_ref().map(|it| it.start..it.start + prepaid.bytes);
         let began = Instant::now();
-        let answer = tell_if_slow(self.send(&Request { range, ..request.clone() }), is_slow).await;
+        let slice = Request { range, ..request.clone() };
+        let answer = tell_if_slow(self.send(&slice, throttle.buffer()), is_slow).await;
         let took = began.elapsed();
         let answered_at = answer.as_ref().map_or(url, |body| &body.url).clone();
         let is_kept =

@@ -18,9 +18,19 @@ const SWARM_DEBT_MAX: Duration = Duration::from_secs(2);
 const SLICE_TIME: Duration = Duration::from_millis(400);
 /// But for no less than this, or the heads would take much of the limit.
 const SLICE_MIN: u64 = 4_000;
+/// A connection's receive buffer begins at about this size, and the system enlarges it only as fast as we read.
+const SYSTEMS_BUFFER: u64 = 128 << 10;
 
 /// Headers count towards the limit, and take this share of a full TCP packet.
 const HEADER_SHARE: f64 = 0.045;
+
+/// About what comes back for a statement or a channel: a head, a small file or a site's page, and their packets.
+const SMALL_ANSWER: u64 = 1_000;
+/// Routine looks for those take one part in so many of either limit.
+const LOOKS_PARTS: u32 = 4;
+/// So much of that part may go at once, and urgent looks use up no more than the second figure.
+const LOOKS_AT_ONCE: Duration = Duration::from_secs(1);
+const LOOKS_DEBT_MAX: Duration = Duration::from_secs(5);
 
 /// Counts the bytes from mirrors, and says when to read more.
 #[derive(Debug)]
@@ -36,6 +46,7 @@ struct Account {
     bucket: Bucket<Instant>,
     /// What that would be with no mirror.
     swarm_alone: Bucket<Instant>,
+    looks: Bucket<Instant>,
     /// All that the swarm has been charged.
     swarm_cost: Duration,
     mirror_bytes: u64,
@@ -64,6 +75,7 @@ impl Default for Throttle {
             bits_per_s: None,
             bucket,
             swarm_alone: bucket,
+            looks: bucket,
             swarm_cost: Duration::ZERO,
             mirror_bytes: 0,
             swarm_bytes: 0,
@@ -78,7 +90,7 @@ impl Throttle {
         let mut account = self.account();
         if std::mem::replace(&mut account.bits_per_s, bits_per_s) != bits_per_s {
             account.bucket = Bucket::new(Instant::now());
-            account.swarm_alone = account.bucket;
+            (account.swarm_alone, account.looks) = (account.bucket, account.bucket);
         }
     }
 
@@ -94,8 +106,29 @@ impl Throttle {
         }
     }
 
+    /// Counts a request for a statement or a channel, which goes ahead of the mirrors' data.
+    pub fn count_look(&self, url: &str) {
+        let (sending, mut account, now) =
+            (self.uplink.count_request(url), self.account(), Instant::now());
+        let cost = account.charge(SMALL_ANSWER).max(sending);
+        account.looks.charge(now, cost * LOOKS_PARTS);
+        account.looks.forgive_beyond(now, LOOKS_DEBT_MAX);
+    }
+
+    /// Whether a look on which nothing depends yet may go now.
+    pub fn has_room_to_look(&self) -> bool {
+        self.account().looks.debt(Instant::now()) <= LOOKS_AT_ONCE
+    }
+
     pub(crate) fn has_limit(&self) -> bool {
         self.account().bits_per_s.is_some()
+    }
+
+    /// The receive buffer that holds a server which ignores ranges to about a slice at once, unless the
+    /// system's own does. It is a power of two, since each size has its own connections.
+    pub(crate) fn buffer(&self) -> Option<usize> {
+        let slice = self.account().slice().filter(|&it| it <= SYSTEMS_BUFFER / 2)?;
+        Some(slice.next_power_of_two() as usize)
     }
 
     /// All that mirrors have sent, good or bad.
@@ -108,8 +141,7 @@ impl Throttle {
         let (turn, prepaid) = {
             let mut account = self.account();
             let (turn, bits_per_s) = (account.take_turn(0), account.bits_per_s);
-            let slice = bits_per_s.map(|it| (it as f64 / 8.0 * SLICE_TIME.as_secs_f64()) as u64);
-            let bytes = slice.map_or(wanted, |slice| slice.max(SLICE_MIN).min(wanted));
+            let bytes = account.slice().map_or(wanted, |slice| slice.min(wanted));
             account.charge(bytes);
             (turn, Prepaid { bytes, bits_per_s })
         };
@@ -155,6 +187,10 @@ impl Throttle {
 }
 
 impl Account {
+    fn slice(&self) -> Option<u64> {
+        Some(SLICE_MIN.max((self.bits_per_s? as f64 / 8.0 * SLICE_TIME.as_secs_f64()) as u64))
+    }
+
     fn take_turn(&mut self, bytes: u64) -> Turn {
         self.mirror_bytes += bytes;
         self.charge(bytes);
@@ -217,5 +253,18 @@ mod tests {
         let throttle = limited();
         (1..=5).for_each(|minutes| throttle.count_swarm(minutes * MINUTE));
         assert_eq!(minutes_owed(&throttle), 1.0);
+    }
+
+    #[test]
+    fn looks_for_statements_are_charged_to_the_mirrors_and_wait_only_under_a_low_limit() {
+        let low = Some(32_000);
+        for (down, up) in [(None, None), (low, None), (None, low)] {
+            let throttle = Throttle::default();
+            throttle.set_limit(down);
+            throttle.uplink.set_limit(up);
+            (0..230).for_each(|_| throttle.count_look("http://site/objects.statement"));
+            assert_eq!(throttle.has_room_to_look(), down.or(up).is_none());
+            assert_eq!(minutes_owed(&throttle), f64::from(down.is_some()));
+        }
     }
 }

@@ -72,13 +72,16 @@ impl Uplink {
         self.step_sent.notified().await;
     }
 
-    /// Counts a rare request that cannot wait. Those that can, then wait for it too.
-    pub fn count_request(&self, url: &str) {
+    /// Counts a request that does not wait here. Those that do, then wait for it too. Returns how long it
+    /// takes at the whole limit.
+    pub(crate) fn count_request(&self, url: &str) -> Duration {
         let bytes = REQUEST + url.len() + connection_bytes(url);
         let mut account = self.account();
-        if account.charge(bytes).is_some() {
-            account.untaken += bytes;
-        }
+        let Some(bytes_per_s) = account.charge(bytes).and(account.bytes_per_s) else {
+            return Duration::ZERO;
+        };
+        account.untaken += bytes;
+        Duration::from_secs_f64(bytes as f64 / bytes_per_s)
     }
 
     /// Waits until a request may go.

@@ -161,7 +161,6 @@ async fn a_manifest_comes_though_a_later_slice_is_lost_or_cut_short() {
 /// The server's buffer is small, so most of what it has written has crossed to the player.
 #[cfg(target_os = "linux")]
 #[tokio::test]
-#[should_panic(expected = "known issue: a server that ignores ranges passes the limit in bursts")]
 async fn a_server_that_ignores_ranges_is_held_to_the_limit() {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -179,8 +178,5 @@ async fn a_server_that_ignores_ranges_is_held_to_the_limit() {
     caller.read_u8().await.unwrap();
     let whole = answer("200 ", &file(0));
     let written = tokio::time::timeout(Duration::from_secs(100), caller.write_all(&whole)).await;
-    assert!(
-        written.is_err(),
-        "known issue: a server that ignores ranges passes the limit in bursts"
-    );
+    assert!(written.is_err(), "a server that ignores ranges passes the limit in bursts");
 }

@@ -1,6 +1,6 @@
 //! All the releases and channels of one process.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
@@ -20,6 +20,8 @@ pub(crate) struct Launch {
     pub(crate) ended: BTreeMap<PatchId, (Code, String)>,
     /// By their places on the command line.
     pub(crate) channels: BTreeMap<usize, Followed>,
+    /// The places at which a channel had yet to be made, when it was first looked for.
+    pub(crate) unmade: BTreeSet<usize>,
     /// The first channel's live release. Until the next has reported, it stays the last.
     pub(crate) main: Option<PatchId>,
     /// What the releases that have gone had counted.
@@ -36,8 +38,16 @@ pub(crate) struct Followed {
 
 impl Shared {
     pub(crate) fn new(role: Role) -> Self {
-        let (boards, ended, channels, gone) = Default::default();
-        Self(Arc::new(Mutex::new(Launch { role, boards, ended, channels, main: None, gone })))
+        let (boards, ended, channels, unmade, gone) = Default::default();
+        Self(Arc::new(Mutex::new(Launch {
+            role,
+            boards,
+            ended,
+            channels,
+            unmade,
+            main: None,
+            gone,
+        })))
     }
 
     pub(crate) fn lock(&self) -> MutexGuard<'_, Launch> {
@@ -72,6 +82,12 @@ impl Launch {
     /// Of the whole process, so that they never fall.
     pub(crate) fn totals(&self) -> Totals {
         self.boards.values().fold(self.gone, |sum, it| sum + it.totals())
+    }
+
+    /// The live release of the first channel that exists. `None` while that one is unread.
+    pub(crate) fn first_live(&self) -> Option<PatchId> {
+        let live = |place| self.channels.get(&place)?.live();
+        live((0..).find(|&it| live(it).is_some() || !self.unmade.contains(&it))?)
     }
 
     pub(crate) fn known_channels(&self) -> impl Iterator<Item = &Channel> {

@@ -104,6 +104,11 @@ impl Monitor {
             Followed { location: location.into(), channel, trouble, live_since: Instant::now() },
         );
     }
+
+    /// The channel at this place on the command line has yet to be made, and so has no release.
+    pub fn note_unmade_channel(&self, place: usize) {
+        self.0.lock().unmade.insert(place);
+    }
 }
 
 impl Site {

@@ -119,17 +119,17 @@ pub(crate) fn is_unsure(launch: &Launch, now: Instant) -> bool {
 }
 
 fn of_live_releases(launch: &Launch, now: Instant) -> Vec<(Kind, String)> {
-    let (mut found, mut are_sealed) = (Vec::new(), Vec::new());
+    let mut found = Vec::new();
     for (channel, live) in launch.channels.values().filter_map(|it| Some((it, it.live()?))) {
         let board = launch.boards.get(&live);
-        are_sealed.push(board.and_then(|it| it.release.as_ref()).is_some_and(|it| it.is_sealed()));
         let is_late = now - channel.live_since > FETCH_MAX && !launch.ended.contains_key(&live);
         if board.map_or(is_late, |it| !it.withdrawn && it.is_stuck(now)) {
             let text = format!("This origin still lacks the live release of {}.", channel.location);
             found.push((Kind::LiveNotServed, text));
         }
     }
-    if are_sealed.first() == Some(&true) {
+    let first = launch.first_live().and_then(|it| launch.boards.get(&it)?.release.as_ref());
+    if first.is_some_and(|it| it.is_sealed()) {
         let text = "The first channel's release is sealed, so nobody can install it.";
         found.push((Kind::LiveIsSealed, text.into()));
     }

@@ -29,6 +29,8 @@ pub enum Role {
 pub enum Stored {
     /// Nothing: a new download.
     Nothing,
+    /// Nothing of the patch. But an earlier run's labels may hold blocks that have yet to convict their signers.
+    OnlyLabels,
     /// Whatever an earlier run left. Each generation is hashed before it counts.
     Unknown,
     /// The whole patch, it is said. Each generation is hashed when it is first served.

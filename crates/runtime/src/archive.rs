@@ -3,12 +3,15 @@
 //! A withdrawal lies in `withdrawn/KEY/` under each of the server's folders, as a state folder would hold
 //! it. Nothing there is ever deleted. The key is the signer's, so that none can displace another's word.
 
+mod reading;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use patchswarm_trust::{Change, Channel, Manifest, PatchId, PeerId, Statement};
+use patchswarm_trust::{Channel, Manifest, PatchId, PeerId, Statement};
 
+use self::reading::{Findings, Kind, Source, is_withdrawal, may_withdraw, withdraws};
 use crate::Error;
 use crate::files::{self, Place};
 use crate::state::{amended_manifest, keep_statements_in};
@@ -34,10 +37,8 @@ struct Known {
     channels: Vec<Channel>,
     /// Those of the releases that have been started.
     publishers: Vec<PeerId>,
-    /// Those with a file here that could not be read as a withdrawal.
-    unread: Vec<PatchId>,
-    /// A folder could not be listed, and so may hold a withdrawal of any.
-    is_partial: bool,
+    /// The files and folders that could not be read, and may hold withdrawals.
+    unread: Vec<Source>,
     /// Withdrawals from state folders, whose signers have yet to be known.
     unclaimed: Vec<(PatchId, Statement)>,
     /// By their signers.
@@ -58,22 +59,38 @@ impl Archive {
 
     fn load<'a>(folders: impl IntoIterator<Item = &'a Path>, has_store: bool) -> Self {
         let folders = Vec::from_iter(folders.into_iter().map(|it| it.join("withdrawn")));
-        let mut known = Known::default();
-        // What cannot be read keeps its release from starting, and so from a yes.
-        let of_keys = Vec::from_iter(folders.iter().flat_map(|it| known.list(it)));
-        for path in Vec::from_iter(of_keys.iter().flat_map(|it| known.list(it))) {
-            if let Some((key, patch, withdrawal)) = read(&path) {
-                known.withdrawals.entry(key).or_default().insert(patch, withdrawal);
-            } else {
-                known.unread.extend(patch_of(&path));
-            }
+        let (known, writing) = Default::default();
+        let archive = Self(Arc::new(Shared { folders, has_store, known, writing }));
+        archive.read(archive.0.folders.iter().map(|it| (Kind::Archive, it.clone())).collect());
+        archive
+    }
+
+    /// Takes up what these hold.
+    fn read(&self, sources: Vec<Source>) {
+        let mut found = Findings::default();
+        sources.iter().for_each(|it| found.read(it.clone()));
+        let mut known = self.known();
+        for (key, patch, withdrawal) in found.kept {
+            known.withdrawals.entry(key).or_default().entry(patch).or_insert(withdrawal);
         }
-        Self(Arc::new(Shared {
-            folders,
-            has_store,
-            known: known.into(),
-            writing: Mutex::default(),
-        }))
+        found.unclaimed.retain(|(patch, _)| !known.has_withdrawal_of(*patch));
+        known.unclaimed.append(&mut found.unclaimed);
+        drop(known);
+        self.claim();
+        // Last, so that no release passes for live meanwhile.
+        let mut known = self.known();
+        known.unread.retain(|it| !sources.contains(it));
+        known.unread.append(&mut found.unread);
+    }
+
+    pub(crate) fn has_unread(&self) -> bool {
+        !self.known().unread.is_empty()
+    }
+
+    /// Tries again whatever could not be read.
+    pub(crate) fn read_again(&self) {
+        let unread = self.known().unread.clone();
+        self.read(unread);
     }
 
     pub(crate) fn has_store(&self) -> bool {
@@ -84,9 +101,8 @@ impl Archive {
     pub(crate) fn is_live(&self, patch: PatchId, now_ms: u64) -> bool {
         let known = self.known();
         known.channels.iter().any(|it| it.live().patch == patch && !it.has_expired(now_ms))
-            && !known.is_partial
-            && !known.unread.contains(&patch)
-            && !known.withdrawals.values().any(|it| it.contains_key(&patch))
+            && !known.unread.iter().any(|it| may_withdraw(it, patch))
+            && !known.has_withdrawal_of(patch)
     }
 
     /// The newest state of each channel that the server follows.
@@ -101,29 +117,22 @@ impl Archive {
             return;
         }
         known.channels = channels;
-        let mut unclaimed = std::mem::take(&mut known.unclaimed);
         drop(known);
-        // One that cannot be written is told all the same, and its state folder still has it.
-        unclaimed.retain(|(patch, it)| matches!(self.take(*patch, it), Ok(false)));
-        self.known().unclaimed.append(&mut unclaimed);
+        self.claim();
     }
 
-    /// Takes up the withdrawals in a state folder, once [a channel](Self::set_channels) has their key. Their
-    /// manifests may be gone.
-    pub fn search(&self, state: &Path) {
-        let mut known = self.known();
-        for path in known.list(state) {
-            let is_one =
-                path.extension().is_some_and(|it| it.as_encoded_bytes().starts_with(b"statement"));
-            let is_kept = |patch: &_| known.withdrawals.values().any(|it| it.contains_key(patch));
-            let Some(patch) = patch_of(&path).filter(|it| is_one && !is_kept(it)) else { continue };
-            match files::read_small(&path).map(|it| Statement::from_file(&it)) {
-                Ok(Ok(all)) => known
-                    .unclaimed
-                    .extend(all.into_iter().filter(is_withdrawal).map(|it| (patch, it))),
-                _ => known.unread.push(patch),
-            }
-        }
+    /// Adds the withdrawals from state folders whose signers are known by now.
+    fn claim(&self) {
+        let mut claimed = self.known().unclaimed.clone();
+        // One that cannot be written is told all the same, and its state folder still has it.
+        claimed.retain(|(patch, it)| !matches!(self.take(*patch, it), Ok(false)));
+        self.known().unclaimed.retain(|it| !claimed.contains(it));
+    }
+
+    /// Takes up the withdrawals in a state folder, and in each of those in `others`, once [a channel](Self::set_channels)
+    /// has their key. Their manifests may be gone.
+    pub fn search(&self, state: &Path, others: &Path) {
+        self.read(vec![(Kind::StateFolders, others.into()), (Kind::StateFolder, state.into())]);
     }
 
     /// The manifest of a release that is about to be served, under any withdrawal that is kept here. Fails
@@ -191,8 +200,8 @@ impl Archive {
 }
 
 impl Known {
-    fn list(&mut self, folder: &Path) -> Vec<PathBuf> {
-        files::children(folder).inspect_err(|_| self.is_partial = true).unwrap_or_default()
+    fn has_withdrawal_of(&self, patch: PatchId) -> bool {
+        self.withdrawals.values().any(|it| it.contains_key(&patch))
     }
 
     fn keys_with_room(&self) -> Vec<PeerId> {
@@ -211,23 +220,4 @@ impl Known {
         let later = |it: &Channel| it.lineage().keys().skip_while(|&it| it != key).skip(1).count();
         self.channels.iter().map(later).max().unwrap_or(0)
     }
-}
-
-fn read(path: &Path) -> Option<(PeerId, PatchId, Statement)> {
-    let key = path.parent()?.file_name()?.to_str()?.parse().ok()?;
-    let patch = patch_of(path)?;
-    let statements = Statement::from_file(&files::read_own(path).ok()??).ok()?;
-    Some((key, patch, statements.into_iter().find(|it| withdraws(it, patch, key))?))
-}
-
-fn patch_of(path: &Path) -> Option<PatchId> {
-    path.file_stem()?.to_str()?.parse().ok()
-}
-
-fn is_withdrawal(statement: &Statement) -> bool {
-    matches!(statement.change, Change::Withdrawal { .. })
-}
-
-fn withdraws(statement: &Statement, patch: PatchId, key: PeerId) -> bool {
-    is_withdrawal(statement) && statement.verify(patch, key).is_ok()
 }

@@ -5,19 +5,23 @@
 //! A live release that the origin has yet to copy gets no such no, since that would overrule the web's yes.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 use std::time::Duration;
 
 use patchswarm_net::{self as net, Event, Events, Network};
 use patchswarm_protocol::wire::{Lane, Message};
 use patchswarm_trust::{PatchId, Statement};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Archive;
 use crate::workers::joined;
 
 /// A caller sends its statements at once, so this is for a slow line.
 const CALL_MAX: Duration = Duration::from_secs(2);
+
+/// How often the archive tries what it could not read.
+const READ_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
 struct Desk {
     network: Network,
@@ -39,7 +43,23 @@ pub(crate) fn open(
     let protocol = &config.alpn[..config.alpn.len() - size_of::<PatchId>()];
     let (network, events) = port.join_for_others(protocol.into(), config.frame_max);
     let (silent, deadlines, keeping) = Default::default();
-    Desk { network, archive, silent, deadlines, keeping }.run(events)
+    let desk = Desk { network, archive: archive.clone(), silent, deadlines, keeping };
+    async move {
+        tokio::select! {
+            () = desk.run(events) => {}
+            never = keep_reading(archive) => match never {},
+        }
+    }
+}
+
+async fn keep_reading(archive: Archive) -> Infallible {
+    loop {
+        sleep(READ_AGAIN_EVERY).await;
+        if archive.has_unread() {
+            let archive = archive.clone();
+            joined(spawn_blocking(move || archive.read_again()).await);
+        }
+    }
 }
 
 impl Desk {
@@ -67,7 +87,9 @@ impl Desk {
 
     fn greet(&mut self, link: u64) {
         let alpn = self.network.alpn_of(link).unwrap_or_default();
-        let Some(patch) = alpn.last_chunk().copied().map(PatchId) else {
+        let Some((protocol, patch)) =
+            alpn.split_last_chunk().map(|(start, &id)| (start, PatchId(id)))
+        else {
             return self.network.close(link);
         };
         let channels = self.archive.channels();
@@ -75,7 +97,11 @@ impl Desk {
             Some(withdrawal) => vec![Message::Statement(withdrawal.into())],
             None => channels.iter().map(|it| Message::channel(it, &channels)).collect(),
         };
-        let no = (!self.archive.is_live(patch, crate::unix_ms())).then_some(Message::NotServed);
+        let mut live = Vec::from_iter(channels.iter().map(|it| it.live().patch));
+        live.retain(|&it| self.archive.is_live(it, crate::unix_ms()));
+        // A caller that stays stalled probes us next, and must not be told that its manifest is out of date.
+        self.network.set_awaited(live.iter().map(|it| [protocol, &it.0].concat()).collect());
+        let no = (!live.contains(&patch)).then_some(Message::NotServed);
         news.iter().chain(&no).for_each(|it| self.send(link, it));
         self.silent.insert(link, (alpn, patch));
         self.deadlines.push_back((Instant::now() + CALL_MAX, link));

@@ -63,7 +63,9 @@ impl Stall {
                  servers are down"
             }
             Self::NameUnknown => "check this computer's connection and its DNS settings",
-            Self::NoPeers => "the origins may be full, or a firewall may block other players",
+            Self::NoPeers => {
+                "the origins may be full or still fetching this release, or a firewall may block other players"
+            }
             Self::NoKeys => "the origins may be overloaded, or far out of reach",
             Self::NoBlocks => "they may be busy, or may lack the rest of the patch",
         };

@@ -116,6 +116,8 @@ fn open(
     };
     let opened = open_patch(options, &identity, &state, stopped, &clear)?;
     let Some((custody, stored, found)) = opened else { return Ok(None) };
+    let stored =
+        if stored == Stored::Nothing && state.has_labels() { Stored::OnlyLabels } else { stored };
 
     let mut resume = state.resume();
     if options.selected.is_some() {
@@ -130,7 +132,9 @@ fn open(
     }
     let waited = match stored {
         Stored::Everything => Duration::ZERO,
-        Stored::Nothing | Stored::Unknown => resume.waited(clock.read().now.wall_ms),
+        Stored::Nothing | Stored::OnlyLabels | Stored::Unknown => {
+            resume.waited(clock.read().now.wall_ms)
+        }
     };
     let settings = Settings {
         manifest: Arc::new(manifest.clone()),

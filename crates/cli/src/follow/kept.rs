@@ -62,7 +62,7 @@ impl KeptChannels {
             Vec::from_iter(self.strays().into_iter().filter(|it| it.1.grant().name == name));
         let only = named.first().filter(|_| named.len() == 1).map(|it| it.1.clone());
         let channel = lock(&self.channels).get(&own).cloned().or(only)?;
-        let found_at = redirect(&own, location);
+        let found_at = redirect(&own, location).ok()?;
         let channel = self.newest(location, channel);
         Some(LoadedChannel { channel, location: location.into(), found_at })
     }
@@ -184,9 +184,9 @@ fn is_the_same(one: &Channel, other: &Channel) -> bool {
 }
 
 /// Where `location` led when the `copy` of its file was made. Statements lie there, and not at `location`.
-pub(super) fn redirect(copy: &Path, location: &Path) -> Option<PathBuf> {
-    let note = fs::read_to_string(with_suffix(copy, FOUND)).ok()?;
-    note.strip_prefix(&hash(location))?.strip_prefix(' ').map(PathBuf::from)
+pub(super) fn redirect(copy: &Path, location: &Path) -> std::io::Result<Option<PathBuf>> {
+    let note = files::if_present(fs::read_to_string(with_suffix(copy, FOUND)))?;
+    Ok(note.and_then(|it| it.strip_prefix(&hash(location))?.strip_prefix(' ').map(PathBuf::from)))
 }
 
 pub(super) fn keep_redirect(copy: &Path, location: &Path, to: Option<&Path>) -> Result<(), Error> {

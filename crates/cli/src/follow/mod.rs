@@ -127,8 +127,7 @@ impl Follower<'_> {
     /// Takes up what the store has, before any call is answered.
     fn recall(&self) {
         for top in self.former_states.iter().chain([&self.state]) {
-            let inner = files::children(&top.join(INNER)).unwrap_or_default();
-            inner.iter().chain([top]).for_each(|it| self.archive.search(it));
+            self.archive.search(top, &top.join(INNER));
         }
         for (place, location) in self.args.follow.iter().enumerate() {
             self.store.channels.at_start(location).into_iter().for_each(|it| self.hold(place, it));

@@ -79,9 +79,10 @@ impl Serving {
                 {
                     return follower.fail(failure);
                 }
-                // An origin that has been added to the live release has no part in the earlier ones.
+                // An origin that has been added to the live release has no part in the earlier ones. A kept
+                // channel may still call one of those live.
                 Err(Failure::Runtime(Error::NotAnOrigin(_) | Error::NoAddress))
-                    if follower.listed().get(&self.patch) == Some(&None) =>
+                    if is_early || follower.listed().get(&self.patch) == Some(&None) =>
                 {
                     follower.monitor.forget(self.patch);
                     pause = (pause * 2).min(PAUSES.1);
@@ -173,13 +174,17 @@ impl Serving {
     ) -> Result<Option<(Manifest, PathBuf)>, Error> {
         let Some((by, listed)) = follower.channel_for(self.patch, None) else { return Ok(None) };
         let (store, load) = (&follower.store, || by.load(&listed, &self.controls));
-        let manifest = match store.manifest(self.patch) {
-            Some(kept) => (!is_first).then(load).and_then(Result::ok).unwrap_or_else(|| {
-                let (channel, place) = (by.channel.clone(), by.place_of(&listed));
-                let found_at = redirect(&store.manifest_path(self.patch), &place);
-                let manifest_at = [place].into_iter().chain(found_at).collect();
-                kept.found_via(Via { channel, location: by.location.clone(), manifest_at })
-            }),
+        let place = by.place_of(&listed);
+        // Without its note, a withdrawal would be looked for in the wrong place.
+        let found_at = redirect(&store.manifest_path(self.patch), &place).ok();
+        let manifest = match store.manifest(self.patch).zip(found_at) {
+            Some((kept, found_at)) => {
+                (!is_first).then(load).and_then(Result::ok).unwrap_or_else(|| {
+                    let channel = by.channel.clone();
+                    let manifest_at = [place].into_iter().chain(found_at).collect();
+                    kept.found_via(Via { channel, location: by.location.clone(), manifest_at })
+                })
+            }
             None => load().inspect(|it| _ = store.keep_manifest(it))?,
         };
         Ok(Some((manifest, by.location)))

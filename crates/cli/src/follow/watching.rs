@@ -35,6 +35,7 @@ impl Follower<'_> {
                     // Such as a beta that has yet to be made.
                     if is_absence(&error) && self.store.channels.has_never_held(location) {
                         lock(&self.read).insert(place);
+                        self.monitor.note_unmade_channel(place);
                     }
                     Some(error.to_string())
                 }

@@ -141,6 +141,35 @@ fn an_open_beta_does_not_make_up_for_a_sealed_live_release() {
 }
 
 #[test]
+fn a_sealed_pre_load_is_not_taken_for_a_live_channel_that_is_unread() {
+    let launch = studio("--open");
+    add_release(&launch, 4, "--open --keys r1 --sealed");
+    launch.succeed(&crate::channels::promotion(4, "next.channel"));
+    launch.write(LIVE, "half uploaded");
+    let mut server = origin(&launch, &format!("{LIVE} next.channel"), "");
+    let site = Site::of(&mut server);
+    expect(&mut server, "progress", &launch, 4);
+    site.wait_until(|it| has_problem(it, "channel_failed"));
+    assert!(!has_problem(&site, "live_is_sealed"));
+}
+
+#[test]
+fn an_origin_that_lacks_the_live_release_is_not_said_to_serve_another_patch() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    let mut server = origin(&launch, LIVE, "");
+    expect(&mut server, "progress", &launch, 1);
+    // A file in the place of its folder keeps it out of the store.
+    launch.write(&format!("store/releases/{}", id(&launch, 2)), "");
+    promote(&launch, 2, "");
+    expect(&mut server, "ended", &launch, 2);
+    let players =
+        [2, 3].map(|it| launch.start(&format!("get r{it}/public/release.manifest --output {it}")));
+    let reasons = players.map(|mut it| it.expect("stalled")["reason"].take());
+    assert_eq!(reasons.map(|it| it == "other_patch"), [false, true]);
+}
+
+#[test]
 fn an_expired_copy_of_the_channel_is_reported_though_a_renewal_was_seen() {
     let launch = studio("--open");
     let unrenewed = promote(&launch, 1, "");
@@ -254,4 +283,20 @@ fn a_slow_repair_of_an_earlier_release_fails_no_health_check() {
         assert!(is_mended || failures == json!([]), "{failures}");
         is_mended
     });
+}
+
+#[test]
+fn an_origin_with_a_new_key_reports_no_end_of_what_its_kept_channel_calls_live() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    expect(&mut origin(&launch, LIVE, ""), "progress", &launch, 1);
+    add_release(&launch, 4, "--open --keys r1 --new-origin-key 0");
+    promote(&launch, 4, "");
+    launch.copy("r4/origin-0.key", "r1/origin-0.key");
+    fs::rename(launch.path(LIVE), launch.path("later")).unwrap();
+    let mut server = origin(&launch, LIVE, "");
+    server.expect("channel_failed");
+    fs::rename(launch.path("later"), launch.path(LIVE)).unwrap();
+    expect(&mut server, "progress", &launch, 4);
+    assert_eq!(server.count("ended"), 0);
 }

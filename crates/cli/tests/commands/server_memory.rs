@@ -257,3 +257,32 @@ fn an_origin_that_can_write_nothing_tells_of_the_live_releases_withdrawal() {
     let mirror = format!("--mirror {}/r1/public/", crate::uploads::site(&launch));
     update(&launch, 1, &format!("{mirror} --unconfirmed")).expect_failure(11, "withdrawn");
 }
+
+#[test]
+fn withdrawals_that_could_not_be_read_at_the_start_are_told_once_they_can() {
+    let archives = ["store/withdrawn", "store/state/withdrawn"];
+    for (unreadable, lost) in [(&archives[..], &[][..]), (&["store/state/also"], &archives)] {
+        let launch = studio("--open");
+        promote(&launch, 2, "");
+        let mut server = following(&launch, 2, "");
+        withdraw(&launch, 2, "r1/publisher.key");
+        promote(&launch, 1, "--earlier 0");
+        expect(&mut server, "dropped", &launch, 2);
+        server.terminate().end();
+        lost.iter().for_each(|it| fs::remove_dir_all(launch.path(it)).unwrap());
+        let folders = Vec::from_iter(unreadable.iter().map(|it| launch.path(it)));
+        for folder in &folders {
+            fs::rename(folder, folder.with_extension("away")).unwrap();
+            std::os::unix::fs::symlink(folder, folder).unwrap();
+        }
+        let mut server = origin(&launch, LIVE, "");
+        server.expect("ended");
+        for folder in &folders {
+            fs::remove_file(folder)
+                .and_then(|()| fs::rename(folder.with_extension("away"), folder))
+                .unwrap();
+        }
+        expect(&mut server, "started", &launch, 1);
+        assert_is_told(&launch, 2);
+    }
+}

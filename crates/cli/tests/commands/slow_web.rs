@@ -69,3 +69,20 @@ fn a_mirror_keeps_to_the_limit_from_its_first_byte() {
     let arrived = written.recv_timeout(PATIENCE).unwrap().saturating_sub(8192);
     assert!(arrived <= 5 * 4000, "{arrived} bytes came at once");
 }
+
+/// With no origin in reach, a player would look at each of them in every key interval.
+#[test]
+fn looks_for_statements_at_many_mirrors_keep_to_the_least_limit() {
+    let (asked, looks) = mpsc::channel();
+    let url = scripted(move |path, caller| {
+        if path.contains(".statement") {
+            asked.send(Instant::now()).ok();
+        }
+        reply(caller, 404, b"");
+    });
+    let mirrors = String::from_iter((0..8).map(|it| format!(" --mirror {url}/{it}")));
+    let (launch, start) = (Launch::new(MIB, &format!("--open{mirrors}")), Instant::now());
+    let _player = launch.get("out", "--down-mbit 0.032");
+    let last = (0..16).map(|_| looks.recv_timeout(PATIENCE).unwrap()).max().unwrap();
+    assert!(last - start > Duration::from_secs(12), "{:?}", last - start);
+}

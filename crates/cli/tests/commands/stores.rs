@@ -84,6 +84,26 @@ fn a_beta_that_has_never_been_made_keeps_nothing_from_being_deleted() {
 }
 
 #[test]
+fn while_a_channel_is_unread_only_what_another_has_dropped_is_deleted() {
+    let (launch, both) = (studio("--open"), format!("{LIVE} beta.channel"));
+    promote(&launch, 1, "");
+    launch.succeed(&crate::channels::promotion(3, "beta.channel"));
+    let mut server = origin(&launch, &both, "");
+    [1, 3].into_iter().for_each(|it| expect(&mut server, "progress", &launch, it));
+    server.terminate().end();
+    std::fs::remove_file(launch.path("beta.channel")).unwrap();
+    std::fs::remove_dir_all(launch.path("r3/public/objects")).unwrap();
+
+    let mut server = origin(&launch, &both, "");
+    expect(&mut server, "started", &launch, 1);
+    promote(&launch, 2, "--earlier 0");
+    expect(&mut server, "dropped", &launch, 1);
+    let are_kept = [1, 2, 3].map(|it| launch.has(&format!("store/releases/{}", id(&launch, it))));
+    assert_eq!(are_kept, [false, true, true]);
+    launch.start("update r3/public/release.manifest --install beta").expect_success();
+}
+
+#[test]
 fn a_dropped_release_leaves_nothing_in_the_state_folder() {
     let launch = studio("--open");
     promote(&launch, 1, "");
@@ -98,6 +118,20 @@ fn a_dropped_release_leaves_nothing_in_the_state_folder() {
 
 #[test]
 fn a_restarted_origin_looks_for_withdrawals_where_the_channels_url_leads() {
+    finds_a_withdrawal_behind_a_redirect_after(|_| ());
+}
+
+#[test]
+fn and_so_it_does_if_its_notes_of_that_cannot_be_read() {
+    finds_a_withdrawal_behind_a_redirect_after(|launch| {
+        let kept =
+            fs::read_dir(launch.path("store/channels")).unwrap().map(|it| it.unwrap().path());
+        let notes = kept.filter(|it| it.extension().is_some_and(|it| it == "found"));
+        assert_eq!(notes.map(|it| fs::write(it, [0xff])).filter(Result::is_ok).count(), 1);
+    });
+}
+
+fn finds_a_withdrawal_behind_a_redirect_after(while_stopped: fn(&Launch)) {
     let launch = studio("--open");
     let root = launch.path("");
     let site = scripted(move |path, caller| match path.strip_prefix("/game/") {
@@ -116,6 +150,7 @@ fn a_restarted_origin_looks_for_withdrawals_where_the_channels_url_leads() {
     });
     [1, 2].into_iter().for_each(|number| drop(promote(&launch, number, "")));
     expect(&mut origin(&launch, &format!("{site}/{LIVE}"), ""), "started", &launch, 1);
+    while_stopped(&launch);
     let mut second = origin(&launch, &format!("{site}/{LIVE}"), "");
     expect(&mut second, "started", &launch, 1);
     withdraw(&launch, 1);

@@ -1,9 +1,10 @@
 //! Opens connections to web servers, directly or through a proxy. TLS to the server is put on top, in the same way
 //! for every route.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -52,8 +53,29 @@ pub(super) struct Route {
     ends_at_proxy: bool,
 }
 
-pub(super) fn http(proxies: Arc<Proxies>, tls: Arc<ClientConfig>) -> Http {
+/// A pool of connections for each size of receive buffer. `None` leaves that to the system.
+#[derive(Debug)]
+pub(super) struct Pools {
+    proxies: Arc<Proxies>,
+    tls: Arc<ClientConfig>,
+    by_buffer: Mutex<BTreeMap<Option<usize>, Http>>,
+}
+
+impl Pools {
+    pub(super) fn new(proxies: Arc<Proxies>, tls: Arc<ClientConfig>) -> Self {
+        Self { proxies, tls, by_buffer: Mutex::default() }
+    }
+
+    pub(super) fn with_buffer(&self, buffer: Option<usize>) -> Http {
+        let make = || http(self.proxies.clone(), self.tls.clone(), buffer);
+        let mut pools = self.by_buffer.lock().unwrap_or_else(PoisonError::into_inner);
+        pools.entry(buffer).or_insert_with(make).clone()
+    }
+}
+
+fn http(proxies: Arc<Proxies>, tls: Arc<ClientConfig>, buffer: Option<usize>) -> Http {
     let mut tcp = HttpConnector::new();
+    tcp.set_recv_buffer_size(buffer);
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
     // It is shared among a name's addresses, so that a dead one leaves time for the next.

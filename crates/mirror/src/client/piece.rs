@@ -110,8 +110,8 @@ impl<'a> Reader<'a> {
             let range = Some(piece.file_len - 1..piece.file_len);
             let wait = self.mirror.fit(|fit| fit.wait_for_file(piece.file_len));
             let request = Request { range, ..Request::new(piece.url.clone(), wait) };
-            let client = self.client.clone();
-            *probe = Probe::Waiting(Box::pin(async move { client.send(&request).await }));
+            let (client, buffer) = (self.client.clone(), self.throttle.buffer());
+            *probe = Probe::Waiting(Box::pin(async move { client.send(&request, buffer).await }));
         }
         let Probe::Waiting(answer) = &mut *probe else { return Ok(()) };
         let began = Instant::now();

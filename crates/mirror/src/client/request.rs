@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use url::{Position, Url};
 
 use super::Client;
-use super::connector::AGENT;
+use super::connector::{AGENT, Http};
 use crate::body::{Body, Response, STALL};
 use crate::caches::{Caches, Doubts, Novelty};
 use crate::proxy::reads_requests;
@@ -46,10 +46,14 @@ impl Request {
 }
 
 impl Client {
-    /// Waits until the answer has [begun](Body::begin).
-    pub(super) async fn send(&self, request: &Request) -> Result<Body, FetchError> {
+    /// Waits until the answer has [begun](Body::begin). It comes into a [`buffer`](crate::Throttle::buffer) of that size.
+    pub(super) async fn send(
+        &self,
+        request: &Request,
+        buffer: Option<usize>,
+    ) -> Result<Body, FetchError> {
         let begin = async {
-            let (response, url) = self.follow(request).await?;
+            let (response, url) = self.follow(&self.pools.with_buffer(buffer), request).await?;
             match response.status() {
                 // A proxy that has changed the headers may say 203 for 200.
                 StatusCode::OK
@@ -61,10 +65,10 @@ impl Client {
         timeout(request.wait, begin).await.map_err(|_| FetchError::Stalled)?
     }
 
-    async fn follow(&self, request: &Request) -> Result<(Response, Url), FetchError> {
+    async fn follow(&self, http: &Http, request: &Request) -> Result<(Response, Url), FetchError> {
         let (mut url, mut may_be_signed) = (request.url.clone(), false);
         for _ in 0..=REDIRECTS_MAX {
-            let response = self.hop(&url, request, may_be_signed).await?;
+            let response = self.hop(http, &url, request, may_be_signed).await?;
             if !matches!(response.status().as_u16(), 301..=303 | 307 | 308) {
                 return Ok((response, url));
             }
@@ -82,6 +86,7 @@ impl Client {
     /// One request. If a signed link refuses our addition to its query, it is asked without that.
     async fn hop(
         &self,
+        http: &Http,
         url: &Url,
         request: &Request,
         may_be_signed: bool,
@@ -94,7 +99,7 @@ impl Client {
                 get = get.header(PROXY_AUTHORIZATION, login);
             }
             let get = get.body(<_>::default()).map_err(|it| self.certificates.explain(&it))?;
-            self.http.request(get).await.map_err(|error| self.certificates.explain(&error))
+            http.request(get).await.map_err(|error| self.certificates.explain(&error))
         };
         let is_bypass = matches!(request.caches, Caches::Bypassed(..));
         let mut novelty = if is_bypass { Novelty::Unique } else { Novelty::Common };

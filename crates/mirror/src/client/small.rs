@@ -173,7 +173,7 @@ impl Download<'_> {
         let is_sliced = self.throttle.has_limit() || !self.bytes.is_empty();
         if !(is_sliced && self.complete_by_ranges(client).await?) {
             (self.request.url, self.request.range) = (url.clone(), None);
-            let body = client.send(&self.request).await?;
+            let body = client.send(&self.request, self.throttle.buffer()).await?;
             self.take_whole(body, Prepaid::default()).await?;
         }
         match (self.wanted.begins_right)(&self.bytes[..self.bytes.len().min(START_LEN)]) {

@@ -25,7 +25,7 @@ pub(crate) struct Backup {
 
 impl Backup {
     pub(crate) fn new(cx: &mut Context, stored: Stored) -> Self {
-        let is_unread = stored == Stored::Unknown;
+        let is_unread = matches!(stored, Stored::Unknown | Stored::OnlyLabels);
         if is_unread {
             cx.work(Task::Resume { places: places(cx) });
         }

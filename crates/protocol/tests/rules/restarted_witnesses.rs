@@ -172,6 +172,16 @@ fn a_block_that_has_failed_is_kept_until_there_is_a_proof() {
 }
 
 #[test]
+fn a_block_that_has_failed_convicts_though_the_download_is_gone() {
+    let mut rig = killed_player(Flaw::Bit(0));
+    rig.key_round(ORIGIN);
+    rig.disk.write(0, &[0; 10 * BLOCK_LEN]).unwrap();
+    rig.settings.stored = Stored::OnlyLabels;
+    restart_and_check(&mut rig);
+    assert!(rig.has_accused(ATTACKER));
+}
+
+#[test]
 fn a_spare_is_judged_by_its_generation_if_that_is_found_whole() {
     let mut rig = keyed_player(1);
     let forgery = rig.forgery();

@@ -27,10 +27,10 @@ mod stalls;
 mod statements;
 mod turns;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use patchswarm_protocol::statements::Heard;
+use patchswarm_protocol::statements::{Heard, Place};
 use patchswarm_protocol::store::{Job, Outcome};
 use patchswarm_protocol::{
     Afterwards, BUSY_LINKS, Event, Goal, Input, Machine, Role, Stored, Surroundings, Time,
@@ -83,6 +83,8 @@ pub(crate) struct Driver {
     role: Role,
     budget: Budget,
     lookups: Lookups,
+    /// Those that have yet to [start](Self::start_looks). The machine has one at most for each place.
+    waiting_looks: VecDeque<Place>,
     asker: Asker,
     /// An origin's, which tells of the channels that it follows.
     host: Option<crate::Host>,
@@ -148,6 +150,7 @@ impl Driver {
         let mut driver = Self {
             workers: workers.map_err(Error::System)?,
             lookups: Lookups::new(mirrors.client.clone(), links.manifest().clone()),
+            waiting_looks: VecDeque::new(),
             mirrors,
             goal: None,
             saving: Saving::new(custody, settings.stored, found, asker.clone()),
@@ -307,6 +310,7 @@ impl Driver {
     }
 
     async fn flush(&mut self) -> Result<(), Error> {
+        self.start_looks();
         self.keeper.proof_reads.flush();
         self.keeper.proofs.flush().await;
         self.keeper.late_proofs.flush().await;

@@ -2,8 +2,8 @@
 
 use std::sync::mpsc::Sender;
 
-use patchswarm_protocol::Input;
 use patchswarm_protocol::statements::{Cleared, Heard, Order, Place};
+use patchswarm_protocol::{Input, Role};
 use patchswarm_trust::{Change, Manifest};
 
 use super::Driver;
@@ -34,12 +34,8 @@ impl Driver {
 
     pub(super) fn obey(&mut self, order: Order) -> Result<(), Error> {
         match order {
-            Order::Fetch(place) => {
-                if let Place::Site(url) | Place::Mirror(url) = &place {
-                    self.mirrors.throttle.uplink.count_request(url);
-                }
-                self.lookups.fetch(place);
-            }
+            Order::Fetch(place) if url_of(&place).is_none() => self.lookups.fetch(place),
+            Order::Fetch(place) => self.waiting_looks.push_back(place),
             Order::LookUp(origin) => self.lookups.look_up(origin, self.links.local_addr()),
             Order::Keep(manifest) => self.keeper.statements.keep(manifest),
             Order::Vouched => {
@@ -64,6 +60,23 @@ impl Driver {
             Order::Exchanged(_) => {}
         }
         Ok(())
+    }
+
+    /// Under a low limit, a player's routine looks at the web take turns. A question's never wait.
+    pub(super) fn start_looks(&mut self) {
+        let throttle = &self.mirrors.throttle;
+        let is_urgent = self.role != Role::Player || !matches!(self.stage, Stage::Running);
+        while (is_urgent || throttle.has_room_to_look())
+            && let Some(place) = self.waiting_looks.pop_front()
+        {
+            // A release's withdrawal has a second file.
+            let has_two =
+                self.links.manifest().index().is_some() && !matches!(place, Place::Channel { .. });
+            (0..=u8::from(has_two))
+                .filter_map(|_| url_of(&place))
+                .for_each(|url| throttle.count_look(url));
+            self.lookups.fetch(place);
+        }
     }
 
     /// Gives the machine what an origin's word depends on, before its first link.
@@ -102,5 +115,13 @@ impl Driver {
         self.news.extend(key.map(|key| Report::Unlocked { key }));
         self.asker.offer_channel(manifest.channel());
         self.links.set_manifest(manifest);
+    }
+}
+
+fn url_of(place: &Place) -> Option<&str> {
+    match place {
+        Place::Site(url) | Place::Mirror(url) => Some(url),
+        Place::Channel { location, is_on_the_web: true } => location.to_str(),
+        Place::Channel { .. } | Place::File(_) => None,
     }
 }

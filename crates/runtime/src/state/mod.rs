@@ -230,6 +230,12 @@ impl State {
         self.folder.join(LABELS)
     }
 
+    /// Whether an earlier run has, or may have, noted any there.
+    pub(crate) fn has_labels(&self) -> bool {
+        files::if_present(self.labels().metadata())
+            .map_or(true, |it| it.is_some_and(|it| it.len() > 0))
+    }
+
     /// Where a server sets things aside if it may not write beside its file.
     pub(crate) fn spare_aside(&self) -> Place {
         self.folder.join("set-aside")

@@ -6,17 +6,22 @@ use std::path::Path;
 use patchswarm_trust::{Manifest, PatchId};
 use serde::de::IgnoredAny;
 
-use super::{Labelled, lock};
+use super::{Labelled, lock, parking};
 use crate::files::{self, FileContext, Place};
 use crate::{Error, platform};
 
-/// Moves whatever the state folder `from` holds about this patch to `to`: its statements, its
+/// Moves whatever the state folder `from` holds about this patch to `to`: its statements, its labels, its
 /// culprits and their proofs. After a crash, the same call moves the rest.
 pub fn move_records(from: &Path, to: &Path, manifest: &Manifest) -> Result<(), Error> {
     if !from.try_exists().to("read", from)? {
         return Ok(());
     }
     let ((_lock, from), (_other_lock, to)) = (lock(from.into())?, lock(to.into())?);
+    let parked =
+        parking::name_labels(&from, manifest.id()).and(parking::park_others(&to, manifest.id()));
+    if let Err(error) = parked {
+        tracing::warn!(%error, "the blocks of an unfinished repair will be fetched again");
+    }
     move_files(&from, &to, manifest.id())?;
     move_files(&from.join("evidence"), &to.join("evidence"), manifest.id())
 }
@@ -87,4 +92,42 @@ fn is_about(path: &Path, patch: PatchId) -> Result<bool, Error> {
     };
     let label = serde_json::from_slice::<Labelled<IgnoredAny>>(&json);
     Ok(label.is_ok_and(|label| label.patch == patch))
+}
+
+#[cfg(test)]
+mod tests {
+    use patchswarm_trust::{Identity, Layout, Terms};
+
+    use super::super::{Resume, State};
+    use super::*;
+
+    #[test]
+    fn two_releases_that_change_places_keep_their_labels_and_notes() {
+        let (key, folder) = (Identity::from_bytes(&[1; 32]), tempfile::tempdir().unwrap());
+        let manifest = |release: u8| {
+            let (layout, terms) = (Layout::new(1, 64).unwrap(), Terms::example(key.id()));
+            Manifest::publish(&[release][..], layout, terms, &key).unwrap()
+        };
+        let [top, first, second] = ["top", "1", "2"].map(|it| folder.path().join(it));
+        let mut moves = [(2, &second, &top), (1, &top, &first)];
+        for (release, from, _) in moves {
+            let (state, mut resume) =
+                (State::open(&**from, &manifest(release)).unwrap(), Resume::default());
+            resume.sent_bytes = release.into();
+            state.keep_resume(&resume).unwrap();
+            fs::write(&*state.labels(), [release]).unwrap();
+        }
+        for _ in 0..3 {
+            for (release, from, to) in moves {
+                move_records(from, to, &manifest(release)).unwrap();
+            }
+            for (release, _, to) in moves {
+                let state = State::open(&**to, &manifest(release)).unwrap();
+                assert_eq!(fs::read(&*state.labels()).unwrap(), [release]);
+                assert_eq!(state.resume().sent_bytes, u64::from(release));
+                state.keep_resume(&state.resume()).unwrap();
+            }
+            moves = moves.map(|(release, from, to)| (release, to, from));
+        }
+    }
 }

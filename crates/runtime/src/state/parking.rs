@@ -16,18 +16,35 @@ const NOTES_KEPT: usize = 8;
 
 /// Puts the last patch's notes and labels under its own name, and takes out this one's labels.
 pub(super) fn change_over(folder: &Place, own: PatchId) -> io::Result<()> {
-    let rename =
-        |from: &str, to: &str| files::if_present(folder.join(from).replace(&folder.join(to)));
+    park_others(folder, own)?;
+    rename(folder, &for_patch(LABELS, own), LABELS)
+}
+
+pub(super) fn park_others(folder: &Place, own: PatchId) -> io::Result<()> {
     // The newer comes last, and replaces the older.
     for name in [RESUME_SYNCED, RESUME] {
-        if let Some(Labelled { patch, .. }) = read_labelled::<Resume>(folder, name)
-            && patch != own
-        {
-            rename(LABELS, &for_patch(LABELS, patch))?;
-            rename(name, &for_patch(RESUME, patch))?;
+        if let Some(patch) = patch_of(folder, name).filter(|&it| it != own) {
+            rename(folder, LABELS, &for_patch(LABELS, patch))?;
+            rename(folder, name, &for_patch(RESUME, patch))?;
         }
     }
-    rename(&for_patch(LABELS, own), LABELS).map(drop)
+    Ok(())
+}
+
+/// Gives the labels this patch's name if they are its own, so that they can go where it goes.
+pub(super) fn name_labels(folder: &Place, own: PatchId) -> io::Result<()> {
+    match [RESUME, RESUME_SYNCED].into_iter().find_map(|it| patch_of(folder, it)) == Some(own) {
+        true => rename(folder, LABELS, &for_patch(LABELS, own)),
+        false => Ok(()),
+    }
+}
+
+fn patch_of(folder: &Place, note: &str) -> Option<PatchId> {
+    read_labelled::<Resume>(folder, note).map(|it| it.patch)
+}
+
+fn rename(folder: &Place, from: &str, to: &str) -> io::Result<()> {
+    files::if_present(folder.join(from).replace(&folder.join(to))).map(drop)
 }
 
 impl State {

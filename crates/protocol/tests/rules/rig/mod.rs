@@ -152,7 +152,7 @@ impl Rig {
     /// The launcher names these peers.
     pub(crate) fn restart_with(&mut self, hints: &[Contact]) {
         let Self { settings, disk, labels, rng, .. } = self;
-        if settings.role == Role::Player {
+        if settings.role == Role::Player && settings.stored != Stored::OnlyLabels {
             settings.stored = Stored::Unknown;
         }
         settings.seed = rng.random();

@@ -1,0 +1,15 @@
+# An unreadable note of a redirect hid a withdrawal
+
+Found as new. Severity S2. Mended.
+
+**Found by.** A developer, by reading.
+
+**How it showed.** A following origin's note of where its channel's URL leads was damaged. After a restart it did not find an earlier release's withdrawal on the web.
+
+**Cause.** A note that could not be read counted as no redirect.
+
+**Fix.** A kept channel or manifest is then not used, and is fetched again.
+
+**Test.** `and_so_it_does_if_its_notes_of_that_cannot_be_read` in `crates/cli/tests/commands/stores.rs`, which was seen to fail without the fix.
+
+**Cost.** Such an origin needs the web server to start.
