@@ -17,13 +17,11 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A retired key still speaks for its releases](a-retired-key-still-speaks-for-its-releases.md) | B82 | partly mended |
 | S1 | [A retired publisher's key still makes an origin](a-retired-publisher-key-still-makes-an-origin.md) | new | partly mended |
 | S1 | [A stale channel takes back a game that came by a manifest](a-stale-channel-takes-back-what-a-manifest-installed.md) | new | partly mended |
-| S1 | [An install undoes a rollback that it has seen](an-install-undoes-a-rollback-that-it-has-seen.md) | new | partly mended |
 | S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new | partly mended |
 | S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | partly mended |
 | S1 | [Renewing an old copy of a channel undoes a promotion](a-renewal-of-another-copy-undoes-a-promotion.md) | B75 | partly mended |
 | S1 | [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) | B76 | open |
 | S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
-| S1 | [`promote` takes a release from a channel of the retired key](promote-takes-a-channel-of-the-retired-key.md) | new | partly mended |
 | S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | partly mended |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
 | S2 | [A dropped file that the game wrote again was set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | partly mended |
@@ -53,7 +51,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Players that are short of processor time collect proofs at full speed](starved-players-collect-proofs-at-full-speed.md) | B16, B87 | partly mended |
 | S2 | [Some faults of real runs were seen once, and not traced](some-faults-of-real-runs-never-came-again.md) | B89, B97, B98, B104, B110 | open |
 | S2 | [Some stress launches miss a deadline, for causes that have not been traced](some-late-launches-are-untraced.md) | B17, B93, B95, B100, B101 | open |
-| S2 | [Staging a release stops the live channel](staging-stops-the-live-channel.md) | new | open |
+| S2 | [Staging a release stops the live channel](staging-stops-the-live-channel.md) | new | no fix is possible |
 | S2 | [The only bridge across a cut died before its link had opened](a-bridge-dies-before-its-link-opens.md) | new | partly mended |
 | S2 | [When a crowd of attackers turns at once, evidence queues on slow lines](evidence-waits-on-slow-lines.md) | K15 | partly mended |
 | S2 | [When a region's servers fail, its players mob some of the others](a-regions-players-mob-the-surviving-seeders.md) | B20, B88 | partly mended |
@@ -64,17 +62,15 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [With no origin in reach, an update never installs](an-update-waits-for-an-origin.md) | B107 | no fix is possible |
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16, B43 | open |
 | S3 | [A channel called `release.manifest` bars every manifest](a-channel-called-release-manifest-bans-every-manifest.md) | new | partly mended |
-| S3 | [A day-one patch gives every player a sealed release's new part](a-day-one-patch-loses-a-sealed-releases-part.md) | new | partly mended |
 | S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
 | S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
 | S3 | [A hotfix strands an earlier run's proof](a-hotfix-strands-an-earlier-runs-proof.md) | new | open |
-| S3 | [A hotfix with one file of a pre-load made that older](a-backported-fix-makes-a-pre-load-older.md) | new | open |
+| S3 | [A hotfix with one file of a pre-load made that older](a-backported-fix-makes-a-pre-load-older.md) | new | partly mended |
 | S3 | [A later part waits while the last part's peer stays as a witness](a-later-part-waits-for-a-witness.md) | new | open |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | B44 | open |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | open |
 | S3 | [A rerun deletes the whole build that it had turned to](a-rerun-deletes-the-whole-build-that-it-had-turned-to.md) | new | open |
-| S3 | [A restarting origin makes a rollback a refusal](a-restarting-origin-makes-a-rollback-a-refusal.md) | new | partly mended |
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
 | S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | B45 | open |
@@ -234,6 +230,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [An edit that kept the file's time was overwritten unasked](an-edit-that-kept-the-time-was-lost.md) | K3 | mended |
 | S1 | [An editor's release that has a base deletes the game](an-editor-with-a-base-deletes-the-game.md) | new | mended |
 | S1 | [An install mixes up two channels of one name](an-install-mixes-up-two-channels-of-one-name.md) | new | mended |
+| S1 | [An install undoes a rollback that it has seen](an-install-undoes-a-rollback-that-it-has-seen.md) | new | mended |
 | S1 | [An old pak that was copied back was called right](an-old-pak-that-is-copied-back-is-called-right.md) | B72 | mended |
 | S1 | [An old upload undoes a withdrawal](an-old-upload-undoes-a-withdrawal.md) | B59 | mended |
 | S1 | [An older tool that is promoted to the game's channel deletes the game](an-older-tool-on-the-games-channel-deletes-the-game.md) | new | mended |
@@ -339,9 +336,11 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`promote` makes a release live with a damaged object](promote-keeps-a-damaged-object.md) | B71 | mended |
 | S1 | [`promote` misses a withdrawal beside another copy of the key](promote-misses-a-withdrawal-beside-another-key.md) | new | mended |
 | S1 | [`promote` publishes a private channel's password](promote-publishes-a-private-channels-password.md) | new | mended |
+| S1 | [`promote` takes a release from a channel of the retired key](promote-takes-a-channel-of-the-retired-key.md) | new | mended |
 | S1 | [`publish` signed a mix of two versions](publish-signed-a-mix.md) | new | mended |
 | S1 | [`release` overwrote the payloads of an earlier release](release-overwrote-earlier-payloads.md) | new | mended |
 | S1 | [`release` signed a file cut short if it grew meanwhile](release-signed-a-growing-file.md) | F9 | mended |
+| S1 | [`status` keeps a handover from an install](status-keeps-a-handover-from-an-install.md) | new | mended |
 | S1 | [`unlock` gives out the key of a release whose withdrawal was confirmed](unlock-gives-out-the-key-of-a-confirmed-withdrawal.md) | new | mended |
 | S1 | [`unlock` takes an origin's silence for no withdrawal](unlock-gives-out-a-withdrawn-releases-key.md) | B78 | mended |
 | S1 | [`update --linger` forgot a withdrawal that it had just been told of](a-lingering-update-forgot-a-withdrawal.md) | new | mended |
@@ -638,6 +637,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A connection that drained with no reason given would have aborted the peer](a-drained-connection-might-abort.md) | new | mended |
 | S3 | [A culprit that had been let in again got two more intervals when it injected again](a-culprit-let-in-again-was-convicted-late.md) | J14 | mended |
 | S3 | [A damaged copy of a channel is not mended](a-damaged-copy-of-a-channel-is-not-mended.md) | new | mended |
+| S3 | [A day-one patch gives every player a sealed release's new part](a-day-one-patch-loses-a-sealed-releases-part.md) | new | mended |
 | S3 | [A dial that failed on a lossy path sent hundreds of full packets](a-failed-dial-sent-a-storm.md) | H6 | mended |
 | S3 | [A download by TCP passed `--up-mbit` with its acknowledgements](a-download-by-tcp-passed-the-limit.md) | new | mended |
 | S3 | [A download of which nothing can be read is not fetched again](a-wholly-unreadable-download-is-not-fetched-again.md) | new | mended |
@@ -705,6 +705,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A renewal at a hung mirror blocked a promotion](a-renewal-at-a-hung-mirror-blocks-a-promotion.md) | new | mended |
 | S3 | [A repair at full speed is called stalled](a-repair-at-full-speed-is-called-stalled.md) | new | mended |
 | S3 | [A replaced pre-load forgot its parts](a-replaced-pre-load-forgets-its-parts.md) | new | mended |
+| S3 | [A restarting origin makes a rollback a refusal](a-restarting-origin-makes-a-rollback-a-refusal.md) | new | mended |
 | S3 | [A resumed download reported less than it had](a-resumed-download-seemed-to-start-again.md) | new | mended |
 | S3 | [A resumed update passed `--max-disk`](a-resumed-update-passes-max-disk.md) | new | mended |
 | S3 | [A right clock was refused until a wrong origin had come to doubt itself](a-newcomer-is-refused-for-a-moment.md) | new | mended |

@@ -1,6 +1,6 @@
 # A hotfix with one file of a pre-load made that older
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent test of installs and pre-loads.
 
@@ -10,6 +10,13 @@ Found as new. Severity S3. Open.
 
 **What was tried.** Counting the game as the old one while most changed files had their old form. A later fix that put most of them back then looked the same, and a stale manifest undid it with exit code 0. That is worse, so the change was undone.
 
-**What to try.** Ask the signed ancestry whether the installed release descends from the offered one.
+The signed ancestry cannot decide either. It joins releases of one game, and a day-one patch on the old base has no sealed release in it.
 
-**Still open.** A pre-load is refused as older by its manifest if a hotfix with a higher number has one of its new files. The expected failure is `a_preload_is_installed_after_a_hotfix_that_has_one_of_its_files`.
+**Fix.** [The time of the unlock](a-hotfix-makes-a-pre-load-older.md) decides, and not the files.
+
+**Test.** `a_preload_is_installed_after_any_hotfix_that_came_before_the_unlock_and_stays`. `a_stale_manifest_does_not_undo_the_fix_of_a_preload` guards what the first attempt broke.
+
+**Cost.** As on that page.
+
+**Still open.** If no origin confirmed a hotfix to an install before the unlock, no channel brought it, and it has one of a pre-load's new files, that pre-load is refused as older. Those files are also a later fix's, so the refusal must stand.
+The expected failure is `a_preload_is_installed_after_a_hotfix_that_has_one_of_its_files`.

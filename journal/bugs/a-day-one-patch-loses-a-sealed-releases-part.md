@@ -1,6 +1,6 @@
 # A day-one patch gives every player a sealed release's new part
 
-Found as new. Severity S3. Partly mended.
+Found as new. Severity S3. Mended.
 
 **Found by.** A review of the fixes to `release`.
 
@@ -10,9 +10,8 @@ Found as new. Severity S3. Partly mended.
 
 **Fix.** `release` refuses a build that has files of such a part and lacks the part.
 
-**Test.** `a_day_one_patch_does_not_give_everybody_the_sealed_releases_new_part`.
+If the sealed release only moves files between parts, a hotfix and a day-one patch may be the same bytes. So `release` asks which is meant, once the build has changed a file that the sealed one changes.
 
-**Cost.** None.
+**Test.** `a_day_one_patch_does_not_give_everybody_the_sealed_releases_new_part` and `a_day_one_patch_leaves_a_file_out_of_the_part_that_its_sealed_release_took_it_from`.
 
-**Still open.** If a sealed release adds no file and moves one between parts, an open release on the old base has the old parts, as a hotfix must. Give a day-one patch the sealed release as its base, or its `--part`s.
-The expected failure is `a_day_one_patch_leaves_a_file_out_of_the_part_that_its_sealed_release_took_it_from`.
+**Cost.** Such a hotfix needs its `--part`s, or the base as its `--keys`.

@@ -8,10 +8,12 @@ Found as B113. Severity S3. Partly mended.
 
 **Cause.** The default number is the time at which a release is made, so the hotfix has the higher one.
 
-**Fix.** A pre-load that is still kept is admitted if the game has none of its new files, and most of their paths are as in a build that it has a delta from. A hotfix of those very files looks like a later game, and is still refused.
+**Fix.** `unlock` signs its time, and a second run keeps the first one's. An install notes when an origin first confirmed each release that it has had, and a channel's serial is the time of its promotion. A pre-load is later than a release that either shows to have been out before the unlock. That holds by its own channel too, which had exited with 3 after any hotfix. The hotfix's manifest is then the older one.
 
-**Test.** `a_preload_is_installed_after_a_hotfix_with_a_higher_number_but_not_after_a_later_game`.
+Where no time decides, a manifest's pre-load is admitted if the game has none of its new files, and most of their paths are as in a build that it has a delta from. A game with a small hotfix may also begin a pre-load.
 
-**Cost.** A studio that goes back to the old game after the unlock must withdraw the sealed release, or its manifest still installs for those who pre-loaded it.
+**Test.** The four in `preloads_and_hotfixes.rs`, and `a_preload_is_installed_after_a_hotfix_with_a_higher_number_but_not_after_a_later_game`.
 
-**Still open.** If a hotfix changes most of the files that a pre-loaded release changes, an update by that release's manifest refuses it as older. Install it by the live channel, or give it a `--number` above the hotfixes'. The expected failure is `a_preload_is_installed_after_a_hotfix_of_the_same_files`.
+**Cost.** Six bytes in the statement, and a note in each install. A hotfix that is made after the unlock counts as a fix of the sealed release.
+
+**Still open.** If no origin confirmed a hotfix to an install before the unlock, no channel brought it, and it changes most of the files that a pre-load changes, that pre-load is refused as older. A day-one patch has the same bytes, and must not be undone. Install it by the live channel. The expected failure is `a_preload_is_installed_after_a_hotfix_of_the_same_files`.

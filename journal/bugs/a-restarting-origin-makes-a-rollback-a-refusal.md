@@ -1,6 +1,6 @@
 # A restarting origin makes a rollback a refusal
 
-Found as new. Severity S3. Partly mended.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent test of the fixes to channels.
 
@@ -10,9 +10,8 @@ Found as new. Severity S3. Partly mended.
 
 **Fix.** If nobody answers, it waits for a yes as a commit does, reports `unconfirmed`, and exits with 13 after `--ask-for`.
 
-**Test.** `a_rollback_that_needs_an_origins_word_waits_for_one`.
+The web's yes does not end that wait, since a stale copy has it too.
 
-**Cost.** With no origin in reach, `status` takes some seconds longer over such a step, and exits with 13. The refusal below also comes some seconds later.
+**Test.** `a_rollback_that_needs_an_origins_word_waits_for_one` and `a_rollback_waits_for_an_origin_where_the_web_confirms`.
 
-**Still open.** Under `--web-confirms`, a rollback of a game that came by a manifest or another channel is refused with exit 3 while no origin answers. A later run succeeds.
-The expected failure is `a_rollback_waits_for_an_origin_where_the_web_confirms`.
+**Cost.** With no origin in reach, `status` takes some seconds longer over such a step, and exits with 13. A stale copy then makes `update` wait for `--ask-for`, where it was refused at once.

@@ -1,6 +1,6 @@
 # An install undoes a rollback that it has seen
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent test of the fixes to channels.
 
@@ -10,9 +10,8 @@ Found as new. Severity S1. Partly mended.
 
 **Fix.** That part of the fix is undone. A promotion keeps the id, wherever the file lies.
 
-**Test.** `a_game_keeps_a_rollback_that_was_made_in_a_fresh_checkout`.
+A channel whose file was lost does get a new id. So no copy replaces a game that a channel of its name has had live under a higher serial, unless that game is withdrawn.
 
-**Cost.** A second channel that is begun by copying passes for the first again.
+**Test.** `a_game_keeps_a_rollback_that_was_made_in_a_fresh_checkout` and `a_game_keeps_a_rollback_that_began_its_channel_anew`.
 
-**Still open.** If a channel's file is lost and begun anew, an origin that still reads the old file at another URL goes on confirming it. Players of that URL get its release, even those who have taken a rollback by the new file. Upload the new file to every web server.
-The expected failure is `a_game_keeps_a_rollback_that_began_its_channel_anew`.
+**Cost.** A player who changes to another site's channel of the same name needs `--allow-older`, if that was promoted earlier.

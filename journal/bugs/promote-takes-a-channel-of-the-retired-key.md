@@ -1,6 +1,6 @@
 # `promote` takes a release from a channel of the retired key
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent test of keys and handovers.
 
@@ -10,11 +10,8 @@ Found as new. Severity S1. Partly mended.
 
 **Fix.** `promote` refuses a source that one of the target's handovers ends, by the rule that players use.
 
-In the handover itself, no signature tells a thief's channel from the studio's. So `promote` notes beside the key what it has signed into each file, and a handover takes only a channel that the latest note bears out. With no note, as after an earlier program, each release that the channel serves must lie in a folder beside the keys. The site's own folder does not count.
+In the handover itself, no signature tells a thief's channel from the studio's. So `promote` notes beside the key what it has signed into each file, and a handover takes only a channel that the latest note bears out. With no note it takes none.
 
-**Test.** `a_channel_of_the_retired_key_chooses_no_release_for_the_new_one` and `a_handover_does_not_sign_the_release_that_a_thief_has_made_live`.
+**Test.** `a_channel_of_the_retired_key_chooses_no_release_for_the_new_one`, `a_handover_does_not_sign_the_release_that_a_thief_has_made_live` and `a_handover_notices_a_thiefs_rollback_though_no_promotion_was_noted`.
 
-**Cost.** A handover on another machine than the last promotion's must be given the manifest.
-
-**Still open.** If a channel was last promoted by an earlier version of patchswarm, a handover does not notice that a thief of the old key has made another of the studio's own releases live. Nothing at the studio records which was live, so no check can. Give that handover the manifest.
-The expected failure is `a_handover_notices_a_thiefs_rollback_though_no_promotion_was_noted`.
+**Cost.** A handover on another machine than the last promotion's, or after an earlier program's, must be given the manifest.

@@ -10,9 +10,11 @@ Found as new. Severity S1. Partly mended.
 
 **Fix.** Each key is compared with the manifest in its folder. If that has none, it is compared with the launches in the folders beside it that share its admission key or its first origin's. A key that differs gives exit 4.
 
-**Test.** `a_key_that_the_manifest_beside_it_contradicts_signs_nothing`.
+The studio's keys are now written in [format 3](../../docs/formats.md), which has a check, so every command refuses one whose digits have changed.
 
-**Cost.** A key can no longer be changed by writing over its file in an earlier `--out`.
+**Test.** `a_key_that_the_manifest_beside_it_contradicts_signs_nothing` and `a_rotten_key_signs_nothing_though_no_manifest_lies_near`.
 
-**Still open.** If `--keys` has the keys alone, and no earlier release lies beside that folder, `release` does not notice a key whose digits have changed. Give it the release's `public/release.manifest` too. A checksum would need a new format of key files.
-The expected failure is `a_rotten_key_signs_nothing_though_no_manifest_lies_near`.
+**Cost.** A key can no longer be changed by writing over its file in an earlier `--out`. Earlier programs cannot read the new files.
+
+**Still open.** A key that an earlier patchswarm or `identity` wrote has no check, and any 64 digits are some key. If no earlier release lies in or beside `--keys`, `release` cannot notice that such a key has changed. Keep the copies in the next release's `--out` in its place.
+The expected failure is `nor_does_one_that_an_earlier_program_has_written`.

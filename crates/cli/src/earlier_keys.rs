@@ -78,7 +78,7 @@ impl<'a> EarlierKeys<'a> {
             };
             let key = match key {
                 None => None,
-                Some((key, None)) => Some((key.id(), key.to_text())),
+                Some((key, None)) => Some((key.id(), key.to_checked_text())),
                 Some((key, Some(it))) if it == publisher.id() => {
                     Some((key.id(), key.to_text_derived_from(it)))
                 }
@@ -191,7 +191,7 @@ impl<'a> EarlierKeys<'a> {
         }))
     }
 
-    /// A key's file has no checksum, so it is compared with the key that a manifest has `listed`.
+    /// An earlier program's key has no check, and any may have been replaced. So it is compared with the key that a manifest has `listed`.
     fn read(
         &self,
         name: &str,

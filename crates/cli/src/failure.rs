@@ -267,6 +267,11 @@ pub(crate) enum Failure {
          again once that can be read"
     )]
     FormersUnknown(Error),
+    #[error(
+        "{path} is a copy of {other}, whose players would get this release too; add --same-channel if they \
+         should or, to begin a channel of its own, delete the copy and run this again"
+    )]
+    CopiedChannel { path: PathBuf, other: PathBuf },
     #[error("{0}; so those who look there have not heard: run this again once it can be written")]
     Unwritten(Error),
     #[error(
@@ -348,7 +353,7 @@ impl Failure {
             Self::KeyHasChanged(_) | Self::NotOurChoice(_) | Self::MoveNeedsOldKey(_) => {
                 Code::Credentials
             }
-            Self::WhichRenewer => Code::Usage,
+            Self::WhichRenewer | Self::CopiedChannel { .. } => Code::Usage,
             Self::AddressTaken { .. } => Code::Conflict,
             Self::CopyOutOfReach(_)
             | Self::CopyUnread(_)

@@ -122,10 +122,10 @@ impl LaunchArgs {
         let has_its_key =
             |keys: &PathBuf| patchswarm_runtime::files::exists(&keys.join("publisher.key"));
         if self.publisher_key.is_none() || self.keys.as_ref().map_or(Ok(false), has_its_key)? {
-            secrets.push((self.out.join("publisher.key"), publisher.to_text()));
+            secrets.push((self.out.join("publisher.key"), publisher.to_checked_text()));
         }
         let admission = earlier.as_ref().map_or_else(|| Ok(draw()), EarlierKeys::admission)?;
-        secrets.push((self.out.join("admission.key"), admission.to_text()));
+        secrets.push((self.out.join("admission.key"), admission.to_checked_text()));
         let kept = match &earlier {
             Some(earlier) => earlier.origins(&self.origins, &self.new_origin_key, &publisher)?,
             None => self.origins.iter().map(|it| (it, None)).collect(),
@@ -134,7 +134,7 @@ impl LaunchArgs {
         for (address, kept) in kept {
             let (key, text) = kept.unwrap_or_else(|| {
                 let key = draw();
-                (key.id(), key.to_text())
+                (key.id(), key.to_checked_text())
             });
             secrets.push((self.out.join(origin_name(origins.len())), text));
             origins.push(Origin { key, address: address.clone() });

@@ -146,7 +146,7 @@ impl Board {
                 self.failures.clear();
                 self.status.iter_mut().for_each(|(status, _)| status.detail.links = 0);
             }
-            Report::Unlocked { key } if self.release.is_some() => {
+            Report::Unlocked { key, .. } if self.release.is_some() => {
                 self.release = Release::maybe_sealed(self.manifest.clone(), Some(*key)).ok();
             }
             Report::TurnedAway { .. } => self.turned_away = true,

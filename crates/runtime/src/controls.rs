@@ -144,6 +144,11 @@ impl Controls {
         self.0.send_modify(|wishes| wishes.unconfirmed = true);
     }
 
+    /// Whether [that](Self::go_on_unconfirmed) has been asked for.
+    pub fn goes_on_unconfirmed(&self) -> bool {
+        self.wishes().unconfirmed
+    }
+
     /// Gives an update the ticket for the next release, when its channel has gone on to that.
     /// Earlier ones are kept, so that one for another release cannot displace the one that is awaited.
     pub fn set_ticket(&self, ticket: Ticket) {

@@ -54,6 +54,9 @@ pub enum Report {
     Unlocked {
         #[serde(skip)]
         key: UnlockKey,
+        /// See [`patchswarm_trust::Unlocking`].
+        #[serde(skip)]
+        at_ms: Option<u64>,
     },
     /// The channel now names this other release. An update that has not yet made the game ready goes on to it.
     Superseded {

@@ -12,9 +12,13 @@ use crate::{ParseError, PeerId, Signature, VerifyError};
 /// Starts a key file, so that a public key is never taken for a secret one or the reverse.
 const KEY_FILE_PREFIX: &str = "patchswarm-secret-key:";
 
-/// What stands between the digits of a derived key and the id of its source. The format's number comes
-/// after the digits, so that every secret key begins alike and one search of a build finds them all.
-const DERIVED_MARK: &str = ":format-2:derived-from:";
+/// What stands between the digits and their check. The format's number comes after the digits, so that every
+/// secret key begins alike and one search of a build finds them all.
+const CHECK_MARK: &str = ":format-3:";
+/// That of a derived key from an earlier program, which has no check.
+const UNCHECKED_MARK: &str = ":format-2";
+/// What stands before the id of a derived key's source.
+const DERIVED_MARK: &str = ":derived-from:";
 
 /// An Ed25519 secret key: a peer's, an origin's, the publisher's or the admission key.
 #[derive(Clone)]
@@ -64,9 +68,18 @@ impl Identity {
         format!("{KEY_FILE_PREFIX}{}\n", hex::encode(self.to_bytes()))
     }
 
+    /// The same, with the start of the public key, by which damage shows. Any digits at all are some key.
+    pub fn to_checked_text(&self) -> String {
+        format!("{}{CHECK_MARK}{}\n", self.to_text().trim_end(), self.check())
+    }
+
+    fn check(&self) -> String {
+        format!("{:.16}", self.id())
+    }
+
     /// The same for a key that the holder of the `source` key can work out.
     pub fn to_text_derived_from(&self, source: PeerId) -> String {
-        format!("{}{DERIVED_MARK}{source}\n", self.to_text().trim_end())
+        format!("{}{DERIVED_MARK}{source}\n", self.to_checked_text().trim_end())
     }
 
     /// The source that such a file names.
@@ -76,12 +89,19 @@ impl Identity {
 
     /// Reads a key file, whatever white space an editor left around the line.
     pub fn from_text(text: &str) -> Result<Self, ParseError> {
-        split_mark(text)
-            .0
+        let (line, source) = split_mark(text);
+        let line = line.strip_suffix(UNCHECKED_MARK).filter(|_| source.is_some()).unwrap_or(line);
+        let (line, check) =
+            line.split_once(CHECK_MARK).map_or((line, None), |it| (it.0, Some(it.1)));
+        let key = line
             .strip_prefix(KEY_FILE_PREFIX)
             .and_then(|digits| hex::FromHex::from_hex(digits).ok())
             .map(|secret| Self::from_bytes(&secret))
-            .ok_or(ParseError { expected: "`patchswarm-secret-key:` and 64 hexadecimal digits" })
+            .ok_or(ParseError { expected: "`patchswarm-secret-key:` and 64 hexadecimal digits" })?;
+        let is_sound = check.is_none_or(|it| it.eq_ignore_ascii_case(&key.check()));
+        is_sound
+            .then_some(key)
+            .ok_or(ParseError { expected: "digits that match their check, but the key is damaged" })
     }
 
     pub(crate) fn sign(&self, message: &Message) -> Signature {
@@ -152,13 +172,18 @@ mod tests {
     }
 
     #[test]
-    fn both_formats_of_a_key_file_give_the_same_key_and_the_second_names_its_source() {
+    fn all_formats_of_a_key_file_give_the_same_key_and_a_derived_one_names_its_source() {
         let (first, source) =
             (format!("patchswarm-secret-key:{}", "ab".repeat(32)), identity(1).id());
         let second = format!("{first}:format-2:derived-from:{source}\n");
         let key = Identity::from_text(&first).unwrap();
-        assert_eq!(key.to_text_derived_from(source), second);
-        assert_eq!(Identity::from_text(&second).unwrap().id(), key.id());
+        let third = format!("{first}:format-3:{:.16}:derived-from:{source}\n", key.id());
+        assert_eq!(key.to_text_derived_from(source), third);
+        for text in [&second, &third, &key.to_checked_text()] {
+            assert_eq!(Identity::from_text(text).unwrap().id(), key.id());
+        }
+        assert_eq!(Identity::derived_from(&third), Some(source));
+        assert!(Identity::from_text(&third.replacen("abab", "abac", 1)).is_err());
         assert_eq!([&first, &second].map(|it| Identity::derived_from(it)), [None, Some(source)]);
     }
 

@@ -80,7 +80,7 @@ pub use seeder_list::{ListedSeeder, SeederList, SeederListError};
 pub use stamp::{Fresh, GRANTS_MAX, GrantMark, Stamp, Word};
 #[cfg(feature = "stand-in-signatures")]
 pub use stand_in::{StandIn, take_signature_counts};
-pub use statement::{Change, Notice, Statement, StatementError, UnlockKey};
+pub use statement::{Change, Notice, Statement, StatementError, UnlockKey, Unlocking};
 pub use survey::{Answer, Standing, Survey};
 pub use terms::{MIRRORS_MAX, ORIGINS_MAX, Origin, Terms, TermsError};
 pub use ticket::{Grant, Ticket};

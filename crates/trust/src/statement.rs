@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use self::notice::NOTICE_LEN_MAX;
 pub use self::notice::Notice;
-pub use self::unlock::UnlockKey;
+pub use self::unlock::{UnlockKey, Unlocking};
 use crate::domain::{Kind, Message};
 use crate::{Digest, PatchId, PeerId, Signature, TermsError};
 

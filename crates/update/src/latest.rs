@@ -5,10 +5,18 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::{self as runtime, Act, Cleared, Controls, file_name_of};
+use patchswarm_runtime::{
+    self as runtime, Act, Cleared, Controls, UnconfirmedReason, file_name_of,
+};
 use patchswarm_trust::ChannelError;
 
 use crate::Error;
+
+const ASK_AGAIN: Duration = Duration::from_secs(5);
+const STOP_LOOK_EVERY: Duration = Duration::from_millis(50);
+
+const NEEDS_AN_ORIGIN: &str = "waiting to hear that this copy of the channel is the latest: no origin \
+    answers; the game is unchanged and can be played; still asking";
 
 /// Clones share the answer. The default has nobody to ask.
 #[derive(Clone, Default)]
@@ -46,19 +54,36 @@ impl Latest {
         Ok(self.ask()?.is_some())
     }
 
-    /// Like [`Self::is_confirmed`], but silence is no refusal. It waits for a yes as a commit does, and fails
-    /// as that does once its patience is over.
+    /// Like [`Self::is_confirmed`], but silence is no refusal. It waits for an origin's yes as a commit does, and
+    /// fails as that does once its patience is over. The web's yes is none, since a stale copy has that too.
     pub(crate) fn is_confirmed_in_time(&self, tell: runtime::Tell) -> Result<bool, Error> {
-        let is_open = self.ask()?.is_some_and(|it| !it.is_latest() && !it.is_confirmed());
-        let Some(question) = self.question.as_deref().filter(|_| is_open) else {
+        let is_an_origins = |it: &Cleared| it.is_latest() || it.origins_time_ms().is_some();
+        let first = self.ask()?.filter(|it| !is_an_origins(it));
+        let Some((question, first)) = self.question.as_deref().zip(first) else {
             return self.is_confirmed();
         };
-        if let Some(known) = question.awaited.get() {
-            return Ok(known.is_latest());
+        let (since, mut has_the_webs, mut is_told) = (Instant::now(), first.is_confirmed(), false);
+        let left = || self.patience.saturating_sub(since.elapsed());
+        while question.awaited.get().is_none() && !question.controls.goes_on_unconfirmed() {
+            if has_the_webs {
+                if !std::mem::replace(&mut is_told, true) {
+                    let (reason, message) = (UnconfirmedReason::NoAnswer, NEEDS_AN_ORIGIN.into());
+                    tell(runtime::Report::Unconfirmed { reason, message });
+                }
+                if left().is_zero() {
+                    return Err(runtime::Error::Unconfirmed.into());
+                }
+                let again_at = Instant::now() + left().min(ASK_AGAIN);
+                while Instant::now() < again_at && !question.controls.is_stopped() {
+                    std::thread::sleep(STOP_LOOK_EVERY);
+                }
+            }
+            match question.put(Act::Commit, left(), tell)?.ok_or(runtime::Error::Unconfirmed)? {
+                cleared if is_an_origins(&cleared) => _ = question.awaited.set(cleared),
+                _ => has_the_webs = true,
+            }
         }
-        let cleared = question.put(Act::Commit, self.patience, tell)?;
-        let cleared = cleared.ok_or(runtime::Error::Unconfirmed)?;
-        Ok(question.awaited.get_or_init(|| cleared).is_latest())
+        Ok(question.awaited.get().is_some_and(Cleared::is_latest))
     }
 
     fn ask(&self) -> Result<Option<&Cleared>, Error> {

@@ -95,6 +95,11 @@ pub enum Mistake {
          --exclude again"
     )]
     ExclusionsUnknown(String),
+    #[error(
+        "the sealed release has these files in other parts than the base has; give every --part or, for a \
+         hotfix of the base, give the base to --keys: {}", some(.0)
+    )]
+    PartsInDoubt(Vec<String>),
     #[error("no file is in the part {0}; check its --part")]
     EmptyPart(String),
     #[error(

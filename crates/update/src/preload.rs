@@ -36,8 +36,9 @@ pub(crate) fn preload(
             saved_at = Some(Instant::now());
             (pace.tell)(Report::Sealed { version: release.index().version.clone() });
         }
-        if let Some(key) = swarm.take_key() {
+        if let Some((key, at_ms)) = swarm.take_key() {
             *release = Release::maybe_sealed(release.manifest().clone(), Some(key))?;
+            release.unlocked_ms = at_ms;
         }
         if saved_at.zip(patience).is_some_and(|(since, patience)| since.elapsed() >= patience) {
             release.ensure_open()?;

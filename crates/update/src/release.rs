@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use patchswarm_runtime::{Controls, LoadedChannel, is_url, load_channel};
-use patchswarm_trust::{Manifest, PatchId, UnlockKey, WebUrl};
+use patchswarm_trust::{Manifest, PatchId, UnlockKey, Unlocking, WebUrl};
 
 use crate::format::{Build, Index, Outline, Payload, Sealed, ensure};
 use crate::{Error, Parts};
@@ -20,6 +20,8 @@ pub struct Release {
     outline: Option<Arc<Outline>>,
     /// What has opened it, if it was sealed.
     key: Option<UnlockKey>,
+    /// See [`Unlocking::at_ms`].
+    pub(crate) unlocked_ms: Option<u64>,
 }
 
 impl Release {
@@ -53,8 +55,9 @@ impl Release {
             let path = channel.grant().name.clone().into();
             return Err(patchswarm_runtime::Error::Channel { path, reason }.into());
         }
-        let index = Arc::new(index);
-        Ok(Self { manifest, whole: index.clone(), index, outline, key })
+        let (index, unlocked_ms) =
+            (Arc::new(index), manifest.notice().map(|it: Unlocking| it.at_ms));
+        Ok(Self { manifest, whole: index.clone(), index, outline, key, unlocked_ms })
     }
 
     /// Whether it waits for its key. Its index then has no files, and no names but the product and the version.

@@ -25,7 +25,7 @@ pub struct Status {
     pub sealed: bool,
     /// Its parts, in their order. A sealed one shows none.
     pub parts: Vec<PartStatus>,
-    /// Whether the game is that release, has just the chosen parts, and is ready.
+    /// Whether the game is that release, has just the chosen parts, is ready, and knows of any new key.
     pub up_to_date: bool,
     /// What an update has yet to fetch.
     pub download_bytes: u64,
@@ -75,9 +75,8 @@ fn weigh(options: &Options, controls: &Controls) -> Result<Status, Error> {
     let (release, (found, build)) = (choice.open(manifest)?, recorded(install)?.unzip());
     release.ensure_product(options.product.as_deref())?;
     let wishes = options.wishes(controls);
-    if let Some(disk) = &disk {
-        Seen::read(disk)?.check(&release, peer, &wishes)?;
-    }
+    let seen = disk.as_ref().map(Seen::read).transpose()?.unwrap_or_default();
+    seen.check(&release, peer, &wishes)?;
     let chosen = choice.parts(disk.as_ref(), &release, parts.as_ref(), controls)?;
     let (release, whole) = (release.with_parts(&chosen), release.whole());
     let up_to_date = build.as_ref() == Some(&release.index().build)
@@ -103,7 +102,8 @@ fn weigh(options: &Options, controls: &Controls) -> Result<Status, Error> {
         withdrawn: manifest.withdrawal().map(String::from),
         sealed: release.is_sealed(),
         parts: whole.parts.iter().zip(1..=u8::MAX).map(part).collect(),
-        up_to_date,
+        up_to_date: up_to_date
+            && !manifest.channel().is_some_and(|it| seen.lacks_a_handover_of(it)),
         download_bytes,
         disk_bytes,
     })

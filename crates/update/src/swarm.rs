@@ -42,7 +42,12 @@ pub(crate) struct Swarm<'a> {
     pub(crate) keep_channel: &'a dyn Fn(&Via) -> Result<(), Error>,
     /// Whether any question of this update has been answered.
     has_asked: bool,
+    /// The [time](Cleared::origins_time_ms) of the first answer that an origin gave.
+    pub(crate) answered_ms: Option<u64>,
 }
+
+/// With the Unix time at which it was given out, if the publisher has signed that.
+type DatedKey = (UnlockKey, Option<u64>);
 
 /// What the update's peers and its own questions have reported.
 #[derive(Clone, Default)]
@@ -51,7 +56,7 @@ struct Heard {
     unconfirmed: Arc<Mutex<Option<UnconfirmedReason>>>,
     /// The channel that names another release.
     superseded: Arc<OnceLock<Channel>>,
-    key: Arc<Mutex<Option<UnlockKey>>>,
+    key: Arc<Mutex<Option<DatedKey>>>,
     /// Since when the peer has heard the origins' keys, and no block.
     starving_since: Arc<Mutex<Option<Instant>>>,
     key_interval: Duration,
@@ -68,8 +73,8 @@ impl Heard {
                 let key_age = status.detail.key_age_ms.map(Duration::from_millis);
                 self.note_stall(status.stalled, key_age);
             }
-            runtime::Report::Unlocked { key } => {
-                *self.key.lock().unwrap_or_else(PoisonError::into_inner) = Some(*key);
+            runtime::Report::Unlocked { key, at_ms } => {
+                *self.key.lock().unwrap_or_else(PoisonError::into_inner) = Some((*key, *at_ms));
             }
             runtime::Report::Superseded { channel, .. } => {
                 self.superseded.get_or_init(|| channel.clone());
@@ -126,6 +131,7 @@ impl Swarm<'_> {
             heard,
             keep_channel: &|_| Ok(()),
             has_asked: false,
+            answered_ms: None,
         }
     }
 
@@ -168,7 +174,7 @@ impl Swarm<'_> {
     }
 
     /// One that the publisher has signed, if it has come since the last call.
-    pub(crate) fn take_key(&self) -> Option<UnlockKey> {
+    pub(crate) fn take_key(&self) -> Option<DatedKey> {
         self.heard.key.lock().unwrap_or_else(PoisonError::into_inner).take()
     }
 
@@ -201,6 +207,7 @@ impl Swarm<'_> {
             self.options.manifest = manifest;
         }
         self.has_asked |= cleared.is_some();
+        self.answered_ms = self.answered_ms.or(cleared.as_ref().and_then(Cleared::origins_time_ms));
         self.ensure_live()?;
         let has_expired = *heard.unconfirmed() == Some(UnconfirmedReason::Expired);
         match (self.withdrawal()?, cleared) {

@@ -14,7 +14,7 @@ use crate::format::OWN_FOLDER;
 use crate::heartbeat::Heartbeat;
 use crate::install::{
     Choice, Disk, Download, Job, POLL, Pace, Seen, Supply, WebPlace, Wishes, ensure_unexpired,
-    finish_mixed, kept_manifest,
+    finish_mixed, kept_manifest, note_coming_out,
 };
 use crate::preload::preload;
 use crate::swarm::Swarm;
@@ -414,13 +414,7 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     };
     let mut served = Ok(());
     if updated.is_ok() {
-        tell_of_a_withdrawal(&swarm, pace);
-        let (version, (swarm_bytes, mirror_bytes)) =
-            (release.index().version.clone(), swarm.received());
-        (pace.tell)(match options.fetch_only {
-            true => Report::Fetched { version, swarm_bytes, mirror_bytes },
-            false => Report::Saved { version, swarm_bytes, mirror_bytes },
-        });
+        tell_of_success(&disk, &release, options.fetch_only, &swarm, pace);
         served = serve(release.manifest(), &disk, &mut swarm, *linger, pace);
     }
     let ended = swarm.finish();
@@ -454,6 +448,20 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
         }
         ended => ended,
     })
+}
+
+fn tell_of_success(disk: &Disk, release: &Release, fetch_only: bool, swarm: &Swarm, pace: &Pace) {
+    if let Some(ms) = swarm.answered_ms.filter(|_| !fetch_only) {
+        // The game is ready all the same, and the next run tries again.
+        note_coming_out(disk, release, ms).inspect_err(|error| tracing::info!("{error}")).ok();
+    }
+    tell_of_a_withdrawal(swarm, pace);
+    let (version, (swarm_bytes, mirror_bytes)) =
+        (release.index().version.clone(), swarm.received());
+    (pace.tell)(match fetch_only {
+        true => Report::Fetched { version, swarm_bytes, mirror_bytes },
+        false => Report::Saved { version, swarm_bytes, mirror_bytes },
+    });
 }
 
 /// A game that was half updated is finished in spite of one, and its launcher must know.

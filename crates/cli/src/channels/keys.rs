@@ -201,7 +201,7 @@ impl Keys {
         let name = source.grant().name.clone();
         match is_retired(source, &self.lineage) {
             true if !is_handing_over => Err(Failure::RetiredSource(name)),
-            true if !record()?.is_the_studios(source)? => Err(Failure::NotOurChoice(name)),
+            true if !record()?.is_the_studios(source) => Err(Failure::NotOurChoice(name)),
             _ => Ok(()),
         }
     }
@@ -214,7 +214,7 @@ impl Keys {
             self.renewer = files::read_key(path)?.id();
             return Ok(());
         }
-        files::write_new(path, key.to_text().as_bytes(), Readers::OwnerOnly)?;
+        files::write_new(path, key.to_checked_text().as_bytes(), Readers::OwnerOnly)?;
         print(format_args!("secret     {}", path.display()));
         Ok(())
     }

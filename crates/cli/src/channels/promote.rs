@@ -17,6 +17,7 @@ use patchswarm_update::Release;
 use super::file::{ensure_latest, folder_of, take_turn, write};
 use super::keys::{KeyArgs, Keys};
 use super::listing::Past;
+use super::twins;
 use crate::failure::Failure;
 use crate::screen::print;
 use crate::site;
@@ -52,6 +53,12 @@ pub(crate) struct PromoteArgs {
     /// How many earlier releases the servers that follow the channel keep serving
     #[arg(long, value_name = "N", default_value_t = 2)]
     earlier: usize,
+    // Gains a promotion in a fresh checkout while the last one is still there. Off because a copy that was meant
+    // as a second channel would give its release to the first one's players. Turn it on in a job that checks the
+    // site out anew. See journal/bugs/an-origin-mixes-up-two-channels-of-one-name.md.
+    /// This file is a copy that is to take the original's place, and is not meant as a second channel
+    #[arg(long)]
+    same_channel: bool,
 }
 
 /// What a promotion has read, once it has its turn.
@@ -98,6 +105,7 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
     // Whatever would keep the channel from being signed must show before the release is published.
     let trial = Listed { patch: manifest.id(), place: Release::MANIFEST.into(), is_served: true };
     promotion.sign(vec![trial], &keys, &publisher)?;
+    let is_in_its_place = promotion.check_for_a_twin()?;
     promotion.ensure_no_withdrawal_is_missed()?;
 
     let (releases, pasts) = promotion.list()?;
@@ -116,6 +124,11 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
     let channel = promotion.sign(releases, &keys, &publisher)?;
     write(&args.channel, &channel)?;
     args.keys.note(&args.channel, &channel);
+    if is_in_its_place
+        && let Err(error) = twins::note(&args.channel, &channel, &args.keys.publisher_key)
+    {
+        tracing::info!(%error, "the channel's place is not noted beside the key");
+    }
     promotion.print(&channel, &place);
     pasts[0].warn_of_moved_origins(&promotion.at(&place), index.number);
     pasts[0].print_what_new_keys_need(manifest, &args.channel);
@@ -199,6 +212,20 @@ impl Promotion<'_> {
     /// The path or URL of the release's manifest.
     fn source(&self) -> &Path {
         self.release.manifest().via().map_or(&self.args.manifest, |via| &via.manifest_at[0])
+    }
+
+    /// Fails if a release is new to a copy of the channel that may be meant as another. A rollback goes on, and
+    /// leaves that question open. Says whether it is settled.
+    fn check_for_a_twin(&self) -> Result<bool, Failure> {
+        let (args, id) = (self.args, self.release.manifest().id());
+        let Some(old) = self.old.as_ref().filter(|_| !args.same_channel) else { return Ok(true) };
+        let twin = twins::twin_of(&args.channel, &old.channel, &args.keys.publisher_key);
+        if old.channel.grant().releases.iter().any(|it| it.patch == id) {
+            return Ok(matches!(twin, Ok(None)));
+        }
+        twin?.map_or(Ok(true), |other| {
+            Err(Failure::CopiedChannel { path: args.channel.clone(), other })
+        })
     }
 
     /// A copy that is out of reach may hold one. But a withdrawal succeeds only once every origin has it, so

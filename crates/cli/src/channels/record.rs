@@ -8,11 +8,10 @@ use patchswarm_runtime::Error;
 use patchswarm_runtime::files::{self, Readers};
 use patchswarm_trust::{Channel, Digest, Listed};
 
-use crate::studio::{folders_around, manifest_in, real_path};
+use crate::studio::{folders_around, real_path};
 
 /// What the studio's own folders know of one channel's file.
 pub(super) struct Record {
-    folders: Vec<PathBuf>,
     /// The serial and the releases in the latest note.
     latest: Option<(u64, Vec<String>)>,
 }
@@ -40,7 +39,7 @@ impl Record {
                 latest = latest.max(serial.map(|it| (it, Vec::from_iter(lines))));
             }
         }
-        Ok(Self { folders, latest })
+        Ok(Self { latest })
     }
 
     /// The `channel` has been written at `path`. Without the note, later commands ask for more.
@@ -64,21 +63,14 @@ impl Record {
         self.latest.as_ref().is_some_and(|(serial, _)| *serial > channel.grant().serial)
     }
 
-    /// Whether the studio itself has chosen what this channel serves. Earlier programs left no note, and
-    /// then each of those releases must lie in one of its folders.
-    pub(super) fn is_the_studios(&self, channel: &Channel) -> Result<bool, Error> {
-        if let Some((_, noted)) = &self.latest {
-            return Ok(*noted == releases(channel));
-        }
-        let mut own = Vec::new();
-        for folder in &self.folders {
-            own.extend(manifest_in(folder)?.map(|it| it.id()));
-        }
-        Ok(channel.grant().releases.iter().all(|it| !it.is_served || own.contains(&it.patch)))
+    /// Whether the studio itself has chosen what this channel lists. Without a note, even its own release may
+    /// be a thief's choice.
+    pub(super) fn is_the_studios(&self, channel: &Channel) -> bool {
+        self.latest.as_ref().is_some_and(|(_, noted)| *noted == releases(channel))
     }
 }
 
-fn real(path: &Path) -> Result<PathBuf, Error> {
+pub(super) fn real(path: &Path) -> Result<PathBuf, Error> {
     Ok(real_path(path)?.unwrap_or_else(|| path.into()))
 }
 

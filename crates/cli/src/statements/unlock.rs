@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use patchswarm_runtime::{files, unix_ms};
-use patchswarm_trust::{Change, Deadline, Manifest, UnlockKey};
+use patchswarm_trust::{Change, Deadline, Manifest, UnlockKey, Unlocking};
 use patchswarm_update::Release;
 
 use super::announce::announce;
@@ -47,7 +47,13 @@ pub(crate) fn unlock(args: &UnlockArgs) -> Result<(), Failure> {
             print("deadline   ended, since players can now play; `amend --deadline` sets another");
         }
         // It is signed last, since a peer's first receipt vouches only for the latest statement.
-        let new = subject.sign(&new, Change::notice(next_serial(&new), &key))?;
+        let change = match (old.notice::<Unlocking>(), next_serial(&new)) {
+            // A later time would put it after its own fixes.
+            (Some(first), serial) if first.key == key => Change::notice(serial, &first),
+            (_, serial) if old.notice() == Some(key) => Change::notice(serial, &key),
+            (_, serial) => Change::notice(serial, &Unlocking { key, at_ms: unix_ms() }),
+        };
+        let new = subject.sign(&new, change)?;
         announce(subject, (old, &new), subject.peers(&old.terms().origins)).map(drop)
     })
 }

@@ -18,7 +18,7 @@ const COPY: &str = "copy/live.channel";
 fn promote_on_a_copy(launch: &Launch) {
     launch.succeed(&promotion(1, WWW));
     launch.copy("www", "copy");
-    launch.succeed(&promotion(2, COPY));
+    launch.succeed(&format!("{} --same-channel", promotion(2, COPY)));
 }
 
 fn serving_both(launch: &Launch, channels: &str) -> Process {
@@ -97,7 +97,7 @@ fn a_hotfix_on_a_copy_leaves_the_staged_release_to_nobody() {
     launch.succeed(&promotion(1, WWW));
     ["copy", "cache"].iter().for_each(|it| launch.copy("www", it));
     launch.succeed(&promotion(3, WWW));
-    launch.succeed(&promotion(2, COPY));
+    launch.succeed(&format!("{} --same-channel", promotion(2, COPY)));
     let mut origin = serving_both(&launch, &format!("{COPY} {WWW}"));
     expect(&mut origin, "progress", &launch, 3);
     update(&launch, "cache/live.channel", "--ask-for 1s").end();
@@ -109,7 +109,9 @@ fn a_hotfix_on_a_copy_leaves_the_staged_release_to_nobody() {
 #[should_panic(expected = "known issue: a staged release stops the live one")]
 fn a_release_that_is_only_staged_leaves_the_live_one_to_its_players() {
     let launch = studio("--open");
-    promote_on_a_copy(&launch);
+    launch.succeed(&promotion(1, COPY));
+    launch.copy("copy", "www");
+    launch.succeed(&promotion(2, COPY));
     let _origin = serving_both(&launch, &format!("{WWW} {COPY}"));
     let (code, _) = update(&launch, WWW, "--ask-for 1s").end();
     assert_eq!(code, Some(0), "known issue: a staged release stops the live one");
@@ -135,11 +137,9 @@ fn a_game_keeps_a_rollback_that_was_made_in_a_fresh_checkout() {
     assert!(keeps_a_rollback(false));
 }
 
-/// See journal/bugs/an-install-undoes-a-rollback-that-it-has-seen.md.
 #[test]
-#[should_panic(expected = "known issue: a stale origin revives a channel that has ended")]
 fn a_game_keeps_a_rollback_that_began_its_channel_anew() {
-    assert!(keeps_a_rollback(true), "known issue: a stale origin revives a channel that has ended");
+    assert!(keeps_a_rollback(true));
 }
 
 /// How an update by this release's own manifest ends, while the second is live on a channel of the same name.

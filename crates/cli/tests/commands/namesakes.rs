@@ -130,14 +130,34 @@ fn each_of_two_origins_may_follow_a_namesake_of_its_own() {
     (0..3).for_each(|_| assert_gives(&launch, FIRST, "v1"));
 }
 
+#[test]
+fn no_new_release_is_promoted_on_a_copy_until_the_studio_has_said_what_that_is() {
+    let launch = studio("--open");
+    (1..=2).for_each(|it| _ = launch.succeed(&promotion(it, FIRST)));
+    launch.copy("first", "second");
+    launch.succeed(&promotion(1, SECOND));
+    launch.fail(&promotion(3, SECOND).replace("r1/", "r3/"), 2, "--same-channel");
+    fs::remove_file(launch.path(SECOND)).unwrap();
+    launch.succeed(&promotion(3, SECOND));
+    let _origin = following(&launch, &format!("{FIRST} {SECOND}"));
+    assert_gives(&launch, FIRST, "v2");
+
+    launch.copy("first", "checkout");
+    launch.succeed(&format!("{} --same-channel", promotion(1, "checkout/live.channel")));
+    launch.succeed(&promotion(3, "checkout/live.channel"));
+    launch.succeed(&promotion(3, FIRST));
+}
+
 /// See journal/bugs/an-origin-mixes-up-two-channels-of-one-name.md.
 #[test]
 #[should_panic(expected = "known issue: a copy keeps its id")]
-fn a_promotion_on_a_copy_begins_a_channel_of_its_own() {
-    let launch = studio("--open");
+fn a_promotion_on_another_machines_copy_begins_a_channel_of_its_own() {
+    let (launch, other) = (studio("--open"), Launch::new(1, ""));
     launch.succeed(&promotion(1, FIRST));
-    launch.copy("first", "second");
-    launch.succeed(&promotion(2, SECOND));
+    launch.copy("r2", other.path("r2").to_str().unwrap());
+    launch.copy("first", other.path("second").to_str().unwrap());
+    other.succeed(&promotion(2, SECOND).replace("r1/", "r2/"));
+    other.copy("second", launch.path("second").to_str().unwrap());
     let _origin = following(&launch, SECOND);
     update(&launch, FIRST, "--ask-for 1s").end();
     let is_mixed_up = launch.has("game/version") && launch.read("game/version") == [2];

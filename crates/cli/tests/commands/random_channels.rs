@@ -70,7 +70,8 @@ impl History {
 
     fn judge_an_update(&mut self, channel: usize, copy: usize, option: &str) {
         let before = self.installed();
-        let code = update(&self.launch, CHANNELS[channel], option).end().0;
+        let code =
+            update(&self.launch, CHANNELS[channel], &format!("{option} --ask-for 0s")).end().0;
         let (after, copies) = (self.installed(), &self.copies[channel]);
         self.log.push(format!("copy {copy} of {channel} {option}: {code:?}, has {after:?}"));
         let (named, log) =

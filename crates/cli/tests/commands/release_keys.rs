@@ -93,7 +93,13 @@ fn and_though_the_publishers_key_lay_apart() {
     assert_eq!(origin_keys(&launch, "r2")[1], key(&launch, "vault/origin-1.key"));
 }
 
+/// Of a key as earlier programs wrote it, with no check.
 fn rot(launch: &Launch, file: &str) {
+    launch.write(file, files::read_key(&launch.path(file)).unwrap().to_text());
+    change_a_digit(launch, file);
+}
+
+fn change_a_digit(launch: &Launch, file: &str) {
     let mut text = launch.read(file);
     text[40] = if text[40] == b'0' { b'1' } else { b'0' };
     launch.write(file, text);
@@ -120,10 +126,20 @@ fn a_key_that_the_manifest_beside_it_contradicts_signs_nothing() {
     }
 }
 
+#[test]
+fn a_rotten_key_signs_nothing_though_no_manifest_lies_near() {
+    for file in ["r1/admission.key", "r1/origin-0.key", "r1/publisher.key"] {
+        let launch = studio("localhost:1");
+        std::fs::remove_dir_all(launch.path("r1/public")).unwrap();
+        change_a_digit(&launch, file);
+        launch.fail("release v1 --keys r1 --out r2 --origin localhost:1 --keep a.pak", 4, file);
+    }
+}
+
 /// See journal/bugs/release-signs-with-a-rotten-key.md.
 #[test]
 #[should_panic(expected = "known issue: the key is used")]
-fn a_rotten_key_signs_nothing_though_no_manifest_lies_near() {
+fn nor_does_one_that_an_earlier_program_has_written() {
     let launch = studio("localhost:1");
     std::fs::remove_dir_all(launch.path("r1/public")).unwrap();
     rot(&launch, "r1/admission.key");

@@ -285,18 +285,15 @@ fn a_day_one_patch_does_not_give_everybody_the_sealed_releases_new_part() {
     release(&launch, "v1", "--out hotfix --base r1 --keys r2");
 }
 
-/// See journal/bugs/a-day-one-patch-loses-a-sealed-releases-part.md.
 #[test]
-#[should_panic(expected = "known issue: the file goes back into its part")]
 fn a_day_one_patch_leaves_a_file_out_of_the_part_that_its_sealed_release_took_it_from() {
     let launch = released(&["en.pak", "fr.pak"], "--part voices=en.pak --part voices=fr.pak");
     build(&launch, "v2", &["game"]);
     release(&launch, "v2", "--out r2 --base r1 --keys r1 --sealed --part voices=fr.pak");
     build(&launch, "v2", &["game"]);
-    launch
-        .command("release v2 --base r1 --keys r2 --origin localhost:1 --out r3")
-        .output()
-        .unwrap();
-    let is_moved = launch.has("r3") && index_in(&launch, "r3").part_of.contains_key("en.pak");
-    assert!(!is_moved, "known issue: the file goes back into its part");
+    refused(&launch, "v2 --base r1 --keys r2", "in other parts than the base");
+    release(&launch, "v2", "--out r3 --base r1 --keys r2 --part voices=fr.pak");
+    release(&launch, "v2", "--out hotfix --base r1 --keys r1");
+    let is_in_a_part = |out| index_in(&launch, out).part_of.contains_key("en.pak");
+    assert_eq!(["r3", "hotfix"].map(is_in_a_part), [false, true]);
 }

@@ -24,6 +24,14 @@ fn assert_live_is_refused(launch: &Launch, installed: &str) {
     assert_holds(launch, "game", installed);
 }
 
+/// For a step that only an origin could show to be meant. None runs.
+#[track_caller]
+fn assert_live_is_not_taken(launch: &Launch, installed: &str) {
+    update(launch, LIVE, "--ask-for 0s").expect_failure(13, "");
+    update(launch, LIVE, "--unconfirmed").expect_failure(3, "--allow-older");
+    assert_holds(launch, "game", installed);
+}
+
 #[test]
 fn neither_a_renewal_nor_lost_notes_let_another_channel_take_a_game_back() {
     let (launch, _) = mirrored_studio();
@@ -58,7 +66,7 @@ fn a_copy_from_between_a_rollback_and_a_second_promotion_is_refused() {
     let [_, rollback, _] = [2, 1, 2].map(|it| promote(&launch, it, ""));
     install_the_beta(&launch, 2);
     launch.write(LIVE, rollback);
-    assert_live_is_refused(&launch, "v2");
+    assert_live_is_not_taken(&launch, "v2");
 }
 
 #[test]
@@ -132,7 +140,7 @@ fn a_copy_from_between_two_promotions_leaves_a_game_that_came_another_way() {
         let [_, rollback, _] = [2, 1, 2].map(|it| promote(&launch, it, options));
         assert_gives(&launch, way, "v2");
         launch.write(LIVE, rollback);
-        assert_live_is_refused(&launch, "v2");
+        assert_live_is_not_taken(&launch, "v2");
     }
 }
 
@@ -163,17 +171,50 @@ fn an_origin_that_knows_of_a_second_promotion_leaves_that_game_up_to_date() {
     assert_gives(&launch, "cache/live.channel", "v2");
 }
 
-/// See journal/bugs/a-stale-channel-takes-back-what-a-manifest-installed.md.
 #[test]
-#[should_panic(expected = "known issue: a stale hotfix replaces what a manifest installed")]
 fn a_stale_copy_that_names_a_later_hotfix_leaves_a_game_that_came_by_a_manifest() {
     let (launch, _) = mirrored_studio();
     let [hotfix, _] = [3, 2].map(|it| promote(&launch, it, ""));
     assert_gives(&launch, "r2/public/release.manifest", "v2");
     launch.write(LIVE, hotfix);
-    update(&launch, LIVE, "").end();
-    let is_left = launch.read("game/version") == [2];
-    assert!(is_left, "known issue: a stale hotfix replaces what a manifest installed");
+    update(&launch, LIVE, "--ask-for 0s").expect_failure(13, "");
+    assert_holds(&launch, "game", "v2");
+}
+
+/// How an update to a release with these options ends, for a game that has the second by its manifest.
+fn beside_an_origin_that_follows_nothing(options: &str, is_stale: bool) -> Option<i32> {
+    let launch = studio("--open");
+    add_release(&launch, 4, &format!("--open {options}"));
+    let _origin = origin(&launch, "r2/public", "--also r4/public --also r1/public");
+    let copy = promote(&launch, 4, "");
+    is_stale.then(|| promote(&launch, 2, ""));
+    assert_gives(&launch, "r2/public/release.manifest", "v2");
+    launch.write(LIVE, copy);
+    update(&launch, LIVE, "").end().0
+}
+
+#[test]
+fn so_it_does_beside_an_origin_that_follows_nothing() {
+    for hotfix in ["--keys r1 --base r1", "--keys r2 --from v1"] {
+        assert_eq!(beside_an_origin_that_follows_nothing(hotfix, true), Some(3));
+    }
+}
+
+#[test]
+fn a_studios_first_channel_updates_a_game_that_came_by_a_manifest() {
+    for next in
+        ["--keys r1", "--keys r3 --from v3", "--keys r2 --base r2", "--keys r3 --from v1 --from v2"]
+    {
+        assert_eq!(beside_an_origin_that_follows_nothing(next, false), Some(0), "{next}");
+    }
+}
+
+/// See journal/bugs/a-stale-channel-takes-back-what-a-manifest-installed.md.
+#[test]
+#[should_panic(expected = "known issue: a stale hotfix replaces what a manifest installed")]
+fn a_stale_hotfix_with_no_delta_leaves_such_a_game_too() {
+    let code = beside_an_origin_that_follows_nothing("--keys r1", true);
+    assert_eq!(code, Some(3), "known issue: a stale hotfix replaces what a manifest installed");
 }
 
 /// Starts an update to a rollback, of a game that came by a manifest. No origin runs.
@@ -197,11 +238,12 @@ fn a_rollback_that_needs_an_origins_word_waits_for_one() {
     assert_holds(&launch, "game", "v1");
 }
 
-/// See journal/bugs/a-restarting-origin-makes-a-rollback-a-refusal.md.
 #[test]
-#[should_panic(expected = "known issue: the web's yes ends the wait for an origin")]
 fn a_rollback_waits_for_an_origin_where_the_web_confirms() {
     let (launch, _) = mirrored_studio();
-    let wait = roll_back_unheard(&launch).wait_until(|it| it["event"] == "unconfirmed");
-    assert!(wait.is_some(), "known issue: the web's yes ends the wait for an origin");
+    let mut player = roll_back_unheard(&launch);
+    player.expect("unconfirmed");
+    let _origin = following::origin(&launch, LIVE, "");
+    player.expect_success();
+    assert_holds(&launch, "game", "v1");
 }

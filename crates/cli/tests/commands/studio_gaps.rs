@@ -61,7 +61,7 @@ fn a_channel_that_another_machine_has_promoted_since_is_not_renewed_while_nothin
     for folder in ["r1", "r2", "www"] {
         launch.copy(folder, other.path(folder).to_str().unwrap());
     }
-    other.succeed(&promotion(2));
+    other.succeed(&format!("{} --same-channel", promotion(2)));
     assert!(!succeeds(&launch, RENEW), "known issue: with nobody to ask, an old copy is renewed");
 }
 

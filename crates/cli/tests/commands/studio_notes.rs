@@ -29,7 +29,7 @@ fn thief_promotes(launch: &Launch, number: u8) {
     let thief = Launch::new(1000, "");
     ["r1", "www"].iter().for_each(|it| launch.copy(it, thief.path(it).to_str().unwrap()));
     add_release(&thief, 9, "--open --keys r1 --force");
-    thief.succeed(&promotion(number));
+    thief.succeed(&format!("{} --same-channel", promotion(number)));
     thief.copy("www", launch.path("www").to_str().unwrap());
     // Whatever would bear it out in one of the studio's folders.
     ["r1", "r9"].iter().for_each(|it| thief.copy(it, launch.path("www").to_str().unwrap()));
@@ -51,20 +51,19 @@ fn a_handover_does_not_sign_the_release_that_a_thief_has_made_live() {
         thief_promotes(&launch, thiefs);
         launch.fail(&handover(), 4, "give your own manifest");
         launch.write(LIVE, own);
-        launch.succeed(&handover());
+        let source = if has_notes { LIVE } else { "r2/public/release.manifest --copy" };
+        launch.succeed(&handover().replacen(LIVE, source, 1));
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: any of the studio's releases will do")]
 fn a_handover_notices_a_thiefs_rollback_though_no_promotion_was_noted() {
     let launch = releases(2);
     (1..=2).for_each(|number| drop(launch.succeed(&promotion(number))));
     launch.succeed("identity --state new");
     delete_notes(&launch, "r1");
     thief_promotes(&launch, 1);
-    let is_signed = launch.command(&handover()).output().unwrap().status.success();
-    assert!(!is_signed, "known issue: any of the studio's releases will do");
+    launch.fail(&handover(), 4, "give your own manifest");
 }
 
 #[test]

@@ -152,3 +152,21 @@ fn a_lone_follower_with_a_new_disk_and_a_stale_channel_says_no_yes() {
     let (code, _) = update(&launch, &stale, "--ask-for 20s").end();
     assert_ne!(code, Some(0), "known issue: a new follower believes a stale channel");
 }
+
+#[test]
+fn status_asks_for_an_update_until_the_install_has_noted_a_handover() {
+    let launch = studio("--open");
+    let before = promote(&launch, 1, "");
+    let _origin = channels::origin(&launch, "r1/public", "");
+    update(&launch, LIVE, "").expect_success();
+    launch.succeed("identity --state next");
+    let keys = "--publisher-key next/identity.key --previous-key r1/publisher.key";
+    launch.succeed(&format!("promote {FIRST} --channel {LIVE} {keys}"));
+    for is_up_to_date in [false, true] {
+        let said = launch.succeed(&format!("status {LIVE} --install game --json"));
+        assert!(said.contains(&format!("\"up_to_date\":{is_up_to_date}")), "{said}");
+        update(&launch, LIVE, "").expect_success();
+    }
+    launch.write(LIVE, before);
+    update(&launch, LIVE, "").expect_failure(3, "handed over");
+}

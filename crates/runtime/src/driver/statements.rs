@@ -112,7 +112,8 @@ impl Driver {
             self.news.push(Report::Amended { serial, origins, mirrors });
         }
         let key = manifest.notice().filter(|&key| Some(key) != self.links.manifest().notice());
-        self.news.extend(key.map(|key| Report::Unlocked { key }));
+        let at_ms = manifest.notice().map(|it: patchswarm_trust::Unlocking| it.at_ms);
+        self.news.extend(key.map(|key| Report::Unlocked { key, at_ms }));
         self.asker.offer_channel(manifest.channel());
         self.links.set_manifest(manifest);
     }

@@ -18,6 +18,19 @@ impl Notice for UnlockKey {
     const KIND: u32 = 1;
 }
 
+/// The same notice, with when it was first given. That of an earlier program has only the key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unlocking {
+    /// What opens the release.
+    pub key: UnlockKey,
+    /// The Unix time, in milliseconds, by the publisher's clock.
+    pub at_ms: u64,
+}
+
+impl Notice for Unlocking {
+    const KIND: u32 = UnlockKey::KIND;
+}
+
 impl UnlockKey {
     /// The contents of its file.
     pub fn to_text(&self) -> String {

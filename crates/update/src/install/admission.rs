@@ -3,6 +3,8 @@
 //! Without a pin anyone can sign anything, so the other rules catch only mistakes: the wrong
 //! folder, a failed build, an add-on, or a manifest from a cache that is behind.
 
+use std::cmp::Ordering;
+
 use super::channels::Seen;
 use super::choice::Choice;
 use super::order::{Facts, StepBack};
@@ -90,13 +92,12 @@ impl Job<'_> {
         {
             return Ok(None);
         }
-        if channel.is_none()
-            && manifest.is_from(installed.publisher)
-            && self.was_preloaded_before_hotfixes()?
-        {
-            return Ok(None);
-        }
         let seen = Seen::read(self.disk)?;
+        match self.order_by_unlock(installed, &seen)? {
+            Some(Ordering::Greater) => return Ok(None),
+            Some(Ordering::Less) if channel.is_none() => return Ok(Some(StepBack::LowerNumber)),
+            _ => {}
+        }
         let (own, others): (Vec<_>, Vec<_>) = seen
             .homes_of(installed.release)
             .partition(|it| manifest.via().is_some_and(|via| it.is_of(via)));
@@ -118,6 +119,7 @@ impl Job<'_> {
             channel,
             is_a_successor: self.release.key().is_some()
                 || builds.iter().any(|it| index.has_a_delta_from(it)),
+            updates_an_ancestor: self.updates_an_ancestor_of(installed)?,
         };
         facts.step_back(|| self.is_listed_as_withdrawn(installed.release), is_latest)
     }

@@ -200,6 +200,12 @@ impl Seen {
         }
     }
 
+    /// Whether this channel has a handover of which the install has yet to take note.
+    pub(crate) fn lacks_a_handover_of(&self, channel: &Channel) -> bool {
+        channel.handovers().next().is_some()
+            && !self.copies().any(|it| it.channel.has_key(channel.publisher()))
+    }
+
     /// The latest copy of that channel.
     pub(super) fn latest_of(&self, via: &Via) -> Option<Kept> {
         self.copies().find(|it| it.is_of(via))

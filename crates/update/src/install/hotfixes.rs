@@ -1,27 +1,100 @@
 //! Tells a hotfix of the old game from a release that has come after a pre-load. Both have higher numbers.
+//!
+//! A sealed release comes out at its unlock, and the publisher signs the time of that. So it is later than
+//! whatever players could have by then.
+
+use std::cmp::Ordering;
+
+use patchswarm_trust::PatchId;
+use serde::{Deserialize, Serialize};
 
 use super::Job;
+use super::channels::Seen;
+use super::disk::Disk;
 use super::reserved::Reserved;
-use crate::Error;
+use super::state::Version;
 use crate::format::Build;
+use crate::{Error, Release};
+
+/// When the releases that the game has had came out, the latest first. Without it more steps need `--allow-older`.
+const NOTE: &str = "came-out";
+const RELEASES_MAX: usize = 64;
+
+/// A number from here on is the default one: the Unix time at which its release was made.
+const TIMES_FROM: u64 = 1_000_000_000_000;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct CameOut {
+    release: PatchId,
+    /// The Unix time at which an origin first confirmed it to this install.
+    by_ms: u64,
+    unlocked_ms: Option<u64>,
+}
+
+/// Once the game holds this release, which an origin has confirmed at that Unix time.
+pub(crate) fn note_coming_out(disk: &Disk, held: &Release, by_ms: u64) -> Result<(), Error> {
+    let (mut all, release) = (noted(disk)?, held.manifest().id());
+    if all.iter().any(|it| it.release == release) {
+        return Ok(());
+    }
+    all.insert(0, CameOut { release, by_ms, unlocked_ms: held.unlocked_ms });
+    all.truncate(RELEASES_MAX);
+    disk.keep(NOTE, &all)
+}
+
+fn noted(disk: &Disk) -> Result<Vec<CameOut>, Error> {
+    Ok(disk.recall(NOTE)?.unwrap_or_default())
+}
 
 impl Job<'_> {
-    /// Whether this release was pre-loaded here, and the game has since got nothing of what it brings. One that is
-    /// still sealed is judged again once it is open.
-    pub(super) fn was_preloaded_before_hotfixes(&self) -> Result<bool, Error> {
-        let (release, index) = (self.release, self.release.whole());
-        let is_still_to_come = |installed: &Build| {
-            let parts = index.parts_in(installed);
-            let new = index
-                .build
-                .only(|path| index.part_of.get(path).is_none_or(|it| parts.contains(it)));
-            let olds = Vec::from_iter(index.payloads.iter().skip(1).map(|it| &it.from));
-            lacks_what_is_new(installed, &olds, &new)
+    /// How this release compares with the `installed` one, if a pre-load makes their numbers no guide to that.
+    pub(super) fn order_by_unlock(
+        &self,
+        installed: &Version,
+        seen: &Seen,
+    ) -> Result<Option<Ordering>, Error> {
+        let (manifest, all) = (self.release.manifest(), noted(self.disk)?);
+        let [held, offered] =
+            [installed.release, manifest.id()].map(|id| all.iter().find(|it| it.release == id));
+        if offered.zip(held).is_some_and(|(offered, held)| Some(offered.by_ms) < held.unlocked_ms) {
+            return Ok(Some(Ordering::Less));
+        } else if !manifest.is_from(installed.publisher)
+            || self.release.whole().number >= installed.number
+        {
+            return Ok(None);
+        }
+        let is_preloaded = Reserved::read(self.disk)?.lists(manifest.id());
+        // A channel's serial is the time of its promotion.
+        let promoted = seen.homes_of(installed.release).map(|it| it.channel.grant().serial);
+        let out_by_ms = promoted.chain(held.map(|it| it.by_ms)).min();
+        let is_later = match (self.release.outline(), out_by_ms.zip(self.release.unlocked_ms)) {
+            // It is judged again once it is open.
+            (Some(outline), _) => {
+                is_preloaded || outline.need(&self.as_outlined(outline)?, &[].into()).0 > 0
+            }
+            _ if !is_preloaded || self.release.key().is_none() => false,
+            (_, Some((out_by_ms, unlocked_ms))) if out_by_ms < unlocked_ms => true,
+            // What was made after the unlock may be a fix that has taken all of the release back.
+            (_, Some((_, unlocked_ms)))
+                if !(TIMES_FROM..unlocked_ms).contains(&installed.number) =>
+            {
+                false
+            }
+            _ => manifest.channel().is_none() && self.is_still_to_come(),
         };
-        let is_ahead = release.is_sealed()
-            || release.key().is_some()
-                && self.record.state.playable().is_some_and(|it| is_still_to_come(&it.build));
-        Ok(is_ahead && Reserved::read(self.disk)?.lists(release.manifest().id()))
+        Ok(is_later.then_some(Ordering::Greater))
+    }
+
+    /// Where no time decides: whether the game has got nothing of what this release brings.
+    fn is_still_to_come(&self) -> bool {
+        let (Some(held), index) = (self.record.state.playable(), self.release.whole()) else {
+            return false;
+        };
+        let parts = index.parts_in(&held.build);
+        let new =
+            index.build.only(|path| index.part_of.get(path).is_none_or(|it| parts.contains(it)));
+        let olds = Vec::from_iter(index.payloads.iter().skip(1).map(|it| &it.from));
+        lacks_what_is_new(&held.build, &olds, &new)
     }
 }
 

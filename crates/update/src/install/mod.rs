@@ -95,6 +95,7 @@ pub(crate) use disk::Disk;
 pub(crate) use download::{Cleared, Download, News, Supply};
 use finding::Finding;
 pub(crate) use finishing::finish_mixed;
+pub(crate) use hotfixes::note_coming_out;
 pub(crate) use kept_manifest::kept_manifest;
 use known::{Known, Presume};
 use measuring::Fitted;

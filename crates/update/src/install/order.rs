@@ -22,6 +22,8 @@ pub(super) struct Facts<'a> {
     pub(super) channel: Option<&'a Channel>,
     /// The offered release has a delta from the installed build, or was sealed to come after it.
     pub(super) is_a_successor: bool,
+    /// It has one from a build that came before the installed one.
+    pub(super) updates_an_ancestor: bool,
 }
 
 /// Why a release may be behind the installed one.
@@ -47,14 +49,23 @@ impl Facts<'_> {
         let has_had_it = is_listed || grant.highest_number == self.installed_number;
         let (others, is_home) = (|| self.other_homes.iter(), self.is_home);
         let has_no_home = !is_home && self.other_homes.is_empty();
-        let is_meant = if is_lower {
+        // A channel whose file was lost is begun anew under its name, and a server may still have the old one.
+        let may_have_ended =
+            others().any(|it| it.grant().name == grant.name && it.grant().serial > grant.serial);
+        let is_meant = if may_have_ended {
+            is_listed && is_withdrawn()
+        } else if is_lower {
             let is_last_word = others().all(|it| it.grant().serial < grant.serial);
             // A release that is only rolled back may be promoted again, and this copy be from between.
             is_last_word && is_home
                 || is_listed && is_withdrawn()
                 || is_last_word && has_had_it && is_latest()?
         } else if has_no_home {
-            has_had_it || self.is_a_successor || !self.was_preloaded_past_it
+            // A studio's first channel looks like a stale one that names the old game's last hotfix, but for that
+            // one's delta. So this waits for an origin, which can tell if it follows the channel.
+            has_had_it
+                || self.is_a_successor
+                || !self.was_preloaded_past_it && (is_latest()? || !self.updates_an_ancestor)
         } else {
             // A serial is the time of its promotion, and the game came before its channel expired.
             let is_promoted_since = others().all(|it| it.expires_ms() < grant.serial);

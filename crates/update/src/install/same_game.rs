@@ -104,6 +104,18 @@ impl Job<'_> {
         })
     }
 
+    /// Whether this release has a delta from a build from which the installed one descends.
+    pub(super) fn updates_an_ancestor_of(&self, installed: &Version) -> Result<bool, Error> {
+        let mut noted = self.disk.recall::<Noted>(NOTE)?.into_iter().flatten();
+        let Some((_, held)) = noted.find(|it| it.0 == installed.release) else { return Ok(false) };
+        Ok(self
+            .release
+            .whole()
+            .builds()
+            .skip(1)
+            .any(|old| held.is_in_line_with(&Ancestry::of(old))))
+    }
+
     /// Before an admitted release changes the game.
     pub(super) fn note_ancestry(&self) -> Result<(), Error> {
         let (state, id) = (&self.record.state, self.release.manifest().id());

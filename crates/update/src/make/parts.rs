@@ -59,7 +59,22 @@ impl Recipe {
         let moved = moved
             .into_iter()
             .map(|(part, paths)| Mistake::MovedIntoPart { part, paths: Vec::from_iter(paths) });
-        empty.chain(lost).chain(moved).collect()
+        empty.chain(lost).chain(moved).chain(self.parts_in_doubt(index)).collect()
+    }
+
+    /// A hotfix of the old game must have the base's parts, and a day-one patch those of the sealed release. The
+    /// two may be the same bytes, so where those differ the studio must say.
+    fn parts_in_doubt(&self, index: &Index) -> Option<Mistake> {
+        let sealed =
+            self.followed().skip(1).find(|it| it.is_secret() && self.parts.is_empty())?.index();
+        let base = &self.forerunners().next()?.build;
+        let mut changed = sealed.build.leaves().filter(|it| base.find(&it.path) != Some(it));
+        if changed.all(|it| index.build.find(&it.path) == base.find(&it.path)) {
+            return None;
+        }
+        let shared = index.build.leaves().map(|it| &it.path).filter(|it| sealed.build.has_leaf(it));
+        let differing = shared.filter(|it| part_in(sealed, it) != part_in(index, it));
+        Mistake::about(differing.cloned().collect(), Mistake::PartsInDoubt)
     }
 }
 
@@ -69,9 +84,6 @@ fn moved_into_parts(old: &Index, new: &Index) -> Vec<(String, String)> {
     if old.parts.is_empty() {
         return Vec::new();
     }
-    let part_in = |index: &Index, path: &str| {
-        Some(index.parts[usize::from(*index.part_of.get(path)?) - 1].clone())
-    };
     let mut added = HashMap::<_, Vec<_>>::new();
     for file in new.build.leaves().filter(|it| it.size() > 0 && !old.build.has_leaf(&it.path)) {
         added.entry(file.hashes()).or_default().push(file);
@@ -87,6 +99,10 @@ fn moved_into_parts(old: &Index, new: &Index) -> Vec<(String, String)> {
         is_moved.then(|| (part, now.path.clone()))
     };
     old.build.leaves().filter_map(moved).collect()
+}
+
+fn part_in(index: &Index, path: &str) -> Option<String> {
+    Some(index.parts[usize::from(*index.part_of.get(path)?) - 1].clone())
 }
 
 impl Partition {

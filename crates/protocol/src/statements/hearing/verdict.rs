@@ -19,6 +19,7 @@ const COMPANY_LASTS: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 pub struct Cleared {
     is_confirmed: bool,
+    origins_time_ms: Option<u64>,
     is_replaced: bool,
     is_latest: bool,
     followed: Vec<GrantMark>,
@@ -29,6 +30,11 @@ impl Cleared {
     /// Whether there was a yes. A commit has none only if the launcher has chosen to go on without.
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed
+    }
+
+    /// If that yes was an origin's, the Unix time of it. No clock of a player that is behind makes this earlier.
+    pub fn origins_time_ms(&self) -> Option<u64> {
+        self.origins_time_ms
     }
 
     /// Whether an origin has said that it serves this release only as an earlier one.
@@ -56,6 +62,7 @@ impl Cleared {
     pub fn unasked() -> Self {
         Self {
             is_confirmed: false,
+            origins_time_ms: None,
             is_replaced: false,
             is_latest: false,
             followed: Vec::new(),
@@ -96,12 +103,14 @@ impl Statements {
             _ => {
                 let is_confirmed = lacks_yes.is_none();
                 cx.outputs.push_back(Output::Event(Event::Cleared { act, is_confirmed }));
+                let is_by_an_origin = is_confirmed && self.says.yes >= Some(hearing.since);
                 let is_replaced = self.says.replaced >= Some(hearing.since);
                 let is_latest = forbidden.is_none()
                     && self.says.have_marked_the_channel(cx, hearing.since)
                     && !self.says.may_be_behind(cx, hearing.since);
                 cx.order(Order::Cleared(Cleared {
                     is_confirmed,
+                    origins_time_ms: is_by_an_origin.then(|| self.says.latest_wall_ms(cx)),
                     is_replaced,
                     is_latest,
                     followed: self.says.marks(hearing.since).copied().collect(),
