@@ -29,7 +29,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A gap in a peer's copy of a log hides the later culprits from its neighbours](a-gap-in-a-log-hides-later-culprits.md) | new | open |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
 | S2 | [A large beta that exchanges a small program cannot be left](a-beta-that-swaps-a-helper-cannot-be-left.md) | new | open |
-| S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | open |
+| S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | partly mended |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
 | S2 | [A path around a cut, which honest peers could have found, was found late or never](a-path-was-found-late.md) | K14 | partly mended |
 | S2 | [A path whose address is only hearsay is not tried for ever](a-path-known-only-by-hearsay.md) | K14 | no fix is possible |
@@ -41,13 +41,13 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | open |
 | S2 | [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) | K19f | open |
 | S2 | [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) | new | no fix is possible |
-| S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7, B39 | open |
+| S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7, B39 | partly mended |
 | S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | open |
 | S2 | [Liars keep a slow go-between too busy to pass a proof on](liars-keep-a-go-between-from-passing-a-proof.md) | new | open |
 | S2 | [On a machine with no processor time to spare, a newcomer learns of old culprits late](newcomers-start-late-on-a-full-machine.md) | R1, R2, H5 | no fix is possible |
 | S2 | [On an open patch, proofs filled disks without limit](proofs-filled-disks-on-an-open-patch.md) | K19i | partly mended |
 | S2 | [On slow lines, or among colluders, a bad block can take too long to reach a holder](evidence-is-late-to-reach-a-holder.md) | K15, H3 | partly mended |
-| S2 | [One origin whose clock went wrong got right clocks refused](one-wrong-origin-refuses-right-clocks.md) | H4, C7, B41, B105 | open |
+| S2 | [One origin whose clock went wrong got right clocks refused](one-wrong-origin-refuses-right-clocks.md) | H4, C7, B41, B105 | partly mended |
 | S2 | [Players that are short of processor time collect proofs at full speed](starved-players-collect-proofs-at-full-speed.md) | B16, B87 | partly mended |
 | S2 | [Some faults of real runs were seen once, and not traced](some-faults-of-real-runs-never-came-again.md) | B89, B97, B98, B104, B110 | open |
 | S2 | [Some stress launches miss a deadline, for causes that have not been traced](some-late-launches-are-untraced.md) | B17, B93, B95, B100, B101 | open |
@@ -73,22 +73,23 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A rerun deletes the whole build that it had turned to](a-rerun-deletes-the-whole-build-that-it-had-turned-to.md) | new | open |
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
-| S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | B45 | open |
-| S3 | [A wrong clock passes if it is left alone with an origin that was outvoted](a-wrong-clock-alone-with-a-doubted-origin.md) | B46 | open |
-| S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | B47 | open |
+| S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | B45 | partly mended |
+| S3 | [A wrong clock passes if it is left alone with an origin that was outvoted](a-wrong-clock-alone-with-a-doubted-origin.md) | B46 | partly mended |
+| S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | B47 | partly mended |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
 | S3 | [After a hotfix, a pre-load with the default number was refused as older](a-hotfix-makes-a-pre-load-older.md) | B113 | partly mended |
 | S3 | [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) | new | no fix is possible |
 | S3 | [An origin named four stranded peers to a newcomer, and left out the one that took calls](an-origin-named-only-the-newest-stranded.md) | new | partly mended |
 | S3 | [An origin of a very large patch needs more memory than was promised](an-origin-of-a-very-large-patch-needs-more-memory.md) | B115 | open |
-| S3 | [An origin whose clock is wrong is not refused](a-wrong-origin-goes-on-serving.md) | B50 | open |
-| S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | B51 | open |
+| S3 | [An origin whose clock is wrong is not refused](a-wrong-origin-goes-on-serving.md) | B50 | partly mended |
+| S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | B51 | partly mended |
+| S3 | [An origin whose system wrongly calls its clock synchronised is believed](a-time-service-does-not-notice-a-freeze.md) | new | partly mended |
 | S3 | [An update gave no `progress` between two downloads](no-progress-between-an-updates-downloads.md) | new | open |
 | S3 | [Attackers that make a limited line seem full leave the player almost nothing](teasers-starve-a-limited-player.md) | new | partly mended |
 | S3 | [Attackers that really download can take much more than their share of the seeders' uplink](attackers-that-download-take-a-third.md) | K19 (j) | partly mended |
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | B94 | partly mended |
 | S3 | [Jitter is taken for a full line](jitter-is-taken-for-a-full-line.md) | new | partly mended |
-| S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5, B52 | open |
+| S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5, B52 | partly mended |
 | S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | partly mended |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
 | S3 | [`get` of a release refuses its own state folder](get-refuses-its-own-state-folder.md) | new | open |
@@ -647,6 +648,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A fetch counted on a kept file that the release renames](a-fetch-counts-on-a-kept-file-that-is-renamed.md) | new | mended |
 | S3 | [A fetch counted on staged files that a later run could delete](a-fetch-counts-on-another-releases-stage.md) | new | mended |
 | S3 | [A few neighbours could take all the room for requests, and sit on it](hogs-take-the-room-for-requests.md) | L9 | mended |
+| S3 | [A few slow clocks outvoted an origin whose backers had just been cut off](slow-clocks-forced-a-recount.md) | new | mended |
 | S3 | [A file that was stored in several zstd frames was cut](a-file-stored-in-several-zstd-frames-is-cut.md) | new | mended |
 | S3 | [A file with a plus in its name never came from a bucket](a-plus-in-a-name-missed-a-bucket.md) | new | mended |
 | S3 | [A folder that may be entered but not read left an update half done](an-unreadable-folder-left-an-update-half-done.md) | new | mended |
@@ -701,6 +703,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A proxy of an unknown kind was silently gone past](an-unknown-proxy-was-gone-past.md) | new | mended |
 | S3 | [A public player whose UDP was blocked later took a minute to try TCP](udp-lost-later-went-unnoticed.md) | H7 | mended |
 | S3 | [A read-only old release keeps the live one from starting](a-read-only-old-release-keeps-the-live-one-from-starting.md) | new | mended |
+| S3 | [A refusal waited for an origin that might have thawed, beyond the time allowed](a-refusal-waited-for-a-thaw-too-often.md) | new | mended |
 | S3 | [A release that was cut short cannot be run again](a-release-that-was-cut-short-cannot-be-run-again.md) | new | mended |
 | S3 | [A renewal at a hung mirror blocked a promotion](a-renewal-at-a-hung-mirror-blocks-a-promotion.md) | new | mended |
 | S3 | [A repair at full speed is called stalled](a-repair-at-full-speed-is-called-stalled.md) | new | mended |
@@ -776,6 +779,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Another release reset the budget for uploads](another-release-resets-the-upload-budget.md) | new | mended |
 | S3 | [Another release's stage made a later part fail `--max-disk`](a-leftover-stage-fails-a-later-part.md) | new | mended |
 | S3 | [Asking for the key voided a moved game's ticket](asking-for-the-key-voids-a-moved-games-ticket.md) | new | mended |
+| S3 | [Clocks that were known to have been frozen still counted as witnesses](frozen-clocks-were-taken-for-witnesses.md) | new | mended |
 | S3 | [Commands with two copies of a key take no turns](commands-with-two-copies-of-a-key-take-no-turns.md) | new | mended |
 | S3 | [Counters fall while an update runs](counters-fall-while-an-update-runs.md) | new | mended |
 | S3 | [Errors still showed a password with a space, or with a mark that divides a URL](odd-passwords-were-still-printed.md) | new | mended |

@@ -1,6 +1,6 @@
 # A wrong clock passes if most of an origin's neighbours lean its way
 
-Found as B47. Severity S3. Open.
+Found as B47. Severity S3. Partly mended.
 
 **Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
 
@@ -14,11 +14,13 @@ but for a shift of all wall clocks. 5e asks that the fifth be refused in one his
 **Fix.** With no other source of time, none can keep both. It is served, since no check of a block rests on a clock, and [refusing it](two-small-clock-errors.md) strands
 right players. The promises are left as they were. The checker reports this case, but [excuses more crowds](origins-share-a-wrong-time.md) than it did.
 
-Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players. Or only origins and listed seeders vote.
+Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). Such an origin takes no votes. For any other, the two histories above remain.
+That is tested by `no_crowd_moves_a_synchronised_origins_time` in `crates/protocol/tests/rules/synchronised_clocks.rs`.
+`no_crowd_gets_a_wrong_clock_past_a_synchronised_origin` has whole launches, and `a_synchronised_origin_refuses_a_whole_crowd_of_wrong_clocks` real processes.
 
 **Test.** The expected failure below, in `lab/sim/tests/wrong_origins.rs`.
 
-**Cost.** None.
+**Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md).
 
-**Still open.** If most of an origin's neighbours share a wrong time, or lie, clocks that agree with them are served. No bad block passes for it.
+**Still open.** If no time service keeps an origin's clock, and most of its neighbours share a wrong time, or lie, clocks that agree with them are served. No bad block passes for it.
 The expected failure is `a_wrong_clock_is_refused_though_most_others_lean_its_way`.

@@ -14,7 +14,8 @@ But the shared time is carried forward on the peer's monotonic clock, and to a f
 the peer's time though several are players, the peer forgets the earlier times. The tester's player was then refused 3.9 s after it had passed the
 allowed skew, and stayed so.
 
-Left to try: servers check their clocks against signed time from outside, so that a player can believe them.
+Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). Beside such an origin, a peer needs no other neighbour to find that it runs fast.
+That is tested by `a_clock_that_runs_fast_is_refused_though_a_synchronised_origin_is_its_only_neighbour` in `crates/protocol/tests/rules/synchronised_clocks.rs`.
 
 **Test.** `a_clock_that_runs_fast_is_refused_and_stays_so_when_it_runs_true_again` in `crates/protocol/tests/rules/drifting_clocks.rs`, which fails
 without the fix. Three more there show that slow servers, and large losses, still refuse no right clock.
@@ -28,5 +29,5 @@ An independent tester saw clocks that ran 1%, 8% and 15% fast refused, and broke
 After the second fix those four refused nobody, the first case was still refused in 3.6 s, and a fast clock with fewer than two players beside it was
 served, as the page says.
 
-**Still open.** A player whose clock runs fast is not refused if fewer than two of its neighbours are players, or a neighbour's clock drifts with it. The player sees just what it would if all the servers' clocks ran slow. No bad block passes because of this.
+**Still open.** With no synchronised origin in reach, a player whose clock runs fast is not refused if fewer than two of its neighbours are players, or a neighbour's clock drifts with it. The player sees just what it would if all the servers' clocks ran slow. No bad block passes because of this.
 The expected failure is `a_clock_that_runs_fast_is_refused_though_an_origin_is_its_only_neighbour`.

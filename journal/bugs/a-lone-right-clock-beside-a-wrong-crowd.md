@@ -1,6 +1,6 @@
 # A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way
 
-Found as B34. Severity S2. Open.
+Found as B34. Severity S2. Partly mended.
 
 **Found by.** An independent tester of the fixes, on real processes.
 
@@ -12,11 +12,12 @@ Found as B34. Severity S2. Open.
 **Fix.** With no other source of time, none can keep both. A third time is served [once those who tell it would outvote the origin by themselves](a-third-time-was-refused.md). If one voice were enough, an outvoted origin would refuse no wrong clock at all.
 The promises are left as they were.
 
-Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players. Or no player goes by its own clock, which is what `--correct-clock` does.
+Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). The player is served if its own clock is synchronised, or it hears a right origin that is.
+That is tested by `only_a_synchronised_origin_refuses_a_synchronised_newcomer` and `a_synchronised_origin_decides_whatever_seeders_and_another_origin_say` in `crates/protocol/tests/rules/synchronised_clocks.rs`.
 
 **Test.** The expected failure below, in `lab/sim/tests/wrong_origins.rs`.
 
-**Cost.** None.
+**Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md).
 
-**Still open.** If an origin's clock is wrong, and most of its neighbours share another wrong time, players with right clocks are refused. That lasts until they outnumber by two those who agree with the origin. Such a player says why it waits, and `--correct-clock` lets it go on.
+**Still open.** If an origin's clock is wrong, and most of its neighbours share another wrong time, players with right clocks are refused, unless they or another origin are synchronised. That lasts until they outnumber by two those who agree with the origin. Such a player says why it waits, and `--correct-clock` lets it go on.
 The expected failure is `one_right_clock_finishes_beside_a_wrong_origin_and_a_crowd_that_is_wrong_in_another_way`.

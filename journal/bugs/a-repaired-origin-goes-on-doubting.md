@@ -1,6 +1,6 @@
 # An origin whose clock was put right doubts it, if its only neighbour is still wrong
 
-Found as B51. Severity S3. Open.
+Found as B51. Severity S3. Partly mended.
 
 **Found by.** A developer, in fresh stress launches with wrong origins (seeds 32006744 and 33001387).
 
@@ -17,11 +17,12 @@ Found as B51. Severity S3. Open.
 the time that it had lost. Its clock was put right 0.03 s later, and it began to doubt. No message reached it after that, and [a doubt stands](../../docs/protocol/clocks.md#recounts) while the silent voters all dissent.
 It ended when their links were closed, after 1.28 s, where 1.24 s are allowed. The argument above does not cover those 0.04 s, and no fix was tried for them.
 
-Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players.
+Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). A doubt ends within a second of the system calling the clock synchronised again, whoever still tells the old time.
+That is tested by `a_step_counts_as_a_no_until_the_system_says_yes_again` in `crates/protocol/tests/rules/synchronised_clocks.rs`.
 
 **Test.** The expected failures below, in `crates/protocol/tests/rules/origin_clocks.rs` and `lab/sim/tests/wrong_origins.rs`.
 
-**Cost.** None.
+**Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md).
 
-**Still open.** An origin whose clock has been put right reports a doubt until more neighbours agree with the new time than with the old, or, if it is cut off, until its silent links are closed. It refuses no right clock for that.
+**Still open.** An origin whose clock has been put right, but is not synchronised, reports a doubt until more neighbours agree with the new time than with the old, or, if it is cut off, until its silent links are closed. It refuses no right clock for that.
 The expected failures are `a_repaired_origin_does_not_doubt_its_clock_for_one_neighbour_that_is_still_wrong` and `a_repaired_origin_that_is_cut_off_stops_doubting_within_an_interval`.

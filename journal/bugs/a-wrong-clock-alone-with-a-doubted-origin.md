@@ -1,6 +1,6 @@
 # A wrong clock passes if it is left alone with an origin that was outvoted
 
-Found as B46. Severity S3. Open.
+Found as B46. Severity S3. Partly mended.
 
 **Found by.** A developer, in fresh stress launches with every attack.
 
@@ -16,11 +16,12 @@ Found as B46. Severity S3. Open.
 **Seen since.** The scenario of seed 236 breaks 5f in 2 of 12 other random streams at `4c31069c`. In the one that we traced, a cut leaves a right origin with two liars for neighbours. They outvote it, it drops one, and
 its doubt lasts for as long as the other stays. [Seven fresh launches](some-late-launches-are-untraced.md) also ended with a doubt beside one wrong neighbour, for up to 11.5 s. In 44015209 that neighbour's `Seconded` began it.
 
-Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players. Or only origins and listed seeders vote.
+Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). Such an origin takes no votes, and remembers no doubt. For any other, the two histories above remain.
+That is tested by `no_crowd_moves_a_synchronised_origins_time` and `one_player_refutes_any_number_that_feign_a_freeze` in `crates/protocol/tests/rules/synchronised_clocks.rs`.
 
 **Test.** The expected failures below, in `crates/protocol/tests/rules/origin_clocks.rs` and `lab/sim/tests/wrong_origins.rs`.
 
-**Cost.** None.
+**Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md).
 
-**Still open.** Peers that lie or have wrong clocks can make an origin doubt its own right clock, even through its only neighbour. It then serves players with wrong clocks, and may go on reporting the doubt, until some neighbour agrees with it. No bad block passes because of this.
+**Still open.** If no time service keeps an origin's clock, peers that lie or have wrong clocks can make it doubt its own right clock, even through its only neighbour. It then serves players with wrong clocks, and may go on reporting the doubt, until some neighbour agrees with it. No bad block passes because of this.
 The expected failures are `a_wrong_clock_is_refused_by_a_right_origin_that_only_wrong_ones_have_called` and `a_right_origin_stops_doubting_once_only_one_liar_is_left`.

@@ -1,6 +1,6 @@
 # A wrong clock passes beside a right origin, if it fits another that doubts itself
 
-Found as B45. Severity S3. Open.
+Found as B45. Severity S3. Partly mended.
 
 **Found by.** A developer, in fresh stress launches with wrong origins (seeds 33001755 and 33001808).
 
@@ -14,11 +14,12 @@ and fitted the span of an origin that had been frozen.
 
 **Fix.** With no other source of time, none can keep both. It is served, since no check of a block rests on a clock.
 
-Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players.
+Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). No doubted stamp and no seeder counts against such an origin. Without one, the two histories above remain.
+That is tested by `a_synchronised_origin_decides_whatever_seeders_and_another_origin_say` in `crates/protocol/tests/rules/synchronised_clocks.rs`.
 
 **Test.** The expected failure below, in `crates/protocol/tests/rules/whose_clock.rs`.
 
-**Cost.** None.
+**Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md).
 
-**Still open.** A player with a wrong clock is not refused if its time fits that of an origin which doubts its own clock, and its seeders agree or it has none. No bad block passes because of this.
+**Still open.** With no synchronised origin in reach, a player with a wrong clock is not refused if its time fits that of an origin which doubts its own clock, and its seeders agree or it has none. No bad block passes because of this.
 The expected failure is `a_wrong_clock_is_refused_though_its_seeders_and_an_origin_in_doubt_share_its_time`.

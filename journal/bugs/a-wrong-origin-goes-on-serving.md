@@ -1,6 +1,6 @@
 # An origin whose clock is wrong is not refused
 
-Found as B50. Severity S3. Open.
+Found as B50. Severity S3. Partly mended.
 
 **Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
 
@@ -19,11 +19,12 @@ own clock is a fault in one history and the repair of a wrong clock in the other
 clock would strand every player. The rest of 5e is kept. [While it doubts](../../docs/protocol/clocks.md#origins) it raises an alert, its stamps state both times and set no clock, and no
 check of a block rests on its own.
 
-Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players.
+Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). Nobody who hears such an origin heeds the wrong one's time. But the wrong one still serves: that no time service keeps its clock fits both histories.
+That is tested by `a_synchronised_origin_decides_whatever_seeders_and_another_origin_say` in `crates/protocol/tests/rules/synchronised_clocks.rs`.
 
 **Test.** The expected failure below, in `crates/protocol/tests/rules/origin_clocks.rs`. It is both histories at once.
 
-**Cost.** None.
+**Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md).
 
 **Still open.** An origin whose clock is too far off goes on serving, and only reports that it doubts its clock. The expected failure is
 `an_origin_whose_clock_is_shown_to_be_wrong_stops_serving`.

@@ -1,6 +1,6 @@
 # Liars that outvote two origins, one of them wrong, get right clocks refused
 
-Found as K5, B52. Severity S3. Open.
+Found as K5, B52. Severity S3. Partly mended.
 
 **Found by.** The independent review of what the documents admitted.
 
@@ -12,7 +12,8 @@ origin doubt itself. Right clocks stayed refused for 3.4 s.
 **Fix.** That case is mended, and what is left needs another source of time. A peer believes the one that doubts if most of the seeders among its own neighbours agree. With no seeder to ask, it is
 one origin's clock against another's, so the peer is served if it tells the time of either, unless it has seen two origins agree on another.
 
-Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players. Or no player goes by its own clock, which is what `--correct-clock` does.
+Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). Liars cannot make such an origin doubt itself, and a player that hears it believes no other.
+That is tested by `a_synchronised_origin_decides_whatever_seeders_and_another_origin_say` in `crates/protocol/tests/rules/synchronised_clocks.rs`.
 
 **Test.** `seeders_decide_between_an_origin_that_doubts_itself_and_one_that_is_sure`, `a_right_clock_with_no_seeder_is_served_though_liars_outvote_both_origins` and the
 one after it, in `crates/protocol/tests/rules/whose_clock.rs`.
@@ -31,5 +32,5 @@ A peer with no link to A does not learn which end of A's span is A's own time. I
 **Independent check.** Two lying seeders among 40 peers, beside a wrong origin and a right one, stranded nobody in ten simulated launches.
 A second developer undid the rule for a player with no seeder, and its test then failed.
 
-**Still open.** If one origin's clock is wrong, and most neighbours of every origin and a peer's own seeders tell that same time, a right clock is refused
+**Still open.** If no origin in reach is synchronised, one's clock is wrong, and most neighbours of every origin and a peer's own seeders tell that same time, a right clock is refused
 while that lasts. The expected failure is `a_right_clock_is_served_though_liars_outvote_both_origins_and_its_seeders_lie`.

@@ -1,6 +1,6 @@
 # An origin's small clock error came out of its players' allowance
 
-Found as J12, C7, B39. Severity S2. Open.
+Found as J12, C7, B39. Severity S2. Partly mended.
 
 **Found by.** The independent reviews of checks, proofs and expulsion; and of the checker and the tests.
 
@@ -12,7 +12,8 @@ Found as J12, C7, B39. Severity S2. Open.
 could still be right. At first we let those further off vote too, but then a group of wrong clocks acquitted itself (seed 222). A stamp sets a
 clock only if its span and its round trip together are within `2S`, so a correction is as close as before.
 
-Left to try: origins check their clocks against signed time from outside, such as NTS or Roughtime, and take no votes from players. Or no player goes by its own clock, which is what `--correct-clock` does.
+Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). The player is served if its own clock is synchronised, or it hears a right origin that is.
+That is tested by `only_a_synchronised_origin_refuses_a_synchronised_newcomer` and `a_synchronised_origin_decides_whatever_seeders_and_another_origin_say` in `crates/protocol/tests/rules/synchronised_clocks.rs`.
 
 **Test.** `clocks_that_are_all_within_the_skew_finish` in `lab/sim/tests/wrong_origins.rs`, and
 `an_origins_small_error_does_not_come_out_of_its_players_allowance` in `crates/protocol/tests/rules/origin_clocks.rs`. The real player now saves.
@@ -28,5 +29,5 @@ them can see, other than by that amount. Take `S` as 500 ms.
 Every clock reads the same at every event in both, so any protocol does the same in both, and breaks one of the promises. The evidence is as one-sided as it can
 be, seven clocks to one, so we refuse. To serve would be to allow `2S` in every swarm whose clocks are right.
 
-**Still open.** If the origin and most of its neighbours are all a little off in one direction, a clock that is a little off in the other can be
+**Still open.** If no clock is synchronised, and the origin and most of its neighbours are all a little off in one direction, a clock that is a little off in the other can be
 refused. The expected failure is `a_slow_clock_within_the_skew_finishes_though_all_others_are_fast`.

@@ -128,6 +128,9 @@ pub enum Input {
     Statements(Heard),
     /// From now on, a refused peer takes its time from the origins. The system's clock is untouched.
     CorrectClock,
+    /// Whether the system says that a time service keeps its clock. A peer expects this every
+    /// second, and takes a step of the clock for a no until the next.
+    Synchronised(bool),
     /// An origin is to count the swarm from now on; see [`crate::Node::census`].
     StartSurveys,
 }

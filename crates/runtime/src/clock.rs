@@ -52,6 +52,18 @@ impl Clock {
         }
     }
 
+    /// Whether a time service keeps the wall clock that this process reads, which may not be the
+    /// kernel's. For a shifted clock the file says so, by a 1 after the shifts.
+    pub(crate) fn is_synchronised(&self) -> bool {
+        if let Some(file) = &self.shift_file {
+            let mut flag = [0];
+            return platform::read_at(file, &mut flag, 16).is_ok() && flag == [1];
+        }
+        let wall = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+        let (before, kernels, after) = (wall(), platform::synchronised_time(), wall());
+        kernels.is_some_and(|time| (before..=after).contains(&time.as_millis()))
+    }
+
     /// A file that is being rewritten leaves the last shift in force.
     fn read_shift(&mut self) {
         let mut fields = [[0; 8]; 2];
@@ -83,6 +95,16 @@ mod tests {
         assert!(after.now.wall_ms < before.now.wall_ms - 3_600_000);
         assert!(after.now.monotonic - before.now.monotonic >= Duration::from_secs(3600));
         assert!(after.true_us - before.true_us < HOUR_US as u64);
+    }
+
+    #[test]
+    fn a_shifted_clock_is_synchronised_only_if_its_file_says_so() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let clock = Clock::new(Some(file.path())).unwrap();
+        set(file.path(), 0, 0);
+        assert!(!clock.is_synchronised());
+        std::fs::write(file.path(), [&[0; 16][..], &[1]].concat()).unwrap();
+        assert!(clock.is_synchronised());
     }
 
     #[test]

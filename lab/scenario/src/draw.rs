@@ -33,6 +33,7 @@ impl Plan {
             cuts: Vec::new(),
             starvations: Vec::new(),
             seeder_list: scenario.seeder_list,
+            time_service: scenario.time_service,
             withdrawals: scenario.withdrawals.clone(),
             steps: Vec::new(),
         };

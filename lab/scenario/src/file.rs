@@ -32,6 +32,10 @@ pub struct Scenario {
     /// Whether the publisher lists all seeders, with their sites as regions.
     #[serde(default)]
     pub seeder_list: bool,
+    /// Whether a time service keeps the origins' clocks. Their systems then call a clock synchronised
+    /// unless it was wrong when it was last set. They do not notice a freeze.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub time_service: bool,
     /// Who takes part.
     #[serde(rename = "group")]
     pub groups: Vec<Group>,

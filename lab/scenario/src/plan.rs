@@ -30,6 +30,9 @@ pub struct Plan {
     /// As the scenario has it; see [`Plan::listed_seeders`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub seeder_list: bool,
+    /// As the scenario has it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub time_service: bool,
     /// Group after group, in the scenario's order.
     pub peers: Vec<Peer>,
     /// Web servers, which run throughout. They take no part in the bound.
@@ -178,8 +181,11 @@ impl Plan {
     /// The keys in use that only the simulator can carry out.
     pub fn simulator_keys(&self) -> Vec<&'static str> {
         let any = |has: fn(&Peer) -> bool| self.peers.iter().any(has);
-        let keys =
-            [("withdrawal", !self.withdrawals.is_empty()), ("commits", any(|peer| peer.commits))];
+        let keys = [
+            ("withdrawal", !self.withdrawals.is_empty()),
+            ("commits", any(|peer| peer.commits)),
+            ("time_service", self.time_service),
+        ];
         keys.into_iter().filter_map(|(key, is_used)| is_used.then_some(key)).collect()
     }
 

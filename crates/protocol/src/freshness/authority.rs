@@ -9,6 +9,7 @@ use patchswarm_trust::{
     Word,
 };
 
+use super::clock::StatedTime;
 use crate::context::Context;
 use crate::{Event, Time};
 
@@ -55,10 +56,11 @@ impl Authority {
         &self,
         cx: &Context,
         root: Digest,
-        span: (u64, u64),
+        time: StatedTime,
         (word, logged): (Word, u32),
     ) -> Stamp {
-        let ((earliest_ms, latest_ms), signature) = (span, Signature([0; 64]));
+        let StatedTime { span: (earliest_ms, latest_ms), is_synchronised } = time;
+        let (word, signature) = (Word { is_synchronised, ..word }, Signature([0; 64]));
         let key = self.key(self.next);
         let (chain, index) = (key.chain(), key.index());
         Stamp { chain, index, root, earliest_ms, latest_ms, word, logged, signature }

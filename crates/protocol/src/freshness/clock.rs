@@ -1,7 +1,7 @@
 //! Refusal of wrong clocks. No check of a block rests on a clock.
 //!
 //! Players and seeders are judged by the origins' stamps, in [`OriginTimes`], and origins by their
-//! neighbours' clocks, in [`Poll`]. Both measure over a round trip and believe only what holds
+//! systems' time service or, if they have none, by their neighbours' clocks, in [`Poll`]. Both measure over a round trip and believe only what holds
 //! however its delays fell. So a slow link, a lying forwarder or an overloaded machine can leave a wrong
 //! clock unnoticed for a while, but never makes a right one look wrong.
 //!
@@ -24,6 +24,12 @@ const STEP_MIN_MS: i64 = 50;
 /// No link outlasts a freeze this long, so no seal that waited one out can show us to be so far ahead.
 const THAW_MAX_MS: i64 = 30_000;
 
+/// What an origin's stamp says of the time.
+pub(crate) struct StatedTime {
+    pub(super) span: (u64, u64),
+    pub(super) is_synchronised: bool,
+}
+
 pub(crate) struct Clock {
     origins: OriginTimes,
     pub(crate) poll: Poll,
@@ -36,6 +42,7 @@ pub(crate) struct Clock {
     is_accused: bool,
     /// Until then we are not refused for being ahead.
     spared_until: Time,
+    first_stamp_at: Option<Time>,
     /// When we should next ask for a stamp, if the last has left us unsure.
     ask_at: Time,
     /// Our clock has been stepped, or is about to be refused, so we need a stamp at once.
@@ -57,6 +64,7 @@ impl Clock {
             wrong_offset: None,
             is_accused: false,
             spared_until: cx.now,
+            first_stamp_at: None,
             ask_at: cx.now,
             must_ask: false,
             must_tell: false,
@@ -111,8 +119,10 @@ impl Clock {
         let stated = TimeBounds::new([stamp.earliest_ms, stamp.latest_ms], asked, now);
         let may_have_thawed =
             cx.now - asked_at > cx.interval / 2 && stated.error(self.offset) < THAW_MAX_MS;
-        if (doubts || may_have_thawed) && !self.is_accused {
-            self.spared_until = cx.now + cx.interval * 3 / 8;
+        // Only a newcomer needs that, and for no longer than 5e allows. Others know the earlier time.
+        let newcomer_until = *self.first_stamp_at.get_or_insert(cx.now) + cx.interval;
+        if (doubts || may_have_thawed) && !self.is_accused && !self.origins.has_shared_a_time() {
+            self.spared_until = newcomer_until.min(cx.now + cx.interval * 3 / 8);
         }
         let went_back = self.origins.stamped(stamp, asked, now, self.offset);
         self.must_tell |= went_back;
@@ -124,9 +134,9 @@ impl Clock {
     }
 
     /// What an origin states in a stamp. A step must show in the very first one after it.
-    pub(crate) fn time_span(&mut self, cx: &Context) -> (u64, u64) {
+    pub(crate) fn stated_time(&mut self, cx: &Context) -> StatedTime {
         self.notice_origins_step(cx);
-        self.poll.time_span(cx)
+        self.poll.stated_time(cx)
     }
 
     /// Says whether the verdict changed.
@@ -136,7 +146,9 @@ impl Clock {
             return self.poll.judge(cx);
         }
         self.notice_step(cx);
-        if self.origins.all_slide_back() && self.poll.is_alone(cx) {
+        if self.origins.all_slide_back()
+            && (self.origins.any_is_synchronised() || self.poll.is_alone(cx))
+        {
             self.origins.forget_earlier_times();
         }
         let error_ms = self.origins.error(cx.now.millis(), self.offset);
@@ -147,7 +159,7 @@ impl Clock {
         let is_spared = !self.refused && error_ms > 0 && cx.now < self.spared_until;
         self.must_ask |= is_spared && self.is_accused && !was_accused;
         let refused = match self.is_accused {
-            true => !is_spared && !self.is_borne_out(cx),
+            true => !is_spared && !self.knows_better() && !self.is_borne_out(cx),
             false => self.stays_refused(cx),
         };
         let changed = std::mem::replace(&mut self.refused, refused) != refused;
@@ -167,13 +179,22 @@ impl Clock {
         changed
     }
 
+    /// A time service keeps our clock, and none keeps our origins'. But if one of them once agreed
+    /// with us, we may have been frozen since, and that service takes minutes to notice.
+    fn knows_better(&self) -> bool {
+        self.poll.is_synchronised
+            && !self.origins.any_is_synchronised()
+            && !self.origins.has_shared_a_time()
+    }
+
     /// Liars can make a right origin doubt itself and a wrong one sure. So the word of one that
     /// doubts stands against any other's, if the seeders say the same. Where there are none, it is
     /// enough that this is its own time, unless two origins once agreed on another.
     fn is_borne_out(&self, cx: &Context) -> bool {
         let is_open =
             || self.poll.only_an_origin_agrees(cx) && self.origins.fits_agreed_time(self.offset);
-        self.origins.fits_a_doubted_span(self.offset) && (self.poll.seeders_agree(cx) || is_open())
+        self.origins.fits_a_doubted_span(cx.now.millis(), self.offset)
+            && (self.poll.seeders_agree(cx) || is_open())
     }
 
     /// Losing the way to an origin mends no clock. But the origin that refused us may have been
@@ -201,7 +222,7 @@ impl Clock {
         if (own_offset(cx) - self.offset).abs() > STEP_MIN_MS {
             // The system's clock has probably been put right.
             self.correct(cx, -self.correction_ms);
-            self.must_ask = true;
+            (self.must_ask, self.poll.is_synchronised) = (true, false);
             self.origins.slipped(cx.now.millis(), self.refused);
         }
         self.offset = own_offset(cx);

@@ -205,7 +205,7 @@ impl Seals {
     ) {
         let batch = self.close_batch(cx);
         if !batch.members.is_empty() {
-            let stamp = authority.stamp(cx, batch.tree.root(), clock.time_span(cx), word);
+            let stamp = authority.stamp(cx, batch.tree.root(), clock.stated_time(cx), word);
             batch.pass_down(cx, routes, &stamp, &NoncePath::default(), authority.newest());
         }
     }

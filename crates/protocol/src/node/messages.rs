@@ -179,7 +179,7 @@ impl Node {
 
     fn on_status(&mut self, link: LinkId, neighbour: Neighbour, status: &Status) {
         let is_first = self.clock.poll.uptime_of(&self.cx, link).is_none();
-        let may_have_frozen = self.clock.poll.heard(&self.cx, link, neighbour.role, status);
+        let may_have_frozen = self.clock.poll.heard(&self.cx, link, neighbour, status);
         if self.clock.poll.is_read_late(link) {
             self.cx.starved_at = Some(self.cx.now);
         }

@@ -34,11 +34,11 @@ impl Node {
             return;
         }
         let Some(authority) = &self.authority else { return self.seals.forward(link, seal, false) };
-        let span = self.clock.time_span(&self.cx);
+        let time = self.clock.stated_time(&self.cx);
         let stamp = authority.stamp(
             &self.cx,
             seal,
-            span,
+            time,
             (self.statements.word(), self.evidence.logs.total()),
         );
         let reply = StampReply { seal, path: NoncePath::default(), stamp };

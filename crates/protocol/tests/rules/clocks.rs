@@ -17,6 +17,10 @@ impl Rig {
 
     /// Answers the seals that went to this origin with a span of time, counted from our own.
     pub(crate) fn tell_time(&mut self, origin: Name, span_ms: [i64; 2]) {
+        self.tell_time_as(origin, span_ms, false);
+    }
+
+    pub(crate) fn tell_time_as(&mut self, origin: Name, span_ms: [i64; 2], is_synchronised: bool) {
         let manifest = self.launch.manifest.clone();
         let chain = match origin {
             ORIGIN => self.chain.id(),
@@ -29,7 +33,9 @@ impl Rig {
         });
         for seal in seals {
             let (signer, index) = (identity(origin), self.next_key);
-            let stamp = Stamp::issue(&manifest, &signer, chain, index, seal, from_ms, to_ms);
+            let mut stamp = Stamp::issue(&manifest, &signer, chain, index, seal, from_ms, to_ms);
+            stamp.word.is_synchronised = is_synchronised;
+            let stamp = stamp.signed(&manifest, &signer);
             let reply = StampReply { seal, path: NoncePath::default(), stamp };
             self.say(origin, Message::Stamp(Box::new(reply)));
         }

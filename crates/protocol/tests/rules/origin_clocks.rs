@@ -9,11 +9,11 @@ use patchswarm_trust::Digest;
 use crate::clocks::FAR_MS;
 use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig};
 
-const ASKER: Name = 9;
+pub(crate) const ASKER: Name = 9;
 const SKEW_MS: i64 = 500;
 
 /// Each neighbour's clock is so far ahead of the origin's.
-fn origin_among(votes: &[(Name, i64)]) -> Rig {
+pub(crate) fn origin_among(votes: &[(Name, i64)]) -> Rig {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
     assert!(rig.link(ASKER));
     for &(name, ahead_ms) in votes {
@@ -24,7 +24,7 @@ fn origin_among(votes: &[(Name, i64)]) -> Rig {
     rig
 }
 
-fn players(ahead_ms: &[i64]) -> Vec<(Name, i64)> {
+pub(crate) fn players(ahead_ms: &[i64]) -> Vec<(Name, i64)> {
     (10..).zip(ahead_ms.iter().copied()).collect()
 }
 
@@ -48,13 +48,13 @@ fn last_span(rig: &mut Rig) -> Option<[i64; 2]> {
     Some(spans.pop()?.map(|ms| ms as i64))
 }
 
-fn doubts(rig: &mut Rig) -> bool {
+pub(crate) fn doubts(rig: &mut Rig) -> bool {
     rig.wait(INTERVAL / 4);
     let is_verdict = |event: &&Event| matches!(event, Event::Doubted { .. } | Event::Admitted);
     matches!(rig.events.iter().rfind(is_verdict), Some(Event::Doubted { .. }))
 }
 
-fn step(rig: &mut Rig, by_ms: i64) {
+pub(crate) fn step(rig: &mut Rig, by_ms: i64) {
     rig.now.wall_ms = rig.now.wall_ms.saturating_add_signed(by_ms);
 }
 
@@ -283,4 +283,32 @@ fn an_origin_whose_clock_is_shown_to_be_wrong_stops_serving() {
     });
     let is_serving = said.pop().unwrap();
     assert!(!is_serving, "known issue: an origin with a wrong clock goes on serving");
+}
+
+/// No freeze of the origin's makes a neighbour look behind, so the votes in hand are not out of date.
+#[test]
+fn slow_clocks_do_not_outvote_an_origin_whose_backers_have_only_just_been_cut_off() {
+    let mut rig = origin_among(&players(&[0; 3]));
+    assert!(rig.link(20) && rig.link(21));
+    for _ in 0..3 {
+        [20, 21].into_iter().for_each(|name| rig.vote(name, -FAR_MS));
+        rig.idle(INTERVAL / 5);
+    }
+    assert!(!rig.events.iter().any(|event| matches!(event, Event::Doubted { .. })));
+}
+
+#[test]
+fn neighbours_that_were_seen_to_be_frozen_have_no_vote_until_their_clocks_are_set() {
+    let mut rig = origin_among(&players(&[0; 2]));
+    rig.wait(INTERVAL * 3);
+    for lost_ms in [0, 2000, 2000] {
+        let status = rig.plain_status();
+        let [wall_ms, uptime_ms] = [status.wall_ms, status.uptime_ms].map(|ms| ms - lost_ms);
+        for name in [10, 11] {
+            rig.say(name, Message::Status(Status { wall_ms, uptime_ms, ..status.clone() }));
+        }
+        assert!(!doubts(&mut rig));
+    }
+    [10, 11].into_iter().for_each(|name| rig.vote(name, -FAR_MS));
+    assert!(doubts(&mut rig));
 }

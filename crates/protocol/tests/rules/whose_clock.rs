@@ -92,7 +92,7 @@ fn is_refused_beside_a_seeder_that_is_ahead_by(ahead_ms: i64) -> bool {
 }
 
 /// Liars have made the right origin doubt itself, and bear out the wrong one.
-fn beside_a_seeder_that_is_ahead_by(ahead_ms: i64) -> Rig {
+pub(crate) fn beside_a_seeder_that_is_ahead_by(ahead_ms: i64) -> Rig {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
     assert!(rig.link(ORIGIN) && rig.link(SECOND_ORIGIN));
     rig.connect(HONEST, false);
@@ -250,4 +250,43 @@ fn a_wrong_clock_is_refused_with_no_origin_in_reach() {
     }
     rig.wait(INTERVAL * 4);
     assert!(rig.is_refused(), "known issue: a wrong clock passes while no origin is in reach");
+}
+
+#[test]
+fn an_origin_that_keeps_doubting_does_not_put_off_anothers_refusal_beyond_an_interval() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(ORIGIN);
+    let any_time = (ORIGIN, [-2 * FAR_MS, i64::MAX]);
+    rig.tell_time_for(22, &[any_time]);
+    rig.link(SECOND_ORIGIN);
+    rig.tell_time_for(4, &[any_time, (SECOND_ORIGIN, [-FAR_MS; 2])]);
+    assert!(rig.is_refused());
+}
+
+#[test]
+fn a_slow_stamp_refuses_at_once_a_clock_that_has_itself_jumped_ahead() {
+    let mut rig = player_told(0);
+    rig.now.wall_ms += FAR_MS as u64;
+    rig.wait(INTERVAL / 5);
+    let seals = std::mem::take(&mut rig.sent);
+    rig.wait(INTERVAL * 3 / 5);
+    rig.sent = seals;
+    rig.tell_time(ORIGIN, [-FAR_MS; 2]);
+    assert!(rig.is_refused());
+}
+
+/// The seeder was frozen with us, and the second origin for about as long.
+#[test]
+fn seeders_do_not_bear_out_a_clock_that_the_keys_have_shown_to_be_frozen() {
+    let mut rig = crate::keyed_player(1);
+    for _ in 0..4 {
+        let key = rig.disclose();
+        rig.say(ORIGIN, key);
+    }
+    assert!(rig.link(SECOND_ORIGIN));
+    rig.connect(20, false);
+    rig.say(20, Message::Hello(rig.hello(Some(rig.launch.ticket(20)), true)));
+    rig.vote(20, 0);
+    rig.tell_time_for(20, &[(ORIGIN, [4000; 2]), (SECOND_ORIGIN, [0, 4500])]);
+    assert!(rig.is_refused());
 }

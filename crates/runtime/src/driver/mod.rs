@@ -25,6 +25,7 @@ mod saving;
 mod seeders;
 mod stalls;
 mod statements;
+mod time_service;
 mod turns;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -76,6 +77,8 @@ pub(crate) struct Driver {
     saving: Saving,
     keeper: Keeper,
     clock: Clock,
+    /// The system has last said that nothing keeps its clock.
+    is_unsynchronised: bool,
     record: Record,
     reports: Reports,
     controls: Controls,
@@ -160,6 +163,7 @@ impl Driver {
             links,
             keeper,
             clock,
+            is_unsynchronised: false,
             record,
             reports,
             controls: controls.clone(),
@@ -197,11 +201,17 @@ impl Driver {
             jobs: Vec::new(),
             news: vec![Report::Started { peer, role, listen }],
         };
-        driver.inputs.extend(driver.links.network().own_address().map(Input::OwnAddress));
+        driver.tell_of_the_system();
         driver.brief_statements(options, is_vouched);
         driver.totals.generations_damaged = rotten.len() as u64;
         driver.news.extend(rotten.into_iter().map(|generation| Report::Damaged { generation }));
         Ok(driver)
+    }
+
+    fn tell_of_the_system(&mut self) {
+        let synchronised = self.ask_time_service();
+        self.inputs.extend(self.links.network().own_address().map(Input::OwnAddress));
+        self.inputs.push(synchronised);
     }
 
     pub(crate) async fn run(mut self) -> Result<Ending, Error> {
@@ -284,6 +294,8 @@ impl Driver {
         self.use_mirrors().await?;
         if self.next_tick <= now.monotonic {
             self.next_tick = now.monotonic + TICK;
+            self.mind_time_service();
+            self.carry_out().await?;
             self.probe_mirrors();
             self.limit_mirrors();
             self.watch_for_stall();

@@ -1,7 +1,7 @@
 //! Judges a peer's clock by the latest stamp from each origin.
 //!
-//! A clock is wrong only if all the most credible witnesses say so, however the delays fell. An
-//! origin is less credible if it doubts itself, has left the time that two origins last agreed on,
+//! A clock is wrong only if all the most credible witnesses say so, however the delays fell. The
+//! best is one whose clock a time service keeps. Any other origin is less credible if it doubts itself, has left the time that two origins last agreed on,
 //! or has gone back from the time that it once shared with us. When our own clocks slip, the stamps in hand say nothing any more, except that time cannot
 //! have gone back. That lower bound judges the clock until the next stamp comes.
 
@@ -36,13 +36,27 @@ pub struct OriginTimes {
     /// Each origin's last reading, if our clock agreed with it. Only its lower bound is used, which
     /// stays true even if our clocks stand still.
     floors: BTreeMap<u8, (Reading, TimeBounds)>,
+    /// The least that the time can be, since keys last showed that our clocks had stood still.
+    overslept: Option<TimeBounds>,
     /// The last time that each origin and our clock both told.
     shared: BTreeMap<u8, TimeBounds>,
+    /// The latest time that each origin has told while it was synchronised.
+    synchronised: BTreeMap<u8, TimeBounds>,
     slides: BTreeMap<u8, Slide>,
     /// When each origin was first heard.
     met: BTreeMap<u8, i64>,
     /// Seals from before this were sent on clocks that have slipped since.
     slipped_at: i64,
+}
+
+/// How far an origin is believed, best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Credit {
+    Synchronised,
+    Steady,
+    MovedAhead,
+    Doubted,
+    FellBehind,
 }
 
 #[derive(Clone, Copy)]
@@ -57,6 +71,7 @@ struct Reading {
     span: i64,
     /// The origin's clock is in dispute, so the span covers both times.
     doubted: bool,
+    is_synchronised: bool,
     asked: i64,
     took: i64,
     until: i64,
@@ -71,7 +86,9 @@ impl OriginTimes {
             readings: Vec::new(),
             agreed: None,
             floors: BTreeMap::new(),
+            overslept: None,
             shared: BTreeMap::new(),
+            synchronised: BTreeMap::new(),
             slides: BTreeMap::new(),
             met: BTreeMap::new(),
             slipped_at: 0,
@@ -90,7 +107,8 @@ impl OriginTimes {
         let span = stamp.latest_ms.saturating_sub(stamp.earliest_ms).min(ANY_TIME as u64) as i64;
         let doubted = span > self.skew;
         let (chain, mut bounds) = (stamp.chain, raw);
-        for old in &self.readings {
+        let is_synchronised = stamp.word.is_synchronised;
+        for old in self.readings.iter().filter(|old| old.is_synchronised || !is_synchronised) {
             if !doubted && !old.doubted {
                 // Its word fades, or that of an origin that was wrong could be handed on for ever.
                 let faded = self.skew * (asked - old.asked).abs() / (2 * self.interval);
@@ -112,12 +130,35 @@ impl OriginTimes {
             || self.lent(chain.origin, now).any(|time| raw.is_behind(*time));
 
         let (took, until) = (now - asked, asked + self.interval * LIFE_INTERVALS);
-        let reading =
-            Reading { chain, index: stamp.index, raw, bounds, span, doubted, asked, took, until };
+        let reading = Reading {
+            chain,
+            index: stamp.index,
+            raw,
+            bounds,
+            span,
+            doubted,
+            is_synchronised,
+            asked,
+            took,
+            until,
+        };
         self.readings.push(reading);
         let newest = self.readings.iter().map(|it| it.asked).fold(asked, i64::max);
         for old in self.readings.iter_mut().filter(|it| it.asked < newest) {
             old.until = old.until.min(now + self.interval / SUPERSEDED_DIVISOR);
+        }
+        self.remember(reading, now, own);
+        went_back
+    }
+
+    /// Notes the times that an origin is held to from now on.
+    fn remember(&mut self, reading: Reading, now: i64, own: i64) {
+        let Reading { chain, raw, bounds, doubted, .. } = reading;
+        if reading.is_synchronised {
+            let time = self.synchronised.entry(chain.origin).or_insert(raw);
+            if !raw.is_behind(*time) {
+                *time = raw.narrowed_by(*time);
+            }
         }
         self.floors.retain(|&origin, (_, floor)| origin != chain.origin && !raw.is_behind(*floor));
         if !doubted && bounds.error(own).abs() <= self.skew {
@@ -129,7 +170,6 @@ impl OriginTimes {
                 self.shared.insert(chain.origin, raw);
             }
         }
-        went_back
     }
 
     /// Keys are at least an interval apart, so counting them shows how much time has passed since a
@@ -142,7 +182,7 @@ impl OriginTimes {
         let least = reading.raw.after(keys.saturating_mul(self.interval).min(1 << 56), now);
         let has_slipped = floor.is_behind(least);
         if has_slipped {
-            *floor = least;
+            (*floor, self.overslept) = (least, Some(least));
             self.slipped(now, false);
         }
         has_slipped
@@ -161,10 +201,21 @@ impl OriginTimes {
         !self.readings.is_empty() && self.readings.iter().all(slides)
     }
 
+    /// Whether our clock has agreed with an origin, which is then held to that time.
+    pub fn has_shared_a_time(&self) -> bool {
+        !self.shared.is_empty()
+    }
+
+    /// Whether a time service keeps the clock of an origin that we hear.
+    pub fn any_is_synchronised(&self) -> bool {
+        self.readings.iter().any(|it| it.is_synchronised)
+    }
+
     /// Our monotonic clock runs fast, so the times that were carried forward on it are wrong.
     pub fn forget_earlier_times(&mut self) {
         self.agreed = None;
         self.shared.clear();
+        self.synchronised.clear();
     }
 
     /// The least that a wall clock with the offset `own` is ahead by, or behind by if negative.
@@ -176,24 +227,32 @@ impl OriginTimes {
         best.or(floors.min()).unwrap_or(0)
     }
 
-    /// How far a witness is discredited, and the error that it sees in our clock.
-    fn weigh(&self, reading: &Reading, now: i64, own: i64) -> (u8, i64) {
+    /// How far a witness is believed, and the error that it sees in our clock.
+    fn weigh(&self, reading: &Reading, now: i64, own: i64) -> (Credit, i64) {
         let error = reading.error(own, self.skew);
         // It refuses nobody, but stands in no other origin's way for a time that it does not name.
         if reading.span == ANY_TIME {
-            return (if error.abs() <= self.skew { 2 } else { 3 }, 0);
+            return (
+                if error.abs() <= self.skew { Credit::Doubted } else { Credit::FellBehind },
+                0,
+            );
         }
         // No step or freeze of our own clocks makes an origin's seem to go back.
-        let earlier = self.agreed.iter().chain(self.shared.get(&reading.chain.origin));
-        let earlier = earlier.chain(self.lent(reading.chain.origin, now));
+        let origin = reading.chain.origin;
+        let earlier = match reading.is_synchronised {
+            true => [self.synchronised.get(&origin), None],
+            false => [self.agreed.as_ref(), self.shared.get(&origin)],
+        };
+        let earlier = earlier.into_iter().flatten().chain(self.lent(origin, now));
         let left = earlier.filter(|time| reading.bounds.is_behind(**time));
         if let Some(by_old_time) = left.map(|time| time.error(own)).reduce(nearer) {
-            return (3, nearer(error, by_old_time));
+            return (Credit::FellBehind, nearer(error, by_old_time));
         }
         match self.agreed {
-            _ if reading.doubted => (2, error),
-            Some(agreed) if !reading.bounds.fits(agreed) => (1, error),
-            _ => (0, error),
+            _ if reading.is_synchronised => (Credit::Synchronised, error),
+            _ if reading.doubted => (Credit::Doubted, error),
+            Some(agreed) if !reading.bounds.fits(agreed) => (Credit::MovedAhead, error),
+            _ => (Credit::Steady, error),
         }
     }
 
@@ -214,8 +273,14 @@ impl OriginTimes {
     }
 
     /// Whether an origin that doubts itself names the time of a clock with the offset `own`.
-    pub fn fits_a_doubted_span(&self, own: i64) -> bool {
-        self.readings.iter().any(|it| it.doubted && it.error(own, self.skew).abs() <= self.skew)
+    /// That counts for nothing beside a synchronised origin, or for a clock that is known to have stood still.
+    pub fn fits_a_doubted_span(&self, now: i64, own: i64) -> bool {
+        self.overslept.is_none_or(|least| least.at_time(now).error(own) >= -self.skew)
+            && self.readings.iter().all(|it| self.weigh(it, now, own).0 != Credit::Synchronised)
+            && self
+                .readings
+                .iter()
+                .any(|it| it.doubted && it.error(own, self.skew).abs() <= self.skew)
     }
 
     /// Whether a clock with the offset `own` tells the time that two origins last agreed on, if any.

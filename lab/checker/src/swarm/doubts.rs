@@ -19,6 +19,9 @@ const OWN_VOTES: i32 = 2;
 /// A vote compares two clocks that are each cut to whole milliseconds.
 const ROUNDING: Time = 2000;
 
+/// An origin asks its system this often whether its clock is synchronised. No vote counts once it is.
+const TIME_SERVICE_LAG: Time = 1_000_000;
+
 /// What one origin's neighbours should have made of its clock.
 #[derive(Default)]
 pub(super) struct Doubts {
@@ -47,8 +50,13 @@ pub(super) fn judge(
         .collect();
     let doubted = peer.conduct.refusals.and(&life.running);
     let wrong = life.clock_beyond(swarm.plan.max_skew_us as Time).and(&life.running);
+    let kept = match swarm.plan.time_service {
+        true => life.running.minus(&life.clock_beyond(0).prolonged(TIME_SERVICE_LAG)),
+        false => Spans::default(),
+    };
     // It can see a step in its own clock, so it needs no votes to doubt one that is wrong.
-    let warranted = may_doubt(&voters).map(|outvoted| doubted.and(&outvoted.or(&wrong)));
+    let warranted =
+        may_doubt(&voters).map(|outvoted| doubted.and(&outvoted.minus(&kept).or(&wrong)));
     let due = wrong.and(&must_doubt(&voters));
 
     let mut forbid = |spans: Spans, promise, did: &str| {

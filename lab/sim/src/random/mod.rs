@@ -84,6 +84,11 @@ pub struct Variant {
     /// With --random, sign a deadline in half of the launches, and give some players goals of their own
     #[arg(long, conflicts_with_all = ["scenario", "believable"])]
     paced: bool,
+    // Gains origins that take no votes on the time, as on most real servers. Turn it on after
+    // changing how clocks are judged. See journal/whose-word-on-the-time.md.
+    /// With --random, let a time service keep the origins' clocks
+    #[arg(long, conflicts_with_all = ["scenario", "believable"])]
+    time_service: bool,
 }
 
 /// The scenario that belongs to `seed`.
@@ -137,6 +142,7 @@ impl Variant {
         loop {
             let (mut scenario, busy_s) = swarm::draw(&mut dice, seed, attacks);
             scenario.seeder_list = self.long_list || has_seeder_list(seed);
+            scenario.time_service = self.time_service;
             if self.long_list {
                 let seeders = scenario.groups.iter_mut().filter(|it| it.role == Role::Seeder);
                 seeders.for_each(|group| group.count = (group.count * 16).min(48));
@@ -191,6 +197,7 @@ impl Variant {
         line.extend(self.long_list.then_some(" --long-list"));
         line.extend(self.withdrawals.then_some(" --withdrawals"));
         line.extend(self.paced.then_some(" --paced"));
+        line.extend(self.time_service.then_some(" --time-service"));
         line
     }
 }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use patchswarm_trust::TimeBounds;
+use patchswarm_trust::{PeerId, TimeBounds};
 
 use super::{STEP_MIN_MS, own_offset, skew_ms};
 use crate::context::Context;
+use crate::mesh::Neighbour;
 use crate::wire::Status;
 use crate::{Role, Time};
 
@@ -14,6 +15,7 @@ const ANSWER_DIVISOR: u32 = 3;
 
 #[derive(Clone, Copy)]
 pub(super) struct Vote {
+    pub(super) peer: PeerId,
     pub(super) role: Role,
     pub(super) bounds: TimeBounds,
     /// The neighbour said how recent its word is. An origin counts no other vote.
@@ -24,6 +26,8 @@ pub(super) struct Vote {
     its_offset: i64,
     /// Both its clocks have leapt ahead of ours together. Unless it lies, we were frozen.
     pub(super) has_outrun: bool,
+    /// It told our time, until both its clocks fell behind at a stroke. It has no vote until it is set.
+    pub(super) was_frozen: bool,
     /// It says that the neighbours behind it agree.
     pub(super) is_seconded: bool,
     pub(super) heard_at: Time,
@@ -38,18 +42,20 @@ pub(super) struct Vote {
 
 impl Vote {
     /// `old` is the same neighbour's last.
-    pub(super) fn new(cx: &Context, role: Role, said: &Status, old: Option<Self>) -> Self {
+    pub(super) fn new(cx: &Context, from: Neighbour, said: &Status, old: Option<Self>) -> Self {
         let (now, signed) = (cx.now.millis(), |ms: u64| ms.min(1 << 56) as i64);
         let asked = said.your_uptime_ms.map_or(now, signed).min(now);
         let bounds = TimeBounds::new([said.wall_ms; 2], asked, now);
         let dated = old.filter(|old| old.is_dated);
         let vote = Self {
-            role,
+            peer: from.peer,
+            role: from.role,
             bounds: dated.map_or(bounds, |old| bounds.narrowed_by(old.bounds)),
             is_dated: said.your_uptime_ms.is_some(),
             uptime_lead: signed(said.uptime_ms) - now,
             its_offset: signed(said.wall_ms) - signed(said.uptime_ms),
             has_outrun: false,
+            was_frozen: false,
             is_seconded: false,
             heard_at: cx.now,
             round_trip: Duration::from_millis((now - asked) as u64),
@@ -58,17 +64,44 @@ impl Vote {
             spoke_at: cx.now,
         };
         let since = old.and_then(|old| old.dissented_at).unwrap_or(cx.now);
-        Self { dissented_at: vote.dissents(cx).then_some(since), ..vote }
+        let was_frozen = dated.is_some_and(|old| vote.has_stood_still(cx, &old));
+        Self { dissented_at: vote.dissents(cx).then_some(since), was_frozen, ..vote }
+    }
+
+    fn has_stood_still(&self, cx: &Context, old: &Self) -> bool {
+        let lost = self.bounds.error(old.bounds.nearest(own_offset(cx)));
+        self.is_unstepped_since(old)
+            && self.dissents(cx)
+            && (old.was_frozen || (old.dissented_at.is_none() && lost > skew_ms(cx)))
+    }
+
+    fn is_unstepped_since(&self, earlier: &Self) -> bool {
+        (self.its_offset - earlier.its_offset).abs() <= STEP_MIN_MS
     }
 
     /// Whether this is the clock of that `earlier` vote, not stepped since, and yet ahead of where it was.
     pub(super) fn outruns(&self, earlier: &Self) -> bool {
-        (self.its_offset - earlier.its_offset).abs() <= STEP_MIN_MS
+        self.is_unstepped_since(earlier)
             && (earlier.has_outrun || (earlier.is_dated && earlier.bounds.is_behind(self.bounds)))
     }
 
     pub(super) fn dissents(&self, cx: &Context) -> bool {
         self.bounds.error(own_offset(cx)).abs() > skew_ms(cx)
+    }
+
+    /// Whether it dissents in the way that a freeze of ours would make it.
+    pub(super) fn is_ahead(&self, cx: &Context) -> bool {
+        self.bounds.error(own_offset(cx)) < -skew_ms(cx)
+    }
+
+    /// A clock that is merely fast does not, unless it is the studio's own.
+    pub(super) fn suggests_a_freeze(&self, cx: &Context) -> bool {
+        self.is_ahead(cx) && (self.has_outrun || self.role == Role::Origin)
+    }
+
+    /// A player has told our time all along. A server may have been frozen with us.
+    pub(super) fn rules_out_a_freeze(&self, cx: &Context) -> bool {
+        self.role == Role::Player && !self.has_outrun && !self.dissents(cx)
     }
 
     /// Says whether the neighbour has to be asked. A dissent since our last step stands.

@@ -72,6 +72,7 @@ pub(super) fn scenario(seed: u64, family: Family) -> Scenario {
         links: Vec::new(),
         faults: Vec::new(),
         seeder_list: super::has_seeder_list(seed),
+        time_service: false,
         withdrawals: Vec::new(),
     };
     let regions = &REGIONS[..dice.pick(&[1, 2, 2, 3, 3])];

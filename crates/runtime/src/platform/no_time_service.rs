@@ -1,0 +1,5 @@
+//! Only Linux is asked whether a time service keeps its clock.
+
+pub(crate) fn synchronised_time() -> Option<std::time::Duration> {
+    None
+}

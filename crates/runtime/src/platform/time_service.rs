@@ -1,0 +1,87 @@
+//! Whether a time service, such as chrony, keeps the system's clock. The kernel knows, so nothing is sent.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use rustix::process::{Pid, WaitOptions, waitpid};
+
+/// The kernel's bound grows by 0.5 ms a second, and a service may check only every 2,048 s.
+const ERROR_MAX: Duration = Duration::from_millis(1250);
+
+/// The kernel's Unix time, if it calls its clock synchronised. A step ends that.
+pub(crate) fn synchronised_time() -> Option<Duration> {
+    static MAY_ASK: LazyLock<bool> = LazyLock::new(|| !is_filtered() || a_child_survives(ask));
+    MAY_ASK.then(ask)?
+}
+
+#[allow(unsafe_code, reason = "neither the standard library nor rustix wraps this call")]
+fn ask() -> Option<Duration> {
+    // SAFETY: `timex` holds only integers, so zeros are valid, and it outlives the call. With no
+    // mode set, the call only reads.
+    let (state, clock) = unsafe {
+        let mut clock: libc::timex = std::mem::zeroed();
+        (libc::adjtimex(&mut clock), clock)
+    };
+    vouched_time(state, &clock)
+}
+
+fn vouched_time(state: i32, clock: &libc::timex) -> Option<Duration> {
+    let error = Duration::from_micros(clock.maxerror.try_into().ok()?);
+    let unit = if clock.status & libc::STA_NANO == 0 {
+        Duration::from_micros
+    } else {
+        Duration::from_nanos
+    };
+    let time = Duration::from_secs(clock.time.tv_sec.try_into().ok()?)
+        + unit(clock.time.tv_usec.try_into().ok()?);
+    (![-1, libc::TIME_ERROR].contains(&state) && error <= ERROR_MAX).then_some(time)
+}
+
+fn is_filtered() -> bool {
+    let status = std::fs::read_to_string("/proc/thread-self/status");
+    !status.is_ok_and(|status| status.lines().any(|line| line == "Seccomp:\t0"))
+}
+
+/// The same call can set the clock, so a sandbox's filter may kill whoever makes it.
+#[allow(unsafe_code, reason = "the standard library cannot fork")]
+fn a_child_survives(call: fn() -> Option<Duration>) -> bool {
+    // SAFETY: the child makes only system calls, takes no lock, and never returns.
+    let child = unsafe {
+        let child = libc::fork();
+        if child == 0 {
+            libc::prctl(libc::PR_SET_DUMPABLE, 0_usize);
+            call();
+            libc::_exit(0);
+        }
+        child
+    };
+    let wait = |child| rustix::io::retry_on_intr(|| waitpid(Some(child), WaitOptions::empty()));
+    let ended = Pid::from_raw(child.max(0)).and_then(|child| wait(child).ok()?);
+    ended.is_some_and(|(_, status)| status.exit_status() == Some(0))
+}
+
+#[cfg(test)]
+#[allow(unsafe_code, reason = "`timex` has private fields, and a filter's signal has no wrapper")]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_kernel_vouches_only_for_a_synchronised_clock_with_a_small_error() {
+        // SAFETY: it holds only integers.
+        let mut clock: libc::timex = unsafe { std::mem::zeroed() };
+        (clock.time.tv_sec, clock.time.tv_usec, clock.maxerror) = (7, 5000, 1_024_000);
+        assert_eq!(vouched_time(libc::TIME_OK, &clock), Some(Duration::from_millis(7005)));
+        clock.status = libc::STA_NANO;
+        assert_eq!(vouched_time(libc::TIME_INS, &clock), Some(Duration::new(7, 5000)));
+        assert_eq!([-1, libc::TIME_ERROR].map(|state| vouched_time(state, &clock)), [None; 2]);
+        clock.maxerror = 3_000_000;
+        assert_eq!(vouched_time(libc::TIME_OK, &clock), None);
+    }
+
+    #[test]
+    fn a_call_that_kills_takes_only_the_child() {
+        // SAFETY: the call takes one integer.
+        let killed = || (unsafe { libc::raise(libc::SIGSYS) } == 0).then_some(Duration::ZERO);
+        assert!(a_child_survives(|| None) && !a_child_survives(killed));
+    }
+}
