@@ -37,6 +37,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | partly mended |
 | S2 | [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) | new | partly mended |
 | S2 | [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) | new | no fix is possible |
+| S2 | [A short outage of a volume ended a download or a server](a-short-outage-ends-a-download-or-a-server.md) | new | partly mended |
 | S2 | [After a kill on a short disk, part of a pre-load is fetched again](a-kill-on-a-short-disk-loses-part-of-a-pre-load.md) | new | open |
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | open |
 | S2 | [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) | K19f | open |
@@ -162,6 +163,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A restart deletes the live release](a-restart-deletes-the-live-release.md) | new | mended |
 | S1 | [A restarted origin looks for withdrawals in the wrong place](a-restarted-origin-looks-for-withdrawals-in-the-wrong-place.md) | new | mended |
 | S1 | [A restarted origin that copies a fix hides a withdrawal](a-restarted-origin-that-copies-a-fix-hides-a-withdrawal.md) | new | mended |
+| S1 | [A restore in place kept an origin's vouch](a-restore-in-place-keeps-a-vouch.md) | new | mended |
 | S1 | [A restored origin keeps a vouch under `--also`](a-restored-origin-keeps-a-vouch-under-also.md) | new | mended |
 | S1 | [A resumed `get` whose download was whole saved a withdrawn patch](a-resumed-download-was-saved-unasked.md) | new | mended |
 | S1 | [A resumed download did not ask an origin that it heard had moved](a-resumed-download-did-not-follow-a-moved-origin.md) | new | mended |
@@ -371,6 +373,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A change of release made a player forget its seeders](a-hotfix-makes-a-player-forget-its-seeders.md) | new | mended |
 | S2 | [A channel on an absent share stranded a half updated game](an-absent-share-strands-a-half-updated-game.md) | new | mended |
 | S2 | [A colluder could keep a witness from every holder, by giving a forwarder the case first](a-planted-case-swallowed-the-true-one.md) | J9 | mended |
+| S2 | [A copy that could not end kept a following server off the swarm](a-copy-that-cannot-end-keeps-a-follower-off-the-swarm.md) | new | mended |
 | S2 | [A crowd at an origin held up its seeders' tag pages](a-crowd-at-an-origin-held-up-its-seeders-pages.md) | new | mended |
 | S2 | [A damaged amendment's file stopped `withdraw`](a-damaged-amendment-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A damaged statement in a read-only folder stopped a withdrawal](a-damaged-file-in-a-read-only-folder-stopped-a-withdrawal.md) | new | mended |
@@ -472,6 +475,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A running server read the amendment beside its manifest, and threw it away](a-running-server-ignored-an-amendment-beside-it.md) | new | mended |
 | S2 | [A sealed live channel is called fine](a-sealed-live-channel-is-called-fine.md) | new | mended |
 | S2 | [A sealed replacement in another channel forgets a pre-load's parts](a-replaced-pre-load-in-the-live-channel-loses-its-parts.md) | new | mended |
+| S2 | [A second move destroyed a game's identity](a-second-move-destroys-a-games-identity.md) | new | mended |
 | S2 | [A second site locks players out of the first](a-second-site-locks-players-out-of-the-first.md) | new | mended |
 | S2 | [A seeder diverts a player's calls at the origin](a-seeder-diverts-a-players-calls-at-the-origin.md) | new | mended |
 | S2 | [A seeder that was started as `withdraw` advised did not tell a moved origin](a-seeder-that-was-started-as-advised-missed-a-moved-origin.md) | new | mended |
@@ -519,6 +523,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An origin lost a player's question](an-origin-loses-a-players-question.md) | new | mended |
 | S2 | [An origin or a seeder that found rot while its disk was full ended, and could not start again](source-that-found-rot-on-a-full-disk-ended.md) | new | mended |
 | S2 | [An origin that starts to follow forgets its culprits](an-origin-that-starts-to-follow-forgets-its-culprits.md) | new | mended |
+| S2 | [An origin that went back from `--follow` forgot a withdrawal](going-back-from-follow-forgets-a-withdrawal.md) | new | mended |
 | S2 | [An origin with `--also` went back to the port of a withdrawn release](also-listened-on-a-withdrawn-releases-port.md) | new | mended |
 | S2 | [An origin's full disk stopped updates from the mirror](an-origins-full-disk-stops-updates-from-the-mirror.md) | new | mended |
 | S2 | [An unlock by the manifest is lost with the origin's disk](an-unlock-by-the-manifest-is-lost-with-the-origins-disk.md) | B109 | mended |
@@ -629,6 +634,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A cancel freed nothing on a full disk](cancel-frees-nothing-on-a-full-disk.md) | new | mended |
 | S3 | [A cancel while the manifest was still being fetched deleted nothing](cancel-during-the-manifests-fetch.md) | new | mended |
 | S3 | [A changed setting spoiled a pre-load](a-changed-setting-spoils-a-pre-load.md) | new | mended |
+| S3 | [A channel behind links with a token in the path installed nothing](a-channel-behind-opaque-links-installs-nothing.md) | new | mended |
 | S3 | [A channel behind signed links installed nothing](a-channel-behind-signed-links-installs-nothing.md) | new | mended |
 | S3 | [A channel cannot be a base](a-channel-cannot-be-a-base.md) | new | mended |
 | S3 | [A channel that was never read stops all deleting](a-channel-that-was-never-read-stops-all-deleting.md) | new | mended |
@@ -724,6 +730,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A second upload stalled a limited player at the cache](a-second-upload-stalls-a-limited-player-at-the-cache.md) | new | mended |
 | S3 | [A seeder keeps the blocks of a dropped release for ever](a-seeder-keeps-the-blocks-of-a-dropped-release-for-ever.md) | new | mended |
 | S3 | [A seeder's key lay in the public folder if the manifest did not](a-seeders-key-lay-beside-the-payloads.md) | new | mended |
+| S3 | [A server that redirects queries away served nothing](a-server-that-strips-queries-serves-nothing.md) | new | mended |
 | S3 | [A short outage of UDP left a seeder on TCP](an-outage-leaves-a-seeder-on-tcp.md) | new | mended |
 | S3 | [A site that sends missing files to a plain-HTTP page stopped every run](an-error-page-by-plain-http-stopped-every-run.md) | new | mended |
 | S3 | [A source that was given any free port could find it taken on TCP](a-free-port-was-taken-on-tcp.md) | new | mended |

@@ -1,34 +1,117 @@
-//! Where a following server gets a release from, before it asks the swarm.
+//! Copies a release from the studio's folders, on a thread of its own. A peer may run meanwhile, so neither a
+//! silent web server nor a full disk keeps a server from giving what it has.
 
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::thread::{self, Scope, ScopedJoinHandle};
+use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{Controls, Error, copy_patch, is_url};
 use patchswarm_trust::{Manifest, WebUrl};
 use patchswarm_update::Release;
 
-use super::{Follower, lock};
+use super::{Follower, TICK, lock};
 
-/// Copies the release from the studio's folders, and says whether it is whole now. A seeder gives
-/// the swarm the first try, so that thousands do not all ask one web server.
-pub(super) fn fetch(
+/// After so many key intervals without progress, the swarm and the studio's folders are both asked.
+const STALL_INTERVALS: u32 = 12;
+
+/// Stops its copy when it is dropped.
+pub(super) struct Copier<'scope, 'env> {
+    scope: &'scope Scope<'scope, 'env>,
+    follower: &'env Follower<'env>,
+    controls: Controls,
+    running: Option<ScopedJoinHandle<'scope, Result<bool, Error>>>,
+    /// When the copy last went on to another generation.
+    moved_at: Arc<Mutex<Instant>>,
+    /// The release's claim to room. It ends with the first copy: what the studio's folders lack may never come.
+    pub(super) room: Option<Arc<Manifest>>,
+}
+
+pub(super) fn stall_max(manifest: &Manifest) -> Duration {
+    manifest.terms().key_interval * STALL_INTERVALS
+}
+
+impl<'scope, 'env> Copier<'scope, 'env> {
+    pub(super) fn new(
+        scope: &'scope Scope<'scope, 'env>,
+        follower: &'env Follower<'env>,
+        controls: Controls,
+    ) -> Self {
+        let moved_at = Arc::new(Instant::now().into());
+        Self { scope, follower, controls, running: None, moved_at, room: None }
+    }
+
+    /// For a release whose peer has yet to start. Waits while the copy makes progress, and says whether the release is
+    /// whole now. A seeder gives the swarm the first try, so that thousands do not all ask one web server.
+    pub(super) fn fetch(&mut self, manifest: &Manifest, is_first: bool) -> Result<bool, Error> {
+        let Follower { store, origin, .. } = self.follower;
+        if manifest.layout().has_objects() && !manifest.objects().all(|it| store.has_file_for(&it))
+        {
+            store.mark(manifest.id(), false);
+        }
+        let is_on_the_web = sources(self.follower, manifest).first().is_some_and(|it| is_url(it));
+        if store.is_whole(manifest.id()) || (is_first && origin.is_none() && is_on_the_web) {
+            return Ok(store.is_whole(manifest.id()));
+        }
+        self.start(manifest.clone(), is_first)?;
+        loop {
+            if let Some(is_whole) = self.outcome() {
+                return is_whole;
+            } else if self.controls.is_paused() {
+                *lock(&self.moved_at) = Instant::now();
+            // A release without objects is one file, which only one may write.
+            } else if manifest.layout().has_objects()
+                && lock(&self.moved_at).elapsed() > stall_max(manifest)
+            {
+                return Ok(false);
+            }
+            thread::sleep(TICK);
+        }
+    }
+
+    /// Does nothing while a copy runs. Only the first `trusts` the objects of other releases, since after a
+    /// failure even those may be what is wrong.
+    pub(super) fn start(&mut self, manifest: Manifest, trusts: bool) -> Result<(), Error> {
+        if self.running.is_none() {
+            let (follower, controls, moved_at) =
+                (self.follower, self.controls.clone(), self.moved_at.clone());
+            *lock(&moved_at) = Instant::now();
+            let work = move || copy(follower, &manifest, trusts, (&controls, &moved_at));
+            self.running =
+                Some(thread::Builder::new().spawn_scoped(self.scope, work).map_err(Error::System)?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    /// Whether a copy that has just ended has made the release whole.
+    pub(super) fn outcome(&mut self) -> Option<Result<bool, Error>> {
+        let ended = self.running.take_if(|it| it.is_finished())?;
+        self.room = None;
+        Some(ended.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+    }
+}
+
+impl Drop for Copier<'_, '_> {
+    fn drop(&mut self) {
+        self.controls.stop();
+    }
+}
+
+fn copy(
     follower: &Follower,
     manifest: &Manifest,
-    is_first: bool,
-    controls: &Controls,
+    trusts: bool,
+    (controls, moved_at): (&Controls, &Mutex<Instant>),
 ) -> Result<bool, Error> {
     let (store, from) = (&follower.store, sources(follower, manifest));
-    if manifest.layout().has_objects() && !manifest.objects().all(|it| store.has_file_for(&it)) {
-        store.mark(manifest.id(), false);
-    }
-    let prefers_the_swarm =
-        is_first && follower.origin.is_none() && from.first().is_some_and(|it| is_url(it));
-    if store.is_whole(manifest.id()) || prefers_the_swarm {
-        return Ok(store.is_whole(manifest.id()));
-    }
-    // After a failure, even those may be what is wrong.
-    let trusts = is_first && manifest.layout().has_objects();
+    let trusts = trusts && manifest.layout().has_objects();
     let held = if trusts { store.objects_held()? } else { Default::default() };
     let is_there = |generation| {
+        *lock(moved_at) = Instant::now();
         manifest
             .object(generation)
             .is_some_and(|it| held.contains(&it.hash) && store.has_file_for(&it))
@@ -37,10 +120,11 @@ pub(super) fn fetch(
         Ok(()) => store.mark(manifest.id(), true),
         Err(error @ (Error::Stopped | Error::DiskFull { .. })) => return Err(error),
         Err(error) => {
-            tracing::warn!(patch = %manifest.id(), %error, "asking the swarm for the rest")
+            tracing::warn!(patch = %manifest.id(), %error, "asking the swarm for the rest");
+            return Ok(false);
         }
     }
-    Ok(store.is_whole(manifest.id()))
+    Ok(true)
 }
 
 /// The release's own folder, the channels', those of all the other releases, which may be its bases, and

@@ -20,7 +20,9 @@ use std::time::{Duration, Instant};
 use patchswarm_monitor::Monitor;
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::Contact;
-use patchswarm_runtime::{Archive, Controls, Error, LoadedChannel, files, retire_state, unix_ms};
+use patchswarm_runtime::{
+    Archive, Controls, Error, LoadedChannel, files, forget_vouches, retire_state, unix_ms,
+};
 use patchswarm_trust::{Identity, Listed, PatchId};
 use serde_json::json;
 
@@ -108,6 +110,7 @@ pub(crate) fn run(
         failure: Mutex::default(),
     };
     follower.recall();
+    follower.leave_former_states();
     let site = args.peer.http.serve(&follower.monitor, None, 0)?;
     site.iter().for_each(|site| Screen::of_process(voice).show_http(site.address()));
     thread::scope(|scope| {
@@ -136,6 +139,19 @@ impl Follower<'_> {
         let releases = self.store.releases().unwrap_or_default();
         for manifest in releases.into_iter().filter_map(|it| self.store.manifest(it)) {
             with_kept_statements(&manifest, self.states(), &self.archive).ok();
+        }
+    }
+
+    /// An origin that goes back to one of those must not say yes to what has been withdrawn meanwhile.
+    fn leave_former_states(&self) {
+        let own = self.state.canonicalize().ok();
+        for top in self.former_states.iter().filter(|it| it.canonicalize().ok() != own) {
+            let forget = |inner: Vec<PathBuf>| {
+                inner.iter().chain([top]).try_for_each(|it| forget_vouches(it))
+            };
+            if let Err(error) = files::children(&top.join(INNER)).and_then(forget) {
+                tracing::warn!(%error, "this state folder will miss withdrawals, so do not use it again");
+            }
         }
     }
 

@@ -7,12 +7,12 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{
-    Controls, Error, Loaded, Options, Part, Peer, Report, open_port, read_seeder_list,
-    share_identity,
+    Controls, Error, Loaded, Options, Part, Peer, Report, amended_manifest, open_port,
+    read_seeder_list, share_identity,
 };
 use patchswarm_trust::{Manifest, PatchId, SeederList, Via};
 
-use super::fetching::fetch;
+use super::fetching::{Copier, stall_max};
 use super::kept::redirect;
 use super::{Follower, LOOK_EVERY, lock, sleep};
 use crate::failure::Failure;
@@ -22,8 +22,8 @@ use crate::screen::Screen;
 /// The pause after a failure doubles within these bounds.
 const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
 
-/// A copy that the swarm has not added to for so many key intervals is fetched from the studio's folders.
-const STALL_INTERVALS: u32 = 12;
+/// A peer finds only a few copied objects a second. If that takes longer than this, it starts again.
+const UPTAKE_MAX: Duration = Duration::from_secs(3);
 
 /// A release that does not fit waits so long for a dropped one to be deleted.
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -33,14 +33,24 @@ pub(super) struct Serving {
     controls: Controls,
     /// The running peer's controls, and the path or URL of the channel that it reads.
     peer: Mutex<Option<(Controls, PathBuf)>>,
+    /// Those of the present [`Copier`].
+    copying: Mutex<Controls>,
     is_on_its_first_fetch: AtomicBool,
+    has_just_failed: AtomicBool,
 }
 
 impl Serving {
     pub(super) fn new(patch: PatchId, owner: &Controls) -> Self {
         let controls = Controls::default();
         owner.copy_all_but_a_cancel_to(&controls);
-        Self { patch, controls, peer: Mutex::default(), is_on_its_first_fetch: true.into() }
+        Self {
+            patch,
+            controls,
+            peer: Mutex::default(),
+            copying: Mutex::default(),
+            is_on_its_first_fetch: true.into(),
+            has_just_failed: false.into(),
+        }
     }
 
     pub(super) fn is_on_its_first_fetch(&self) -> bool {
@@ -63,6 +73,7 @@ impl Serving {
                 peer.stop();
             }
         }
+        self.controls.copy_to(&lock(&self.copying));
     }
 
     pub(super) fn run(&self, follower: &Follower) {
@@ -70,8 +81,18 @@ impl Serving {
         while !self.controls.is_stopped() {
             // The channel that is about to be read may list a release whose port is free.
             let is_early = is_first && !follower.knows_all();
-            let served = self.serve(follower, std::mem::take(&mut is_first));
+            let copying = Controls::default();
+            self.controls.copy_to(&copying);
+            *lock(&self.copying) = copying.clone();
+            let served = std::thread::scope(|scope| {
+                self.serve(
+                    follower,
+                    Copier::new(scope, follower, copying),
+                    std::mem::take(&mut is_first),
+                )
+            });
             self.is_on_its_first_fetch.store(false, Ordering::Relaxed);
+            self.has_just_failed.store(served.is_err(), Ordering::Relaxed);
             match served {
                 Ok(()) | Err(Failure::Runtime(Error::Stopped)) => pause = PAUSES.0,
                 Err(failure @ Failure::Runtime(Error::Network(_)))
@@ -108,8 +129,13 @@ impl Serving {
         lock(&follower.port).give_way(self.patch, listed.into_keys())
     }
 
-    fn serve(&self, follower: &Follower, is_first: bool) -> Result<(), Failure> {
-        let Some((manifest, location)) = self.manifest(follower, is_first)? else { return Ok(()) };
+    fn serve(
+        &self,
+        follower: &Follower,
+        mut copier: Copier,
+        is_first: bool,
+    ) -> Result<(), Failure> {
+        let Some((manifest, location)) = self.manifest(follower)? else { return Ok(()) };
         let mut options = options(follower, manifest, &location)?;
         let host = {
             // Only one release at a time can lock the top of the state folder.
@@ -132,15 +158,12 @@ impl Serving {
             follower.store.keep_manifest(&options.manifest)?;
         }
         let mut is_whole = true;
-        let _room;
         if options.manifest.withdrawal().is_none() {
             if follower.store.is_marked_as_withdrawn(self.patch) {
                 return Err(Failure::WithdrawalLost);
             }
-            let room = self.claim_room(follower, &options.manifest)?;
-            is_whole = fetch(follower, &options.manifest, is_first, &self.controls)?;
-            // What the studio's folders lack may never come. Only a seeder's first try has yet to ask them.
-            _room = (is_first && follower.origin.is_none()).then_some(room);
+            copier.room = Some(self.claim_room(follower, &options.manifest)?);
+            is_whole = copier.fetch(&options.manifest, is_first)?;
             options.manifest = self.with_seeders(follower, options.manifest, &location);
         }
         if let Part::Origin { repair, .. } | Part::Seeder { repair, .. } = &mut options.part {
@@ -150,7 +173,7 @@ impl Serving {
         options.contacts.extend(follower.recall_seeders());
         let peer = Peer::start(options.clone())?;
         *lock(&self.peer) = Some((peer.controls().clone(), location));
-        self.watch(peer, &options, follower)
+        self.watch(peer, copier, &options, follower)
     }
 
     fn claim_room(&self, follower: &Follower, manifest: &Manifest) -> Result<Arc<Manifest>, Error> {
@@ -167,24 +190,23 @@ impl Serving {
 
     /// With the path or URL of its channel. A kept manifest needs no web server, and the peer looks for
     /// statements itself. After a failure, one of those may be what it lacks to start.
-    fn manifest(
-        &self,
-        follower: &Follower,
-        is_first: bool,
-    ) -> Result<Option<(Manifest, PathBuf)>, Error> {
+    fn manifest(&self, follower: &Follower) -> Result<Option<(Manifest, PathBuf)>, Error> {
         let Some((by, listed)) = follower.channel_for(self.patch, None) else { return Ok(None) };
         let (store, load) = (&follower.store, || by.load(&listed, &self.controls));
         let place = by.place_of(&listed);
         // Without its note, a withdrawal would be looked for in the wrong place.
         let found_at = redirect(&store.manifest_path(self.patch), &place).ok();
         let manifest = match store.manifest(self.patch).zip(found_at) {
-            Some((kept, found_at)) => {
-                (!is_first).then(load).and_then(Result::ok).unwrap_or_else(|| {
+            Some((kept, found_at)) => self
+                .has_just_failed
+                .load(Ordering::Relaxed)
+                .then(load)
+                .and_then(Result::ok)
+                .unwrap_or_else(|| {
                     let channel = by.channel.clone();
                     let manifest_at = [place].into_iter().chain(found_at).collect();
                     kept.found_via(Via { channel, location: by.location.clone(), manifest_at })
-                })
-            }
+                }),
             None => load().inspect(|it| _ = store.keep_manifest(it))?,
         };
         Ok(Some((manifest, by.location)))
@@ -201,17 +223,29 @@ impl Serving {
         listed.unwrap_or(manifest)
     }
 
-    /// Shows the peer's reports until it ends, and ends it if its copy is stuck short of whole.
-    fn watch(&self, mut peer: Peer, options: &Options, follower: &Follower) -> Result<(), Failure> {
+    /// Shows the peer's reports until it ends, and copies what it is stuck without.
+    fn watch(
+        &self,
+        mut peer: Peer,
+        mut copier: Copier,
+        options: &Options,
+        follower: &Follower,
+    ) -> Result<(), Failure> {
         follower.monitor.watch(options);
         let mut screen = Screen::new(options, follower.voice).naming(Some(self.patch));
-        let stall_max = options.manifest.terms().key_interval * STALL_INTERVALS;
+        let mut copied_at = None::<Instant>;
         let (mut done_bytes, mut moved_at, mut is_withdrawn) = (0, Instant::now(), false);
         while let Some(report) = peer.next_report() {
+            if let Some(outcome) = copier.outcome() {
+                let warn = |error: &Error| tracing::warn!(patch = %self.patch, %error, "the copy is not whole yet");
+                moved_at = Instant::now();
+                copied_at = outcome.inspect_err(warn).unwrap_or(false).then_some(moved_at);
+                self.is_on_its_first_fetch.store(false, Ordering::Relaxed);
+            }
             match &report {
                 // With nothing to repair, it has no `Matched` to report.
                 Report::Progress(at) if at.detail.verified_bytes == at.total_bytes => {
-                    moved_at = Instant::now();
+                    (moved_at, copied_at) = (Instant::now(), None);
                     if self.is_on_its_first_fetch.swap(false, Ordering::Relaxed) {
                         follower.store.mark(self.patch, true);
                     }
@@ -222,11 +256,16 @@ impl Serving {
                         && at.done_bytes < at.total_bytes
                         && !self.controls.is_paused()
                         && !is_withdrawn;
-                    if !is_stuck {
-                        moved_at = Instant::now();
-                    } else if moved_at.elapsed() > stall_max {
-                        follower.store.mark(self.patch, false);
+                    if copied_at.is_some_and(|it| it.elapsed() > UPTAKE_MAX) {
                         peer.controls().stop();
+                    } else if !is_stuck || copier.is_running() {
+                        moved_at = Instant::now();
+                    } else if moved_at.elapsed() > stall_max(&options.manifest) {
+                        // With nothing to serve, it loses nothing by beginning anew, with a copy.
+                        if at.done_bytes == 0 || !copy_beside(&mut copier, options, follower) {
+                            follower.store.mark(self.patch, false);
+                            peer.controls().stop();
+                        }
                     }
                 }
                 Report::Checking { .. } => moved_at = Instant::now(),
@@ -248,6 +287,15 @@ impl Serving {
         follower.monitor.note_other_work(self.patch);
         Ok(peer.wait().map(drop)?)
     }
+}
+
+/// Says whether a copy now runs beside the release's peer.
+fn copy_beside(copier: &mut Copier, options: &Options, follower: &Follower) -> bool {
+    let Options { state, manifest, .. } = options;
+    // A statement may have added a mirror.
+    let latest = amended_manifest(state, manifest).unwrap_or_else(|_| manifest.clone());
+    copier.room = copier.room.take().or_else(|| follower.store.claim_room(manifest).ok());
+    manifest.layout().has_objects() && copier.room.is_some() && copier.start(latest, false).is_ok()
 }
 
 /// Those of a release whose copy is whole.

@@ -53,6 +53,20 @@ fn an_update_repeats_its_phase_while_it_waits_for_a_ticket() {
 }
 
 #[test]
+fn a_game_that_is_moved_again_and_again_keeps_its_first_ticket() {
+    let (launch, key) = admitted();
+    let mut player = update(&launch, LIVE, "--ticket ticket");
+    player.expect("started");
+    player.terminate().end();
+    for [from, to] in [["game", "second"], ["second", "third"], ["third", "game"]] {
+        fs::rename(launch.path(from), launch.path(to)).unwrap();
+        assert_ne!(launch.succeed(&format!("identity --state {to}/.patchswarm/state")), key);
+    }
+    let _origin = origin(&launch, "r1/public", "");
+    update(&launch, LIVE, "--ticket ticket").expect_success();
+}
+
+#[test]
 fn a_moved_game_keeps_its_ticket_though_its_key_was_asked_for() {
     let (launch, key) = admitted();
     let mut player = update(&launch, LIVE, "--ticket ticket");

@@ -123,6 +123,48 @@ fn a_lone_origin_that_is_restored_from_a_backup_says_no_yes() {
     assert_eq!(after_a_restore(|it| copy(it, "first", "backup")), Some(13));
 }
 
+/// As `rsync --delete` does, which leaves alone a file that is as it was.
+#[test]
+fn nor_does_one_that_is_restored_in_place() {
+    let launch = imaged("");
+    let origin = on_machine(&launch, "first", 0, launch.port);
+    launch.succeed(&format!("vouch {AS_PUBLISHER}"));
+    drop(origin);
+    copy(&launch, "first", "backup");
+    let origin = on_machine(&launch, "first", 0, launch.port);
+    launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
+    drop(origin);
+    fs::rename(vouch_note(&launch, "first"), vouch_note(&launch, "backup")).ok();
+    let _origin = on_machine(&launch, "backup", 0, launch.port);
+    assert_eq!(waits(update(&launch, "game", "--ask-for 1s")), "origin_unsure");
+}
+
+#[test]
+fn nor_does_one_that_goes_back_to_the_state_folder_that_it_had_before_it_followed() {
+    let launch = imaged("");
+    launch.copy("image", "server/public");
+    launch.copy("pub2/origin-0.key", "server/key");
+    let start = |line: &str| {
+        let line = format!(
+            "origin {line} --key server/key --no-http --json --listen 127.0.0.1:{}",
+            launch.port
+        );
+        let mut origin = Process::spawn(launch.command(&line));
+        origin.expect("started");
+        origin
+    };
+    let plain = "server/public/release.manifest server/public";
+    let origin = start(plain);
+    launch.succeed(&format!("vouch {AS_PUBLISHER}"));
+    drop(origin);
+    launch.succeed(&format!("promote {AS_PUBLISHER} --channel live.channel"));
+    let origin = start("--follow live.channel --store server/store");
+    launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
+    drop(origin);
+    let _origin = start(plain);
+    assert_eq!(waits(update(&launch, "game", "--ask-for 1s")), "origin_unsure");
+}
+
 #[test]
 fn an_earlier_programs_note_of_a_vouch_counts() {
     let launch = imaged("");

@@ -76,6 +76,10 @@ impl Client {
             let mut next = redirected(&url, location.and_then(|it| str::from_utf8(it).ok()))?;
             if let Caches::Bypassed(number, _) = request.caches {
                 remove_from_query(&mut next, &format!("{BYPASS}={number:x}"));
+                // The server strips queries, which is one way to refuse ours.
+                if next == url {
+                    return Err(FetchError::Status(StatusCode::FORBIDDEN));
+                }
             }
             may_be_signed = next.query().is_some() && next.query() != request.url.query();
             url = next;

@@ -105,7 +105,8 @@ impl KeptStatements {
 
     fn write(&mut self) {
         if let Some(manifest) = self.unwritten.take_if(|_| self.writing.is_idle()) {
-            let (state, is_vouched) = (self.state.clone(), self.is_vouched);
+            let (state, is_vouched) =
+                (self.state.clone(), self.is_vouched && manifest.withdrawal().is_none());
             self.writing.start(move || {
                 let kept = state.keep_statements(&manifest);
                 Ok((

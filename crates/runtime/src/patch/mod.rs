@@ -11,6 +11,7 @@ mod names;
 mod objects;
 mod open;
 mod open_files;
+mod patient;
 mod repair;
 mod saving;
 mod scan;
@@ -86,7 +87,7 @@ impl Patch {
         identity: &Identity,
     ) -> Self {
         let shared = Arc::new(manifest.clone());
-        let disk = Arc::new(WriteBack::new(disk));
+        let disk = Arc::new(WriteBack::new(Arc::new(patient::Patient(disk))));
         let mut store = Store::new(shared, identity.clone(), disk, &mut rand::rng());
         if let Some(labels) = labels {
             store = store.with_labels(labels);

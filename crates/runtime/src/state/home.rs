@@ -15,6 +15,12 @@ const HOME: &str = "home";
 /// The identity that the folder had at its last place.
 const COPIED: &str = "identity-copied.key";
 
+/// Begins the names of those from before that. Any of them may be the one to which an account is tied.
+const EARLIER: &str = "identity-earlier-";
+
+/// A computer may get a new name at every start. The first ones stay then, and the last.
+const EARLIER_MAX: usize = 64;
+
 /// Whether the folder was noted at another place. One that was never noted may go anywhere.
 pub(super) fn is_elsewhere(folder: &Place) -> bool {
     let noted = files::read_own(folder.join(HOME)).ok().flatten().unwrap_or_default();
@@ -47,25 +53,37 @@ pub(super) fn is_unknown(folder: &Place) -> bool {
 
 pub(super) fn renew(folder: &Place) -> Result<(), Error> {
     let (old, kept) = (folder.join(identity::IDENTITY), folder.join(COPIED));
-    files::remove_if_present(&kept).to("delete", &kept)?;
+    let mut places = earlier(folder).filter(|it| matches!(files::is_taken(it), Ok(false)));
+    match places.next() {
+        Some(free) => _ = files::if_present(kept.move_to(&free)).to("rename", &kept)?,
+        None => files::remove_if_present(&kept).to("delete", &kept)?,
+    }
     files::if_present(old.move_to(&kept)).to("rename", &old)?;
     identity::read_or_make(folder)?;
     note(folder)
 }
 
-/// Goes back to the identity of the last place if that `fits`, as the ticket of a game that was only
+/// Goes back to the identity of an earlier place if that `fits`, as the ticket of a game that was only
 /// moved does. Says whether it did.
 pub(super) fn take_back(folder: &Place, fits: impl Fn(Identity) -> bool) -> Result<bool, Error> {
-    let bytes = files::read_own(folder.join(COPIED)).ok().flatten().unwrap_or_default();
-    let earlier = Identity::from_text(&files::text(&bytes)).ok().filter(|it| fits(it.clone()));
-    let Some(earlier) = earlier else { return Ok(false) };
+    let fitting = |place: Place| {
+        let kept = Identity::from_text(&files::text(&files::read_own(&place).ok()??)).ok()?;
+        fits(kept.clone()).then_some((place, kept))
+    };
+    let mut places =
+        [folder.join(COPIED)].into_iter().chain(earlier(folder).take_while(|it| it.exists()));
+    let Some((place, earlier)) = places.find_map(fitting) else { return Ok(false) };
     let later = identity::read(folder).ok().flatten();
     identity::replace(folder, &earlier)?;
     // That may have been given a ticket too.
     if let Some(later) = later {
-        files::write_durably(folder.join(COPIED), later.to_text().as_bytes(), Readers::OwnerOnly)?;
+        files::write_durably(place, later.to_text().as_bytes(), Readers::OwnerOnly)?;
     }
     Ok(true)
+}
+
+fn earlier(folder: &Place) -> impl Iterator<Item = Place> {
+    (1..=EARLIER_MAX).map(|number| folder.join(format!("{EARLIER}{number}.key")))
 }
 
 fn here(folder: &Place) -> Option<Vec<u8>> {

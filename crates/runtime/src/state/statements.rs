@@ -2,7 +2,7 @@
 
 use std::fs::{File, Metadata};
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use patchswarm_trust::{Manifest, PatchId, Statement};
 
@@ -10,6 +10,8 @@ use super::State;
 use super::ownership::Fingerprint;
 use crate::files::{self, FileContext, Place, Readers};
 use crate::{Error, platform};
+
+const VOUCHED: &str = "vouched";
 
 /// The manifest under the statements that a state folder has kept, where they outrank its own. A
 /// damaged file counts as none, but one that cannot be read may hold a withdrawal, unless its twin is sound.
@@ -43,7 +45,9 @@ impl State {
             return Ok(());
         }
         let file = Statement::to_file(manifest.statements());
-        keep_statements_in(&self.folder, manifest.id(), &file)
+        keep_statements_in(&self.folder, manifest.id(), &file)?;
+        // A restore that deletes the withdrawal would otherwise find the note unchanged, and leave it valid.
+        manifest.withdrawal().map_or(Ok(()), |_| forget_vouch(&self.vouch_note()))
     }
 
     /// Whether this folder's file is the one that lies beside that `place`.
@@ -77,8 +81,22 @@ impl State {
     }
 
     fn vouch_note(&self) -> Place {
-        self.folder.join(format!("{}.vouched", self.manifest.id()))
+        self.folder.join(format!("{}.{VOUCHED}", self.manifest.id()))
     }
+}
+
+/// For a state folder that an origin has left, and that will thus miss its withdrawals.
+pub fn forget_vouches(state: &Path) -> Result<(), Error> {
+    let is_one = |path: &&PathBuf| path.extension().is_some_and(|it| it == VOUCHED);
+    files::children(state)?
+        .iter()
+        .filter(is_one)
+        .try_for_each(|it| forget_vouch(&it.as_path().into()))
+}
+
+fn forget_vouch(note: &Place) -> Result<(), Error> {
+    let removed = files::if_present(note.remove_file()).to("delete", note)?;
+    removed.map_or(Ok(()), |()| files::sync_folder_of(note))
 }
 
 fn birth(file: &Metadata) -> Vec<u8> {

@@ -1,0 +1,48 @@
+//! Web servers that redirect every file, or every query.
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+
+use crate::channels::{LIVE, promote, studio, update};
+use crate::following::origin;
+use crate::web::scripted;
+
+/// The date shows that a cache may have kept it.
+fn answer(caller: &mut TcpStream, status: u16, header: &str, body: &[u8]) {
+    let date = "Date: Sun, 06 Nov 1994 08:49:00 GMT";
+    let head = format!(
+        "HTTP/1.1 {status} \r\n{header}{date}\r\nContent-Length: {}\r\nConnection: close\r\n\r\n",
+        body.len()
+    );
+    caller.write_all(&[head.as_bytes(), body].concat()).ok();
+}
+
+/// `route` gives the path of the file to serve, or else where to redirect to.
+fn installs_through(route: fn(&str) -> Result<String, String>) {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    let (_origin, root) = (origin(&launch, LIVE, ""), launch.path(""));
+    let site =
+        scripted(move |asked, caller| match route(asked).map(|it| fs::read(root.join(&it[1..]))) {
+            Ok(Ok(bytes)) => answer(caller, 200, "", &bytes),
+            Ok(Err(_)) => answer(caller, 404, "", b""),
+            Err(to) => answer(caller, 302, &format!("Location: {to}\r\n"), b""),
+        });
+    update(&launch, &format!("{site}/{LIVE}"), "").expect_success();
+}
+
+#[test]
+fn each_file_may_lead_to_a_link_whose_path_is_its_token() {
+    installs_through(|asked| {
+        let path = asked.split('?').next().unwrap();
+        let file =
+            path.strip_prefix("/blob/").map(|token| token.replace('/', "-").replace('~', "/"));
+        file.ok_or_else(|| format!("/blob/{}", path.replace('/', "~")))
+    });
+}
+
+#[test]
+fn a_server_may_redirect_every_query_away() {
+    installs_through(|asked| asked.split_once('?').map_or(Ok(asked.into()), |it| Err(it.0.into())));
+}
