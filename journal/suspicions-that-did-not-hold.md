@@ -24,3 +24,7 @@ Independent tests left these without a reproduction. None breaks a promise.
 | The Node wrapper's koffi types clash with a launcher's. | By reading. | The wrapper no longer uses koffi. |
 | Following servers grow with each promotion. | The long run, to 309 promotions. | Links, descriptors and threads stayed level. Memory stayed between 10 and 18 MB. Files grew by six or seven for each withdrawal, which is kept for good. |
 | The siege fails with the new wire format. | `tools/siege/run 120` | Everything held. |
+| `--quick` trusts a kept file that was edited to the same length, once a release no longer keeps it. | On the real programs, with and without a check in between. | The edit was set aside, the release's file was written, and `verify` passed. |
+| An old list of seeders puts back one that was struck off. | A player was given a list that named only a seeder with no ticket. | That seeder could not start, and the player saved from the origin. A list admits nobody, so only the end of its ticket shuts a seeder out. |
+| Tagging ahead fails at the end of a chain of keys. | With keys 100 ms apart, a player downloaded from 370 s to 455 s after the origin's start, and so across the 4,096th. | It never stalled, no block failed, and no key was older than 102 ms. |
+| An origin that a later release adds cannot serve a rollback. | With only that origin running. | It cannot, since a manifest names its own origins, and the player waits for one of those. `promote` now says so at the rollback. |

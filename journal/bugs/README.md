@@ -20,7 +20,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new | partly mended |
 | S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | partly mended |
 | S1 | [Renewing an old copy of a channel undoes a promotion](a-renewal-of-another-copy-undoes-a-promotion.md) | B75 | partly mended |
-| S1 | [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) | B76 | open |
+| S1 | [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) | B76 | no fix is possible |
 | S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
 | S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | partly mended |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
@@ -70,9 +70,10 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A later part waits while the last part's peer stays as a witness](a-later-part-waits-for-a-witness.md) | new | open |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | B44 | open |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
-| S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | open |
+| S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | partly mended |
 | S3 | [A rerun deletes the whole build that it had turned to](a-rerun-deletes-the-whole-build-that-it-had-turned-to.md) | new | open |
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
+| S3 | [A stale channel is passed over, and not refused](a-stale-channel-is-passed-over-and-not-refused.md) | new | no fix is possible |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
 | S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | B45 | partly mended |
 | S3 | [A wrong clock passes if it is left alone with an origin that was outvoted](a-wrong-clock-alone-with-a-doubted-origin.md) | B46 | partly mended |
@@ -761,6 +762,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [After a moment of jitter, playing mode filled the line](after-a-moment-of-jitter-playing-mode-fills-the-line.md) | new | mended |
 | S3 | [After a save on a full disk, later rot needed `--repair`](a-save-on-a-full-disk-was-never-noted.md) | new | mended |
 | S3 | [After a withdrawal, thousands of seeders would keep an origin busy with their calls](seeders-keep-calling-after-a-withdrawal.md) | new | mended |
+| S3 | [After the upgrade, one look at a stale server makes a game refuse its own channel](a-stale-server-takes-an-upgraded-games-home.md) | new | mended |
 | S3 | [An `--exclude` with a space is refused for a clean build](an-idle-exclude-with-a-space-is-refused.md) | new | mended |
 | S3 | [An `update` exited without judging a block of another payload](an-update-left-a-spare-unjudged.md) | new | mended |
 | S3 | [An added origin sets off an alert for earlier releases](an-added-origin-sets-off-an-alert-for-earlier-releases.md) | new | mended |
@@ -870,6 +872,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The removal of a mirror could not be run again while the origin was down](a-removal-could-not-be-run-again-with-the-origin-down.md) | new | mended |
 | S3 | [The repeats of unanswered dials passed `--up-mbit`](unanswered-dials-passed-the-limit.md) | new | mended |
 | S3 | [The same command did not resume after `set_ticket`](the-same-command-does-not-resume-after-set-ticket.md) | new | mended |
+| S3 | [The second checker rejects a proof against a seeder of all releases](the-second-checker-rejects-a-proof-of-version-2.md) | new | mended |
 | S3 | [The simulator queued calls in a downlink without limit](the-simulator-queued-calls-without-limit.md) | new | mended |
 | S3 | [The swarm and a mirror together exceeded `--down-mbit`](swarm-and-mirror-passed-the-limit.md) | O15 | mended |
 | S3 | [The systemd units did not suit releases](the-units-did-not-suit-releases.md) | new | mended |
@@ -886,6 +889,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [While `update` asked about a withdrawal, it ignored a stop and `--listen`](the-asking-ignored-a-stop-and-its-address.md) | new | mended |
 | S3 | [Whoever served the manifest could have a first pin dropped](a-first-pin-could-be-dropped-by-the-server.md) | new | mended |
 | S3 | [With `--also`, a seeder of open releases could not replace a lost identity](also-could-not-replace-a-lost-identity.md) | new | mended |
+| S3 | [With `--state`, `status` and `verify` miss a withdrawal that `update` has met](status-forgets-a-withdrawal-under-another-state.md) | new | mended |
 | S3 | [With a long key interval, a player that waited for a key was told that nobody sent blocks](a-far-key-was-blamed-on-the-neighbours.md) | new | mended |
 | S3 | [`--max-disk` counted the whole game against a part](max-disk-counts-the-whole-game-against-a-part.md) | new | mended |
 | S3 | [`--up-mbit 0.01` sent nearly three times that](the-lowest-limits-were-not-kept.md) | O16 | mended |

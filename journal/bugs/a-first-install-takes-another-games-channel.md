@@ -14,5 +14,7 @@ Found as new. Severity S1. Partly mended.
 
 **Cost.** Such a studio's launchers need the option.
 
+`promote` could refuse to begin a channel under a name that another game of the key has. That would bar a `live.channel` in each game's folder, which is the usual layout, and would miss games that are promoted on different machines.
+
 **Still open.** If one key signs several games whose channels have one name, and a web server mixes up their folders, a first install gets the wrong game. Give `update` the `--product`, or put the game in the channel's name.
 The expected failure is `a_first_install_that_names_no_product_takes_no_other_games_channel`.

@@ -14,5 +14,7 @@ Found as B64. Severity S1. Partly mended.
 
 **Cost.** A release that changes every file and drops one needs `--force`. A build that lacks a file and has others unchanged is an ordinary release, with a `drops` line.
 
+No guard can go further without refusing every release that drops a file: the two are one command on the same bytes.
+
 **Still open.** A folder of the changed files and one large unchanged one is, byte for byte, a build that drops the rest. If the rest is under half of the game's data, `release` takes it. Read its `drops` lines.
 The expected failure is `a_folder_of_the_changed_files_and_a_large_unchanged_one_is_refused`.

@@ -1,6 +1,6 @@
 # A played copy with no record pre-loads the whole build
 
-Found as B112. Severity S3. Open.
+Found as B112. Severity S3. Partly mended.
 
 **Found by.** A review of the project's own caveats.
 
@@ -8,10 +8,13 @@ Found as B112. Severity S3. Open.
 
 **Cause.** A sealed release names each old build by one hash over all its paths and lengths.
 
-**Fix.** None yet. It needs the old build's paths, which only the live release's manifest has.
+**Fix.** The player hashes the folder as it was at each earlier time, by leaving out the youngest files. One of those hashes is the old build's if the saves came after the game.
 
 **Test.** `a_played_copy_with_no_record_preloads_only_a_delta`.
 
-**Cost.** None.
+**Cost.** Up to ten million paths are hashed, only for a game with no record.
 
-**Still open.** Update such a game to the live release first, which gives it a record.
+The rest needs the old build's paths in the outline. A base may never have been shown, so that would give away names of the sealed release, against promise P1.
+
+**Still open.** A game with no record pre-loads the whole build if one of the player's files is older than one of the game's, or if a file of the game's has another length. Update it to the live release first, which gives it a record.
+The expected failure is `so_does_one_whose_saves_are_older_than_the_game`.

@@ -1,6 +1,6 @@
 # The first release's program forgets a withdrawal
 
-Found as B76. Severity S1. Open.
+Found as B76. Severity S1. No fix is possible.
 
 **Found by.** An independent review of the known bugs.
 
@@ -8,6 +8,6 @@ Found as B76. Severity S1. Open.
 
 **Cause.** That program has no withdrawals, and cannot be changed. It opens only manifests of its own format, and links with no later program.
 
-**What to try.** A server could leave a file on which that program refuses to start. That would be code only for an old program. No test shows the bug, since it takes that program.
+**Why no fix is possible.** On a new state folder that program reads only its manifest and the patch, which a withdrawal cannot change. A file on which it refuses to start would stop it only until somebody deleted that folder. No test shows the bug, since it takes that program.
 
 **Still open.** The very first release of patchswarm (5455195) knows no withdrawals, so going back to that program serves its withdrawn patches again.

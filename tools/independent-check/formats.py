@@ -97,7 +97,8 @@ class Manifest:
 @functools.cache
 def convict(manifest, data):
     """The key that a proof's file convicts. Raises Invalid otherwise."""
-    r = Reader(data, b"patchswarm proof 1\n")
+    is_for_all = data.startswith(b"patchswarm proof 2\n")
+    r = Reader(data, b"patchswarm proof 2\n" if is_for_all else b"patchswarm proof 1\n")
     signer, issuer, seeder, ticket = r.take(32), r.take(32), r.take(1), r.take(64)
     generation, coefficients, signature = r.var(), r.take(32), r.take(64)
     path, column = [r.take(32) for _ in range(r.var())], r.var()
@@ -123,7 +124,9 @@ def convict(manifest, data):
     true = field.combine(field.vector(coefficients), field.vector(file[0].ljust(1024, b"\0")).reshape(32, 32))
     require(payload[0][32 * (column % 32) :][:32] != true.tobytes(), "the column is right")
     require(issuer == manifest.admission or manifest.open and issuer in (*manifest.origins, signer), "unknown issuer")
-    require(seeder in (b"\0", b"\1"), "neither seeder nor player")
-    require(signed_by(issuer, b"patchswarm ticket\n" + manifest.patch + signer + seeder, ticket), "false ticket")
+    require(seeder in ((b"\2",) if is_for_all else (b"\0", b"\1")), "neither seeder nor player")
+    require(issuer == manifest.admission or not is_for_all, "only the studio admits to all releases")
+    start = b"patchswarm studio ticket\n" + manifest.admission if is_for_all else b"patchswarm ticket\n" + manifest.patch
+    require(signed_by(issuer, start + signer + seeder, ticket), "false ticket")
     require(signer not in manifest.origins, "origins are never culprits")
     return signer.hex()

@@ -101,6 +101,9 @@ pub(crate) struct VerifyArgs {
     /// Refuse a release that was not made with this --product
     #[arg(long, value_name = "NAME")]
     product: Option<String>,
+    /// The update's --state, which may know of a withdrawal [default: DIR/.patchswarm/state]
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
     // Off as for the other commands: args.rs says what it gains and when to turn it on
     // (journal/embedding.md).
     /// Print lines of JSON on standard output
@@ -254,6 +257,7 @@ pub(crate) fn status(args: &StatusArgs) -> Result<(), Failure> {
         load_manifest_for_status(&args.manifest, args.publisher, &args.install, &controls)?;
     let mut options = Options::new(manifest, args.install.clone());
     (options.peer.publisher, options.peer.location) = (args.publisher, Some(args.manifest.clone()));
+    options.peer.state = args.state.clone().unwrap_or(options.peer.state);
     options.parts.clone_from(parts);
     options.product.clone_from(&args.product);
     (options.allow_older, options.replace) = (*allow_older, *replace);
@@ -284,7 +288,10 @@ pub(crate) fn status(args: &StatusArgs) -> Result<(), Failure> {
 }
 
 pub(crate) fn verify(args: &VerifyArgs) -> Result<(), Failure> {
-    let manifest = load_manifest_to_verify(&args.manifest, args.publisher, &args.install)?;
+    let mut manifest = load_manifest_to_verify(&args.manifest, args.publisher, &args.install)?;
+    if let Some(state) = &args.state {
+        manifest = runtime::amended_manifest(state, &manifest)?;
+    }
     let release = Release::maybe_sealed(manifest, None)?;
     release.ensure_product(args.product.as_deref())?;
     let faults = patchswarm_update::verify(&release, &args.install)?;

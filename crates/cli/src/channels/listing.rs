@@ -84,11 +84,19 @@ impl Past {
         listed.map(|it| Listed { is_served: false, ..it.clone() }).collect()
     }
 
-    /// Warns if an origin has been moved by the last release, or by an amendment of it, and the `live` one,
-    /// which has this `number`, lacks that move.
+    /// Warns if an origin has been added or moved by the last release, or by an amendment of it, and the `live` one,
+    /// which has this `number`, lacks that.
     pub(super) fn warn_of_moved_origins(&self, live: &Manifest, number: u64) {
         let Some(last) = self.0.first().and_then(|it| it.release.as_ref()) else { return };
         let (is_a_step_back, last) = (number < last.index().number, last.manifest());
+        for added in
+            last.terms().origins.iter().skip(live.terms().origins.len()).filter(|_| is_a_step_back)
+        {
+            tracing::warn!(
+                "this release lacks the origin at {}, so one of its own must be running",
+                added.address
+            );
+        }
         for (index, ours) in live.terms().origins.iter().enumerate() {
             if let Some(theirs) =
                 last.terms().origins.iter().find(|it| it.key == ours.key && *it != ours)

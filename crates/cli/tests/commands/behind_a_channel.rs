@@ -115,3 +115,49 @@ fn a_fetch_with_nothing_to_fetch_hears_of_the_live_release() {
         update(&launch, "cache/live.channel", "").expect_failure(3, "a cache may be behind");
     }
 }
+
+/// See journal/bugs/a-stale-channel-is-passed-over-and-not-refused.md.
+#[test]
+#[should_panic(expected = "known issue: the update goes on by the origin's copy")]
+fn a_stale_copy_is_refused_though_the_live_release_has_been_fetched_past_it() {
+    let launch = studio("--open");
+    launch.succeed(&promotion(1, "www/live.channel"));
+    launch.copy("www", "cache");
+    launch.succeed(&promotion(2, "www/live.channel"));
+    let mut origin = origin(&launch, "www/live.channel", "");
+    (1..=2).for_each(|it| expect(&mut origin, "progress", &launch, it));
+    update(&launch, "cache/live.channel", "--fetch-only").expect_success();
+    let (code, _) = update(&launch, "cache/live.channel", "").end();
+    assert_eq!(code, Some(3), "known issue: the update goes on by the origin's copy");
+}
+
+#[test]
+fn a_look_at_a_stale_server_leaves_a_game_of_the_first_format_its_channel() {
+    let (launch, _) = mirrored_studio();
+    let (own, stale) = ("www/live.channel", "stale/live.channel");
+    crate::namesakes::promote_with_no_id(&launch, 2, own);
+    assert_gives(&launch, own, "v2");
+    note_in_the_first_format(&launch, &launch.read(own));
+    launch.copy("www", "stale");
+    crate::namesakes::promote_with_no_id(&launch, 1, own);
+    assert_gives(&launch, stale, "v2");
+    launch.succeed(&format!("{} --earlier 0", promotion(3, own)));
+    assert_gives(&launch, own, "v3");
+}
+
+#[test]
+fn status_and_verify_know_of_a_withdrawal_in_the_updates_state_folder() {
+    let launch = studio("--open");
+    launch.copy("r1/public", "web");
+    let _origin = crate::channels::origin(&launch, "r1/public", "");
+    let (manifest, state) = ("web/release.manifest", "--state launcher");
+    update(&launch, manifest, state).expect_success();
+    launch.succeed(
+        "withdraw r1/public/release.manifest --publisher-key r1/publisher.key --reason crashes",
+    );
+    update(&launch, manifest, state).expect_failure(11, "crashes");
+    for verb in ["status", "verify"] {
+        let said = launch.succeed(&format!("{verb} {manifest} --install game --json {state}"));
+        assert!(said.contains("crashes"), "{said}");
+    }
+}

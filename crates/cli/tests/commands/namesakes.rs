@@ -44,7 +44,7 @@ fn following(launch: &Launch, channels: &str) -> Process {
 }
 
 /// As the programs before version 2 of the file did.
-fn promote_with_no_id(launch: &Launch, number: u8, path: &str) {
+pub(crate) fn promote_with_no_id(launch: &Launch, number: u8, path: &str) {
     launch.succeed(&promotion(number, path));
     let new = Channel::from_bytes(&launch.read(path)).unwrap();
     let grant = ChannelGrant { id: None, ..new.grant().clone() };

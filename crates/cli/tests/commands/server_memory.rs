@@ -21,9 +21,9 @@ fn bare_manifest(launch: &Launch, number: u8, folder: &str) -> String {
 
 /// Only the origins hear of it.
 fn withdraw(launch: &Launch, number: u8, key: &str) {
-    let manifest = bare_manifest(launch, number, "office");
-    launch.copy(key, "office/key");
-    launch.succeed(&format!("withdraw {manifest} --publisher-key office/key"));
+    let manifest = bare_manifest(launch, number, "far/office");
+    launch.copy(key, "far/office/key");
+    launch.succeed(&format!("withdraw {manifest} --publisher-key far/office/key"));
 }
 
 fn update(launch: &Launch, number: u8, options: &str) -> Process {
@@ -197,9 +197,9 @@ fn an_origin_without_a_store_tells_of_another_releases_withdrawal_but_gives_no_r
     let launch = studio("--open");
     let _origin = channels::origin(&launch, "r2/public", "");
     let manifest = bare_manifest(&launch, 1, "office");
-    launch.copy("r1/publisher.key", "office/key");
+    launch.copy("r1/publisher.key", "far/office/key");
     let ended = launch
-        .command(&format!("withdraw {manifest} --publisher-key office/key"))
+        .command(&format!("withdraw {manifest} --publisher-key far/office/key"))
         .output()
         .unwrap();
     assert_eq!(ended.status.code(), Some(7));

@@ -61,3 +61,13 @@ fn unlock_on_an_expired_channel_says_to_renew_it() {
         "`renew`",
     );
 }
+
+#[test]
+fn a_rollback_names_the_origin_that_it_lacks() {
+    use crate::promotions::{promotion, releases};
+    let launch = releases(1);
+    crate::channels::add_release(&launch, 2, "--open --keys r1 --origin localhost:2");
+    launch.succeed(&promotion(2));
+    let (code, said) = Process::spawn(launch.command(&promotion(1))).end();
+    assert!(code == Some(0) && said.contains("lacks the origin at localhost:2"), "{said}");
+}

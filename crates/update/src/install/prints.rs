@@ -3,7 +3,8 @@
 //! The record alone is not enough. It lists only the chosen parts, and the game may have had hotfixes since
 //! the sealed release was made.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::SystemTime;
 
 use patchswarm_trust::{Digest, ENTRIES_MAX, PatchId};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,9 @@ const NOTE: &str = "prints";
 /// An old build stands in for the installed one if at most one byte in so many has changed since. What
 /// its delta then cannot make is fetched after the unlock, in place of the whole game before it.
 const CHANGED_MAX: u64 = 32;
+
+/// About a second's work.
+const PATHS_HASHED_MAX: usize = 10_000_000;
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Note {
@@ -59,7 +63,7 @@ impl Job<'_> {
     pub(super) fn as_outlined(&self, outline: &Outline) -> Result<Holding, Error> {
         let Some(held) = self.record.state.playable() else {
             return Ok(Holding {
-                names: Vec::from_iter(self.shape_of_the_folder()),
+                names: self.files_in_the_folder().as_ref().map(shapes_of).unwrap_or_default(),
                 ..Holding::default()
             });
         };
@@ -76,8 +80,8 @@ impl Job<'_> {
         })
     }
 
-    /// Names a game that came by other means, if it keeps its saves elsewhere. No file is opened.
-    fn shape_of_the_folder(&self) -> Option<Digest> {
+    /// For a game that came by other means. No file is opened.
+    fn files_in_the_folder(&self) -> Option<Files> {
         let (mut files, mut unread, mut left) = (BTreeMap::new(), vec![String::new()], ENTRIES_MAX);
         while let Some(folder) = unread.pop() {
             for child in self.disk.root().join(&folder).read_dir().ok()? {
@@ -87,12 +91,24 @@ impl Job<'_> {
                 match child.metadata().ok()? {
                     found if found.is_dir() && path != OWN_FOLDER => unread.push(path + "/"),
                     found if found.is_file() && found.len() > 0 => {
-                        _ = files.insert(path, found.len())
+                        _ = files.insert(path, (found.len(), found.modified().ok()))
                     }
                     _ => {}
                 }
             }
         }
-        Some(Prints::shape(files.iter().map(|(path, len)| (path, *len))))
+        Some(files)
     }
+}
+
+/// The length and the time of each that is not empty.
+type Files = BTreeMap<String, (u64, Option<SystemTime>)>;
+
+/// What the folder has been at each time, the latest first. Saves come after the game, so one of these is its name.
+fn shapes_of(files: &Files) -> Vec<Digest> {
+    let times = BTreeSet::from_iter(files.values().map(|it| it.1));
+    let shape = |time| {
+        Prints::shape(files.iter().filter(|it| it.1.1 <= time).map(|(path, it)| (path, it.0)))
+    };
+    times.into_iter().rev().take(PATHS_HASHED_MAX.div_ceil(files.len().max(1))).map(shape).collect()
 }

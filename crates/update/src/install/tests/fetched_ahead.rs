@@ -131,14 +131,33 @@ fn a_plan_leaves_out_what_was_fetched_for_the_release_before() {
 }
 
 /// See journal/bugs/a-played-copy-with-no-record-pre-loads-the-whole-build.md.
-#[test]
-#[should_panic(expected = "known issue: the whole build is fetched")]
-fn a_played_copy_with_no_record_preloads_only_a_delta() {
+fn preloads_only_a_delta(saved_at: std::time::SystemTime) -> bool {
     let (old, mut player) = (game(0, 20), Player::with(&game(0, 20)));
     let next = adjusted_on(&release(&old, &[]), &game(1, 20), |_| true, seal);
     fs::write(player.path("save"), "mine").unwrap();
-    let bytes = player.update(&next.locked()).unwrap().bytes;
-    assert!(bytes < 20 * PIECE, "known issue: the whole build is fetched");
+    fs::File::options()
+        .write(true)
+        .open(player.path("save"))
+        .unwrap()
+        .set_modified(saved_at)
+        .unwrap();
+    player.update(&next.locked()).unwrap().bytes < 20 * PIECE
+}
+
+#[test]
+fn a_played_copy_with_no_record_preloads_only_a_delta() {
+    assert!(preloads_only_a_delta(
+        std::time::SystemTime::now() + std::time::Duration::from_secs(3600)
+    ));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the whole build is fetched")]
+fn so_does_one_whose_saves_are_older_than_the_game() {
+    assert!(
+        preloads_only_a_delta(std::time::UNIX_EPOCH),
+        "known issue: the whole build is fetched"
+    );
 }
 
 /// Pre-loads version 2 of both files, and installs a release with a higher number and these versions of them.
