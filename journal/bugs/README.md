@@ -658,6 +658,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A few slow clocks outvoted an origin whose backers had just been cut off](slow-clocks-forced-a-recount.md) | new | mended |
 | S3 | [A file that was stored in several zstd frames was cut](a-file-stored-in-several-zstd-frames-is-cut.md) | new | mended |
 | S3 | [A file with a plus in its name never came from a bucket](a-plus-in-a-name-missed-a-bucket.md) | new | mended |
+| S3 | [A folder at an object's name ended its server](a-folder-at-an-objects-name-ends-a-server.md) | new | mended |
 | S3 | [A folder that may be entered but not read left an update half done](an-unreadable-folder-left-an-update-half-done.md) | new | mended |
 | S3 | [A folder that was changed under the name of a download does not get its name back](a-changed-folder-did-not-get-its-name-back.md) | new | mended |
 | S3 | [A folder that was made again after a killed update stayed, or was in the way](a-remade-folder-was-not-surveyed.md) | new | mended |
@@ -714,6 +715,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A release that was cut short cannot be run again](a-release-that-was-cut-short-cannot-be-run-again.md) | new | mended |
 | S3 | [A renewal at a hung mirror blocked a promotion](a-renewal-at-a-hung-mirror-blocks-a-promotion.md) | new | mended |
 | S3 | [A repair at full speed is called stalled](a-repair-at-full-speed-is-called-stalled.md) | new | mended |
+| S3 | [A repair that kept failing set the same part aside at each try](a-failing-repair-sets-the-same-part-aside-again.md) | new | mended |
 | S3 | [A replaced pre-load forgot its parts](a-replaced-pre-load-forgets-its-parts.md) | new | mended |
 | S3 | [A restarting origin makes a rollback a refusal](a-restarting-origin-makes-a-rollback-a-refusal.md) | new | mended |
 | S3 | [A resumed download reported less than it had](a-resumed-download-seemed-to-start-again.md) | new | mended |

@@ -58,6 +58,19 @@ fn a_hotfix_and_its_base_both_start_and_mend_an_object_that_they_share() {
 }
 
 #[test]
+fn a_folder_at_an_objects_name_is_set_aside() {
+    let (launch, shared, _seeder) = hotfixed();
+    let path = format!("base/{shared}");
+    let sound = launch.read(&path);
+    fs::remove_file(launch.path(&path)).and_then(|()| fs::create_dir(launch.path(&path))).unwrap();
+    launch.write(&format!("{path}/notes"), "mine");
+    origin(&launch, "base", "").expect("matched");
+    assert!(launch.read(&path) == sound);
+    let aside = files_in(launch.path("base/objects.set-aside"));
+    assert!(aside.iter().any(|it| fs::read(it).unwrap() == b"mine"));
+}
+
+#[test]
 fn a_link_to_a_rotten_object_is_replaced_and_what_it_led_to_is_left_alone() {
     let (launch, shared, _seeder) = hotfixed();
     launch.copy("base/objects", "fix/objects");

@@ -35,6 +35,8 @@ struct Subfolders {
     untold: Vec<PathBuf>,
     /// Where each file is that was copied whole, by its name.
     wholes: BTreeMap<PathBuf, Place>,
+    /// The last part that was copied, with its file and offset. A repair that fails after that comes back to it.
+    last_part: Option<(PathBuf, u64, Place)>,
 }
 
 /// Where one file lies in a patch.
@@ -94,10 +96,14 @@ impl Aside {
             let place = whole.insert(self.copy(name, 0, file)?).clone();
             self.subfolders().wholes.insert(name.into(), place);
         }
-        match whole.is_some_and(|place| holds(&place, offset, bytes).unwrap_or(false)) {
-            true => Ok(()),
-            false => self.copy(name, offset, bytes).map(drop),
+        let part =
+            self.subfolders().last_part.clone().filter(|it| (&*it.0, it.1) == (name, offset));
+        let mut copies = whole.map(|it| (it, offset)).into_iter().chain(part.map(|it| (it.2, 0)));
+        if !copies.any(|(place, at)| holds(&place, at, bytes).unwrap_or(false)) {
+            let place = self.copy(name, offset, bytes)?;
+            self.subfolders().last_part = Some((name.into(), offset, place));
         }
+        Ok(())
     }
 
     /// Copies the bytes that the file `name` had from `offset` on, and says where to. They survive a
@@ -219,4 +225,26 @@ fn new_subfolder(folder: &Place) -> Result<Place, Error> {
 
 fn is_refusal(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::patch::file::PatchFile;
+
+    /// As when the write that follows finds the disk full, and is tried again.
+    #[test]
+    fn the_same_part_is_set_aside_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("patch");
+        std::fs::write(&path, [1; 8192]).unwrap();
+        let (disk, aside) =
+            (PatchFile::read_only(&*path, None).unwrap(), Aside::beside(&path.into(), None));
+        for byte in [1, 1, 1, 2] {
+            aside
+                .keep("patch".as_ref(), Span { disk: &disk, range: 0..8192 }, 64, &[byte; 64])
+                .unwrap();
+        }
+        assert_eq!(aside.take_untold().len(), 2);
+    }
 }

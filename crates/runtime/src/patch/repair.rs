@@ -10,6 +10,7 @@ use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -50,6 +51,8 @@ pub(super) struct Repair {
     shared: SharedRecord,
     /// Held during each batch. If the last one failed, it says when to try again.
     retry_at: Mutex<Option<Instant>>,
+    /// Of a hitch, since the copy last matched.
+    has_warned: AtomicBool,
 }
 
 /// Why the copy was not changed.
@@ -78,6 +81,7 @@ impl Repair {
             manifest: manifest.clone(),
             mapped: Mapped::default(),
             retry_at: Mutex::default(),
+            has_warned: false.into(),
             file,
             path,
             state,
@@ -131,6 +135,7 @@ impl Repair {
     /// The copy has matched and was synced while it had this fingerprint.
     pub(super) fn finish(&self, matched: Fingerprint) -> Result<(), Error> {
         let _no_batch = self.wait_for_batch();
+        self.has_warned.store(false, Ordering::Relaxed);
         if self.file.version()?.fingerprint == matched {
             self.record(Ownership::Left(matched));
         }
@@ -165,7 +170,7 @@ impl Repair {
                 return Err(error);
             }
             Err(Hitch::Passing(error)) => {
-                if retry_at.is_none() {
+                if !self.has_warned.swap(true, Ordering::Relaxed) {
                     tracing::warn!(%error, "the repair is served from the state folder meanwhile");
                 }
                 *retry_at = Some(Instant::now() + RETRY_AFTER.max(start.elapsed() * 10));

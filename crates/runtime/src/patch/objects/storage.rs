@@ -101,6 +101,9 @@ impl Storage for ObjectFolder {
         if self.owner == Owner::Player {
             return aside.keep(&self.short_name(generation), file, in_file, bytes);
         }
+        if place.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+            return aside.take(&place, &self.short_name(generation));
+        }
         // A server replaces the whole file.
         let Some(old) = files::if_present(self.file(generation, false)).to("read", &place)? else {
             return Ok(());
