@@ -38,6 +38,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [One log of culprits](one-log-of-culprits.md), which replaces [Getting the proof out behind its notice](proofs-behind-notices.md)
 - [Short ids for a crowd of culprits](short-ids.md), and 26 late stress launches by their causes
 - [Bytes before timers](bytes-before-timers.md): salts, four mends of late expulsions, and what is left
+- [Bridges and shelves](bridges-and-shelves.md): blocks that wait on disk, copies of proofs, and sixteen trials
 - [Seeders before crowds](seeders-before-crowds.md): why `slow-last` was late, relayed sketches, and each step measured
 - [The seeds that failed after the tripwires](seeds-after-tripwires.md), with their causes and mends
 - [The seeds that failed after five changes to the protocol](seeds-after-five-changes.md)

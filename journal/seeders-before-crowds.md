@@ -1,5 +1,7 @@
 # Seeders before crowds
 
+> [A later page](bridges-and-shelves.md) traces the late expulsions that are left here.
+
 This goes on from [bytes before timers](bytes-before-timers.md). All launches are simulated, and `T` is the key interval.
 
 ## What was mended

@@ -26,24 +26,25 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
 | S2 | [A dropped file that the game wrote again was set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | partly mended |
 | S2 | [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) | B9 | partly mended |
-| S2 | [A gap in a peer's copy of a log hides the later culprits from its neighbours](a-gap-in-a-log-hides-later-culprits.md) | new | open |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
 | S2 | [A large beta that exchanges a small program cannot be left](a-beta-that-swaps-a-helper-cannot-be-left.md) | new | open |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | partly mended |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
 | S2 | [A path around a cut, which honest peers could have found, was found late or never](a-path-was-found-late.md) | K14 | partly mended |
 | S2 | [A path whose address is only hearsay is not tried for ever](a-path-known-only-by-hearsay.md) | K14 | no fix is possible |
-| S2 | [A player that is cut off before its line has carried a proof lets that culprit in again](the-word-outruns-the-proofs.md) | K8, B36 | open |
+| S2 | [A player that is cut off before its line has carried a proof lets that culprit in again](the-word-outruns-the-proofs.md) | K8, B36 | partly mended |
 | S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | partly mended |
 | S2 | [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) | new | partly mended |
 | S2 | [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) | new | no fix is possible |
 | S2 | [A short outage of a volume ended a download or a server](a-short-outage-ends-a-download-or-a-server.md) | new | partly mended |
+| S2 | [A slow bridge sent everyone every proof](a-bridge-sent-everyone-every-proof.md) | new | partly mended |
 | S2 | [After a kill on a short disk, part of a pre-load is fetched again](a-kill-on-a-short-disk-loses-part-of-a-pre-load.md) | new | open |
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | open |
 | S2 | [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) | K19f | open |
 | S2 | [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) | new | no fix is possible |
 | S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7, B39 | partly mended |
-| S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | open |
+| S2 | [Answers to audits waited behind the tag pages that they stand in for](reviews-waited-behind-tag-pages.md) | B94 | partly mended |
+| S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | partly mended |
 | S2 | [Liars keep a slow go-between too busy to pass a proof on](liars-keep-a-go-between-from-passing-a-proof.md) | new | open |
 | S2 | [On a machine with no processor time to spare, a newcomer learns of old culprits late](newcomers-start-late-on-a-full-machine.md) | R1, R2, H5 | no fix is possible |
 | S2 | [On an open patch, proofs filled disks without limit](proofs-filled-disks-on-an-open-patch.md) | K19i | partly mended |
@@ -59,9 +60,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [While control messages filled a line, no block left it](control-messages-stopped-every-block.md) | new | partly mended |
 | S2 | [While no keys come, a few colluders could keep an audit from an honest holder](liars-slow-an-audit.md) | new | partly mended |
 | S2 | [Whole failed blocks wander among slow forwarders](whole-blocks-wandered-among-forwarders.md) | new | partly mended |
-| S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3, B42 | open |
+| S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3, B42 | no fix is possible |
 | S2 | [With no origin in reach, an update never installs](an-update-waits-for-an-origin.md) | B107 | no fix is possible |
-| S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16, B43 | open |
+| S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16, B43 | partly mended |
 | S3 | [A channel called `release.manifest` bars every manifest](a-channel-called-release-manifest-bans-every-manifest.md) | new | partly mended |
 | S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
 | S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
@@ -81,7 +82,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
 | S3 | [After a hotfix, a pre-load with the default number was refused as older](a-hotfix-makes-a-pre-load-older.md) | B113 | partly mended |
 | S3 | [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) | new | no fix is possible |
-| S3 | [An origin named four stranded peers to a newcomer, and left out the one that took calls](an-origin-named-only-the-newest-stranded.md) | new | partly mended |
 | S3 | [An origin of a very large patch needs more memory than was promised](an-origin-of-a-very-large-patch-needs-more-memory.md) | B115 | open |
 | S3 | [An origin whose clock is wrong is not refused](a-wrong-origin-goes-on-serving.md) | B50 | partly mended |
 | S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | B51 | partly mended |
@@ -400,7 +400,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A full downlink fetched each proof many times](a-full-downlink-fetched-each-proof-many-times.md) | new | mended |
 | S2 | [A full or read-only folder kept `withdraw` from telling anybody](a-full-disk-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A game that was started while its update was paused was updated all the same](a-game-started-during-a-pause-was-not-seen.md) | new | mended |
+| S2 | [A gap in a peer's copy of a log hides the later culprits from its neighbours](a-gap-in-a-log-hides-later-culprits.md) | new | mended |
 | S2 | [A generation was refetched while a mirror's copy of it was being written](refetch-during-an-import.md) | J6, L7 | mended |
+| S2 | [A go-between whose copy had changed was taken for a liar](a-rotten-go-between-was-taken-for-a-liar.md) | new | mended |
 | S2 | [A half fetched hotfix destroyed what a half updated game needed](a-hotfix-destroys-what-a-half-updated-game-needs.md) | new | mended |
 | S2 | [A half updated game could not be finished without the server of its manifest](a-rewrite-needed-its-manifests-server.md) | new | mended |
 | S2 | [A handover keeps a serial that is used up](a-handover-keeps-a-used-up-serial.md) | new | mended |
@@ -431,6 +433,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A paused update said `withdrawn`, and did not end](a-paused-update-outlived-a-withdrawal.md) | new | mended |
 | S2 | [A peer ignored the offer of a proof that it had asked for, and then let the culprit back in](an-offered-proof-was-ignored.md) | J10, K7 | mended |
 | S2 | [A peer said `suspended`, lost power, and then served that culprit](suspended-was-said-before-the-sync.md) | new | mended |
+| S2 | [A peer that woke from a pause answered every call that had piled up](a-thawed-peer-answered-every-stale-call.md) | new | mended |
 | S2 | [A peer with eight stranded guests called no further contact](stranded-contacts-beyond-eight-were-never-called.md) | new | mended |
 | S2 | [A plan that just fitted filled the disk for good](a-plan-that-just-fits-fills-the-disk-for-good.md) | new | mended |
 | S2 | [A player never dialled a seeder's new address](a-moved-seeder-was-never-dialled.md) | new | mended |
@@ -488,6 +491,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A slow uplink kept its router's queue full, so evidence took seconds to cross it](a-slow-uplink-never-saw-its-queue.md) | H3 | mended |
 | S2 | [A socket that was once full ended the signals for good](a-full-socket-ended-the-signals.md) | T5 | mended |
 | S2 | [A source that mended scattered rot was banned by all its neighbours](rot-got-a-source-banned.md) | new | mended |
+| S2 | [A start with the clock ahead let a suspended culprit in for good](a-fast-clock-let-a-culprit-in-for-good.md) | new | mended |
 | S2 | [A stranger could have any peer probe addresses of its choice](a-stranger-had-us-probe.md) | T9 | mended |
 | S2 | [A stranger that finished handshakes and vanished took all of a slow source's uplink](callers-that-vanished-stopped-a-slow-source.md) | new | mended |
 | S2 | [A stranger that never finished its handshakes could still stop a slow origin from serving](unfinished-handshakes-stopped-a-slow-source.md) | new | mended |
@@ -602,6 +606,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Strangers' forged statements made a seeder expel polluters late](strangers-delayed-a-seeders-expulsions.md) | new | mended |
 | S2 | [Terminating a Node worker aborted the whole launcher](terminating-a-worker-aborts-the-node-launcher.md) | new | mended |
 | S2 | [The library said `DOWNLOADING` of a game that was being rewritten](the-library-says-downloading-while-it-rewrites.md) | new | mended |
+| S2 | [The only way out for stranded players filled its line with blocks](a-new-bridge-filled-its-line-with-blocks.md) | new | mended |
 | S2 | [The pin remembered a release that was never installed](a-pin-kept-a-release-that-was-taken-back.md) | new | mended |
 | S2 | [The room for handshakes made expulsions late among slow players](room-for-handshakes-slows-a-slow-witness.md) | B92 | mended |
 | S2 | [Three hotfixes let a beta's culprit back in](three-hotfixes-let-a-betas-culprit-back-in.md) | new | mended |
@@ -778,6 +783,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An install forgot its pin, and another publisher's game could wipe it](install-forgot-its-pin.md) | F20, O16 | mended |
 | S3 | [An install with no record had its own empty folder refused as "in the way"](unrecorded-install-was-in-its-own-way.md) | F22 | mended |
 | S3 | [An origin at port 0 was signed](an-origin-could-have-port-zero.md) | new | mended |
+| S3 | [An origin named four stranded peers to a newcomer, and left out the one that took calls](an-origin-named-only-the-newest-stranded.md) | new | mended |
 | S3 | [An origin said that its wrong clock was right again when its doubters were cut off](a-doubt-went-unreported-behind-a-cut.md) | new | mended |
 | S3 | [An origin that was still copying had the live manifest called out of date](a-copying-origin-calls-the-live-manifest-out-of-date.md) | new | mended |
 | S3 | [An origin went on handing out a rotten proof over HTTP](a-rotten-proof-was-served-over-http.md) | new | mended |

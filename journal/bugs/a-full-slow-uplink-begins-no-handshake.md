@@ -10,10 +10,11 @@ Found as B9. Severity S2. Partly mended.
 
 **Fix.** `HandshakeRoom` keeps a quarter of such a line for handshakes, in the transport and in the simulator. Only an origin or a seeder has it, for addresses that have had no answer for 30 s.
 Without that condition, culprits that return under new keys took it, and their expulsion beside a slow origin went from 3.2 to 4.9 intervals on average. The slice of `kestrel-25k` was not run again.
+Every peer also keeps a 64th of such a line for its own dials.
 
-**Test.** `ceaseless_control_and_ceaseless_newcomers_share_the_line` in `crates/net/src/budget.rs`, and `a_newcomer_reaches_an_origin_whose_line_is_full_of_control`.
+**Test.** `a_player_dials_beside_ceaseless_control`, which was an expected failure, and `ceaseless_control_and_ceaseless_newcomers_share_the_line` in `crates/net/src/budget.rs`, and `a_newcomer_reaches_an_origin_whose_line_is_full_of_control`.
 
-**Cost.** Control messages can lose a quarter of a source's full line. At slow players [that made expulsions late](room-for-handshakes-slows-a-slow-witness.md), so they have no such share.
+**Cost.** Control messages can lose a quarter of a source's full line. At slow players [that made expulsions late](room-for-handshakes-slows-a-slow-witness.md), so theirs is far smaller.
 
-**Still open.** A player gains no new link while control messages keep its uplink full, as can happen at 0.2 Mbit/s. If its neighbours then bring no word of a polluter, it expels that late.
-The expected failure is `a_player_dials_beside_ceaseless_control`.
+**Still open.** While control messages keep a player's uplink full, as can happen at 0.2 Mbit/s, it answers no calls and dials only once in seven seconds. If its neighbours then bring no word of a polluter, it may expel that late.
+The expected failure is `a_player_answers_beside_ceaseless_control`.

@@ -1,6 +1,6 @@
 # At the end of a very long line of players, a polluter stays until a holder is nearer
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent tester of the core, as a lead. A developer traced it.
 
@@ -10,12 +10,12 @@ We ran it again and waited. The block was bad, and the last two players got no k
 **Cause.** Three limits on hops. Keys and stamps pass 21 players and no more, since a distance of 64 counts as a loop. An audit is passed on by at most 8 peers that lack its generation, and a failed block by 16.
 So a witness with no keys needs a holder within nine links, and one with keys within about seventeen. The second of those we have only read from the code.
 
-**Fix.** None. Nothing shows that an audit is honest, and each forwarder may pass it to three neighbours. Its hops bound what one attacker's audit can cost the swarm, as a route's distance bounds a loop. Any larger limit
-has a longer line, and we did not try one, since it would change every launch for the sake of a layout that none has had. A player links to any seeder that it can reach, and [routes in the full launch](../../docs/capacity.md#seeders) have four or five hops.
+**Fix.** Hops are there to bound how an audit multiplies. So one that goes on to a single neighbour now uses up a hop only once in 16 times, and passes about a hundred players in a line. Failed blocks are audited too.
+Some limit must stay, since nothing shows that an audit is honest, and on a long enough line the round trips alone take two intervals. We did not run the line of real processes again.
 
-**Test.** The expected failure below. It first shows that the polluter is expelled in time behind eight such players.
+**Test.** `so_is_one_whose_holder_lies_behind_nine_or_two_dozen` in `crates/protocol/tests/rules/audits.rs` fails without it.
 
-**Cost.** None.
+**Cost.** Where nobody holds a generation, its audits wander further, within each forwarder's budget as before.
 
-**Still open.** To have a polluter expelled, a player must reach a peer that holds that part of the patch. It cannot if the path leads through more than 16 other players, or more than eight while it gets no keys. The expulsion then waits until a holder is nearer. The bad blocks are never passed on.
-The expected failure is `so_is_one_whose_holder_lies_behind_nine` in `crates/protocol/tests/rules/audits.rs`.
+**Still open.** To have a polluter expelled, a player must reach a peer that holds that part of the patch. It seldom can if the path leads through over a hundred other players, or if it gets no keys and more than eight of them have neighbours that falsely claim to hold it. The expulsion then waits until a holder is nearer. The bad blocks are never passed on.
+The expected failure is `an_audit_reaches_the_end_of_a_line_of_any_length` in `crates/protocol/tests/rules/audits.rs`.

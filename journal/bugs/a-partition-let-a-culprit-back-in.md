@@ -15,7 +15,7 @@ is only a wish, and starts no search. Both ends give it 1/32 of what their lines
 soon as it has crossed, which makes no queue on however slow a line. Seed 1003330 now holds. Where the line could not have carried the proofs, [there is no fix](the-word-outruns-the-proofs.md).
 
 Seed 7601302 held under one version of this and failed under the next. Players stop 0.6 s after the word, and come back beyond a cut. Some thirty players had asked for that proof, and
-the busy origin's share is eight a second. A larger share would take from downloads as much as attackers with spare tickets like, up to that share. We did not try one.
+the busy origin's share is eight a second. Sources [now have a larger share](the-word-outruns-the-proofs.md).
 
 Seed 1003330 failed again once forwarders [sent fewer proofs back](returning-attackers-crowd-out-blocks.md), and then held again. That is chance: under 60 random streams its launch had a lapse in three before that change,
 and in two after it. In the one that we traced, the players each ask a colluding seeder for the proof, and would ask again only an interval later. But the origin is rolled back 1.2 s after the word, and the honest seeder is wiped at 3.3 s.

@@ -33,6 +33,10 @@ at each asker's audits: `a_parent_that_colludes_does_not_get_all_the_audits_that
 Sixteen flooders still emptied the forwarder's pool as soon as it filled, which left a witness its own two audits in an interval. With 8, 12 and 16 generations the expulsion took 5.0 intervals, over ten, and 3.3. Each neighbour that asks
 is now assured of an equal part of all that the forwarder passes on, and the same cases take 2.2, 0.6 and 2.2. `a_crowd_that_floods_the_only_forwarder_leaves_the_witness_an_equal_part` fails without that. The limit on the whole is as it was.
 
+In stress launch 77000806, a player that had just decoded a generation waited its turn behind fourteen that only claimed it. A neighbour that becomes a holder is now asked at once. A forwarder beside a seeder
+sent no audit towards the origins, and now sends every other one. A witness's generations take turns at going first. Once keys have stopped, a block waits a quarter of an interval for its audit and not a half, which can double the audits.
+The tests are `a_neighbour_that_decodes_the_generation_is_asked_at_once_however_many_lie` and `a_lying_seeder_does_not_keep_a_forwarders_audits_from_going_up`.
+
 **What cannot be mended.** We did not build an audit that spans generations, since the flooders would send those too, and what is scarce is the holder's disk. Nothing tells their audits from the witness's, and to answer for a generation the holder must read it.
 With blocks of 256 KiB a player reads 16 generations a second, which is 120 in the interval and a half that is left at `T` = 5 s. An equal part among seventeen is seven, and one of those narrows. So a witness that waits in more
 than six generations can be late, whatever an audit's format. A larger budget only needs more flooders.

@@ -1,6 +1,6 @@
 # With neither a key nor an honest holder in reach, a polluter is not expelled in time
 
-Found as C2, C3, B42. Severity S2. Open.
+Found as C2, C3, B42. Severity S2. No fix is possible.
 
 **Found by.** The independent review of the checker and the tests.
 
@@ -13,17 +13,17 @@ Nor can every such block be kept for later. The next stranger may be the only ho
 what is kept, whatever the number of attackers. With more strangers than the cap has room for, a block must go or the download must stop. We keep the cap and finish. A larger cap would only raise the
 number of tickets that it takes.
 
-**Fix.** None yet. The blocks are kept while there is room, and [audited](no-deadline-without-keys.md) as soon as a holder is in reach. None of them is ever passed on.
+**Fix.** There is none. The blocks are kept while there is room, and [audited](no-deadline-without-keys.md) as soon as a holder is in reach. None of them is ever passed on.
 
-Left to try: with neither a key nor a holder, trade only plain pieces, each with a hash of its own in the manifest.
+A hash for each plain piece in the manifest would not help. Only a holder has plain pieces, so with none in reach no honest peer could send one. And the cut can come just after a coded block has arrived,
+which hashes of pieces say no more about than the generation's hash does. Only a public homomorphic hash or signature could judge it, and the brief rules those out.
 
-**Test.** The expected failures `so_is_one_with_no_holder_in_reach` in `crates/protocol/tests/rules/audits.rs` and `so_are_any_number_when_the_holder_comes_later` in
+**Test.** The expected failures `so_is_one_with_no_holder_in_reach` in `crates/protocol/tests/rules/audits.rs` and `no_number_of_strangers_has_a_block_dropped_unjudged` in
 `crates/protocol/tests/rules/room_for_evidence.rs`.
 
 **Cost.** None.
 
-**Independent check.** The argument was read, and holds for any cap. It does not show that a given number of polluters must escape. The ten of the first report meet its conditions, since their honest
-holder comes only after all of them, but their 80 MiB of blocks would fit under a larger cap than ours.
+**Independent check.** The argument was read, and holds for any cap. It does not show that a given number of polluters must escape. The ten of the first report now [fit on the shelf](requested-blocks-were-dropped-unjudged.md).
 
 **Still open.** A player that can reach no origin and nobody honest who has that part of the patch cannot tell a bad block from a good one, so the two key intervals run only from when it can. The expected
 failure is `so_is_one_with_no_holder_in_reach`.

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use patchswarm_pacing::{Bucket, HandshakeRoom, Sample, Uplink};
+use patchswarm_pacing::{Bucket, Claim, HandshakeRoom, Sample, Uplink};
 
 use crate::{
     Lane,
@@ -165,9 +165,9 @@ impl Budget {
     }
 
     /// Makes room for a handshake, or says how long until there is some.
-    pub(crate) fn begin_handshake(&mut self, is_favoured: bool) -> Result<(), Duration> {
+    pub(crate) fn begin_handshake(&mut self, claim: Option<Claim>) -> Result<(), Duration> {
         let (time, debt) = (self.handshake_time(), self.bucket.debt(self.now));
-        self.handshakes.begin((time, is_favoured), (debt, CONTROL_OVERDRAFT), self.now)?;
+        self.handshakes.begin((time, claim), (debt, CONTROL_OVERDRAFT), self.now)?;
         // Half in advance, which is the first packet. The meter finds the rest.
         self.pay(HANDSHAKE_BYTES as usize / 2);
         Ok(())
@@ -285,7 +285,7 @@ mod tests {
         for _ in 0..1_000 {
             now += Duration::from_millis(10);
             uplink.advance(0, 0, now);
-            let dialled = uplink.begin_handshake(true).is_ok();
+            let dialled = uplink.begin_handshake(Some(Claim::Newcomer)).is_ok();
             dials += usize::from(dialled);
             uplink.advance(usize::from(dialled) * HANDSHAKE_BYTES as usize, 0, now);
             assert_eq!(uplink.wait(Lane::Control, now), Duration::ZERO);
@@ -293,23 +293,34 @@ mod tests {
         assert!(dials > 50, "{dials}");
     }
 
-    /// See journal/bugs/a-full-slow-uplink-begins-no-handshake.md.
-    #[test]
-    #[should_panic(expected = "known issue: control leaves a player no handshake")]
-    fn a_player_dials_beside_ceaseless_control() {
+    /// In half a minute, at 0.2 Mbit/s.
+    fn handshakes_beside_ceaseless_control(claim: Option<Claim>) -> usize {
         let mut now = Instant::now();
         let mut uplink = Budget::new(now);
         uplink.set_limit(Some(200_000), now);
-        let has_dialled = (0..1_000).any(|_| {
+        let begun = (0..3_000).filter(|_| {
             now += Duration::from_millis(10);
             uplink.advance(0, 0, now);
             while uplink.wait(Lane::Control, now).is_zero() {
                 uplink.pay(1_200);
                 uplink.advance(1_200, 0, now);
             }
-            uplink.begin_handshake(false).is_ok()
+            uplink.begin_handshake(claim).is_ok()
         });
-        assert!(has_dialled, "known issue: control leaves a player no handshake");
+        begun.count()
+    }
+
+    #[test]
+    fn a_player_dials_beside_ceaseless_control() {
+        assert_eq!(handshakes_beside_ceaseless_control(Some(Claim::Dial)), 5);
+    }
+
+    /// See journal/bugs/a-full-slow-uplink-begins-no-handshake.md.
+    #[test]
+    #[should_panic(expected = "known issue: control leaves a player no answer")]
+    fn a_player_answers_beside_ceaseless_control() {
+        let answers = handshakes_beside_ceaseless_control(None);
+        assert!(answers > 0, "known issue: control leaves a player no answer");
     }
 
     #[test]
@@ -325,8 +336,8 @@ mod tests {
                 uplink.advance(1_200, 0, now);
                 control += 1_200;
             }
-            assert!(uplink.begin_handshake(false).is_err());
-            if uplink.begin_handshake(true).is_ok() {
+            assert!(uplink.begin_handshake(None).is_err());
+            if uplink.begin_handshake(Some(Claim::Newcomer)).is_ok() {
                 uplink.advance(HANDSHAKE_BYTES as usize, 0, now);
                 handshakes += HANDSHAKE_BYTES as usize;
             }

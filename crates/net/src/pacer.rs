@@ -16,7 +16,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use patchswarm_pacing::{Downlink, Lane, Scheduler};
+use patchswarm_pacing::{Claim, Downlink, Lane, Scheduler};
 use tokio::sync::{Notify, oneshot};
 
 pub(crate) use self::pump::{Outgoing, Task};
@@ -356,11 +356,11 @@ impl Pacer {
     /// See [`Budget::begin_handshake`].
     pub(crate) fn begin_handshake(
         &mut self,
-        is_favoured: bool,
+        claim: Option<Claim>,
         now: Instant,
     ) -> Result<(), Duration> {
         self.advance_budget(now);
-        self.budget.begin_handshake(is_favoured)
+        self.budget.begin_handshake(claim)
     }
 
     /// Whether answering another caller would keep Control from the links that we have.

@@ -18,13 +18,22 @@ const SAVED_AT_SOURCE: Duration = Duration::from_secs(2);
 /// One address then gets one part in so many of the callers' part.
 const ADDRESS_PARTS: u32 = 4;
 
-/// While control messages keep an uplink full, handshakes still get one part in so many of it.
-const PARTS_BESIDE_CONTROL: u32 = 4;
+/// While control messages keep an uplink full, answers to newcomers still get one part in so many of it.
+/// Our own dials get far less, since each further link brings a slow player yet more control messages.
+const PARTS_BESIDE_CONTROL: [u32; 2] = [4, 64];
 
-/// That part is for a source's answers to addresses that it has not answered for this long. Culprits
-/// who return under new keys would otherwise take it, and bring yet more control messages. So would a
-/// slow player's further links.
+/// A newcomer is an address that a source has not answered for this long. Culprits who return under
+/// new keys would otherwise take the newcomers' part.
 pub const CALLER_REMEMBERED: Duration = Duration::from_secs(30);
+
+/// Who has a part of an uplink that control messages fill.
+#[derive(Clone, Copy)]
+pub enum Claim {
+    /// A source's answer to a newcomer.
+    Newcomer,
+    /// A dial of our own.
+    Dial,
+}
 
 /// What one handshake costs, and how much of that callers may owe.
 #[derive(Clone, Copy)]
@@ -69,32 +78,32 @@ impl HandshakePrice {
 /// With too much room, a peer whose messages are late dials more, and none ever leaves again. With
 /// none while control messages fill the line, it could never link to whoever would relieve it.
 pub struct HandshakeRoom<T> {
-    turn_at: T,
+    /// For each [`Claim`].
+    turns_at: [T; 2],
 }
 
 impl<T: Reading> HandshakeRoom<T> {
     /// The first has its turn at once.
     pub fn new(now: T) -> Self {
-        Self { turn_at: now }
+        Self { turns_at: [now; 2] }
     }
 
     /// Begins one that takes this `time`, or says how long it must wait. The uplink is so far in `debt`,
     /// and control messages can follow any handshake that begins within the `overdraft`. Beyond that, only
-    /// one that `is_favoured` gets room: see [`CALLER_REMEMBERED`].
+    /// one with a `claim` gets room.
     pub fn begin(
         &mut self,
-        (time, is_favoured): (Duration, bool),
+        (time, claim): (Duration, Option<Claim>),
         (debt, overdraft): (Duration, Duration),
         now: T,
     ) -> Result<(), Duration> {
         let beyond_control = debt.saturating_sub((overdraft + time) * 2);
-        let for_turn = (self.turn_at.max(now) - now).max(beyond_control);
-        let wait =
-            debt.saturating_sub(overdraft).min(if is_favoured { for_turn } else { Duration::MAX });
+        let for_turn = |it: Claim| (self.turns_at[it as usize].max(now) - now).max(beyond_control);
+        let wait = debt.saturating_sub(overdraft).min(claim.map_or(Duration::MAX, for_turn));
         if !wait.is_zero() {
             return Err(wait);
         }
-        self.turn_at = now + time * PARTS_BESIDE_CONTROL;
+        self.turns_at = PARTS_BESIDE_CONTROL.map(|parts| now + time * parts);
         Ok(())
     }
 }

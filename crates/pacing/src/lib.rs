@@ -19,6 +19,7 @@ mod bucket;
 mod downlink;
 mod governor;
 mod handshakes;
+mod piled_calls;
 #[cfg(test)]
 mod rival;
 mod scheduler;
@@ -29,7 +30,8 @@ mod window;
 pub use baseline::Baseline;
 pub use bucket::Bucket;
 pub use downlink::{Cap, Downlink};
-pub use handshakes::{CALLER_REMEMBERED, HandshakePrice, HandshakeRoom, Reading};
+pub use handshakes::{CALLER_REMEMBERED, Claim, HandshakePrice, HandshakeRoom, Reading};
+pub use piled_calls::PiledCalls;
 pub use scheduler::{Lane, Scheduler, Sent};
 pub use slim_map::SlimMap;
 pub use uplink::{Loss, QUEUE_TARGET, Sample, Uplink};

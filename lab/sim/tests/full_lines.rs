@@ -26,6 +26,25 @@ fn a_newcomer_reaches_an_origin_whose_line_is_full_of_control() {
     }
 }
 
+/// See journal/bridges-and-shelves.md. Some other salts are still late.
+#[test]
+fn launches_that_were_traced_expel_in_time() {
+    [77_000_806, 77_001_249, 77_002_227].into_par_iter().for_each(|seed| {
+        let report = simulate(&random::scenario(seed), Options::stressed(seed)).unwrap();
+        let mut broken = report.violations.iter().map(|it| it.promise.to_string());
+        assert!(!broken.any(|it| it.starts_with(['3', '4'])), "{report}");
+    });
+}
+
+/// See journal/bugs/reviews-waited-behind-tag-pages.md.
+#[test]
+#[should_panic(expected = "known issue: tag pages filled a lone origin's line")]
+fn a_slow_lone_origin_has_returning_attackers_expelled_in_time() {
+    let reports = salted(&Scenario { deadline_s: 70.0, ..random::scenario(61_000_302) });
+    let in_time = reports.iter().all(|it| it.expel_max_intervals < 2.0);
+    assert!(in_time, "known issue: tag pages filled a lone origin's line");
+}
+
 /// See journal/bytes-before-timers.md.
 #[test]
 #[should_panic(expected = "known issue: evidence waited behind our own traffic")]

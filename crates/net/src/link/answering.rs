@@ -8,7 +8,7 @@ use std::{
 };
 
 use lru::LruCache;
-use patchswarm_pacing::{CALLER_REMEMBERED, HandshakePrice};
+use patchswarm_pacing::{CALLER_REMEMBERED, Claim, HandshakePrice, PiledCalls};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
@@ -52,6 +52,7 @@ struct State {
     waiting: Turns<Source, Waiting>,
     free_at: Instant,
     answered_at: LruCache<Source, Instant>,
+    piled_calls: PiledCalls<Instant>,
 }
 
 /// A call that waits for its answer.
@@ -78,7 +79,9 @@ impl Door {
         let callers = Callers::new(host.config.links_max, host.extras.clone(), now);
         let (calls, waiting) = Default::default();
         let answered_at = LruCache::sparse(REMEMBERED_MAX);
-        let state = Mutex::new(State { callers, calls, waiting, free_at: now, answered_at });
+        let piled_calls = PiledCalls::new(now);
+        let state =
+            Mutex::new(State { callers, calls, waiting, free_at: now, answered_at, piled_calls });
         let cookies = Cookies::new(rand::random(), COOKIE_PERIOD, now);
         Arc::new(Self { host, cookies, state, turns: Semaphore::new(1) })
     }
@@ -115,7 +118,9 @@ impl Door {
         let proof = proof.map_or_else(|cookie| cookie.map(Err), |()| Some(Ok(())))?;
         let room = self.room(from, (call, bytes.len()), now)?;
         if let Err(cookie) = proof {
-            self.send_away(from, bytes.len(), &cookie);
+            if lock(&self.state).piled_calls.take(address?, now) {
+                self.send_away(from, bytes.len(), &cookie);
+            }
             return None;
         }
         let mut state = lock(&self.state);
@@ -188,11 +193,10 @@ impl Door {
         // Only a known rate is worth waiting for. A guess would hold up a seeder's first callers.
         let is_paced = host.pacer().is_at_limit();
         let answered_at = lock(&self.state).answered_at.peek(&path.source()).copied();
-        let is_favoured = host.config.serve_relay.is_some()
+        let is_newcomer = host.config.serve_relay.is_some()
             && answered_at.is_none_or(|it| it.elapsed() >= CALLER_REMEMBERED);
-        if is_paced
-            && timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(host, is_favoured)).await.is_err()
-        {
+        let claim = is_newcomer.then_some(Claim::Newcomer);
+        if is_paced && timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(host, claim)).await.is_err() {
             host.transport.on_turned_away(None);
             return None;
         }

@@ -9,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use patchswarm_pacing::Claim;
 use tokio::time::{sleep, timeout};
 
 use super::{HANDSHAKE_WAIT_MAX, calling::call, returning, room_for_handshake, trickle};
@@ -84,7 +85,7 @@ impl Dial<'_> {
         let turn = timeout(wait_max, host.dialling.acquire()).await;
         let room = async {
             let reserved = self.room_for_repeats(&remote).await;
-            room_for_handshake(host, false).await;
+            room_for_handshake(host, Some(Claim::Dial)).await;
             reserved
         };
         let reserved = timeout(HANDSHAKE_WAIT_MAX, room).await.ok()?;
@@ -137,7 +138,9 @@ impl Dial<'_> {
         };
         let by_tcp = async {
             let path = nat::open_tunnel(nat, self.id, at).await?;
-            timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(self.host, false)).await.ok()?;
+            timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(self.host, Some(Claim::Dial)))
+                .await
+                .ok()?;
             self.connect(path).await
         };
         tokio::select! {

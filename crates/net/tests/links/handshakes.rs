@@ -177,6 +177,31 @@ async fn cookies_for_short_calls_keep_to_the_limit_on_what_is_sent() {
     assert!(8.0 * bytes as f64 / start.elapsed().as_secs_f64() < LIMIT as f64);
 }
 
+/// The test's one thread stands still while they come, as a paused process does.
+#[tokio::test]
+async fn calls_that_piled_up_in_a_pause_get_few_cookies_and_later_ones_are_answered() {
+    let paused = Peer::start(config(1)).await;
+    let caller = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    caller.connect(paused.network.local_addr()).unwrap();
+    let call = |call| Datagram { call, count: 0, body: Body::Call([0; 8], &[0; 200]) }.encode();
+    (1..=100).for_each(|number| _ = caller.send(&call(number)).unwrap());
+    std::thread::sleep(Duration::from_millis(1100));
+    caller.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    let count_until_a_new_one_is_answered = move || {
+        let (mut bytes, mut cookies) = ([0; 1500], 0);
+        for _ in 0..300 {
+            match caller.recv(&mut bytes).map(|len| Datagram::decode(&bytes[..len]).unwrap().call) {
+                Ok(0) => return cookies,
+                Ok(_) => cookies += 1,
+                Err(_) => _ = caller.send(&call(0)).unwrap(),
+            }
+        }
+        panic!("no later call was answered");
+    };
+    let cookies = spawn_blocking(count_until_a_new_one_is_answered).await.unwrap();
+    assert!((8..100).contains(&cookies), "{cookies}");
+}
+
 /// Only Linux has more than one address on loopback.
 #[cfg(target_os = "linux")]
 #[tokio::test]

@@ -108,3 +108,14 @@ fn favoured_links_and_the_others_have_half_of_the_turns_each() {
         assert_eq!(run(&mut scheduler, &lanes)[..2], [5_000, 50]);
     }
 }
+
+/// Hostile seeders are favoured like honest ones.
+#[test]
+fn favoured_links_leave_any_other_half_of_an_equal_part() {
+    for favoured in [1, 10, 50, 99] {
+        let mut scheduler = Scheduler::default();
+        (0..favoured).for_each(|link| scheduler.favour(link));
+        let lanes = Vec::from_iter((0..100).map(|link| (link, Lane::Control)));
+        assert!(run(&mut scheduler, &lanes).iter().all(|&turns| turns >= 50), "{favoured}");
+    }
+}

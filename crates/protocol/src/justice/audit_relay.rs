@@ -33,6 +33,10 @@ const SPARE_COPIES_KEPT: u32 = 4;
 /// About what one copy takes of the line, with the lie that it may bring and that we then hand back.
 const COPY_LEN: usize = 400;
 
+/// An audit that goes on to one neighbour alone uses up a hop only once in so many times. Hops bound
+/// how it multiplies, and should not keep it from the end of a long line of players.
+const LONE_STEPS_PER_HOP: u32 = 16;
+
 /// The period is the key interval, or this if that is longer.
 const PERIOD_MIN: Duration = Duration::from_secs(1);
 
@@ -114,6 +118,11 @@ impl AuditRelay {
             reviews: Vec::new(),
         });
         passed.hops_left = hops_left;
+        // The first hop always counts, since it tells a holder that we are not the witness.
+        let is_free = to.len() == 1
+            && hops_left + 1 < AUDIT_HOPS
+            && !cx.rng.random_ratio(1, LONE_STEPS_PER_HOP);
+        let hops_left = hops_left + u8::from(is_free);
         for link in to {
             passed.asked.entry(link).or_default();
             cx.send(link, Message::Audit { audit: Box::new(audit.clone()), hops_left });
@@ -189,15 +198,17 @@ impl AuditRelay {
         let goes_further =
             hops_left > 0 && cx.rng.random_ratio(1, 1 + 2 * holders.clone().count() as u32);
         let has_source = holders.clone().any(|it| it.role != Role::Player);
+        let has_origin = holders.clone().any(|it| it.role == Role::Origin);
+        // Seeders may lie, so every other audit goes past them too.
+        let goes_up = !has_source || (!has_origin && cx.rng.random());
         // Parents may collude, so all who are nearer to an origin take turns at each asker's audits.
         let turns = |reviewer: &&Reviewer| {
             let its = self.passed.values().filter(|it| it.askers.contains(&asker));
             its.filter(|it| !it.is_narrowed && it.asked.contains_key(&reviewer.link)).count()
         };
         let above = reviewers.iter().filter(|it| !it.is_holder && (it.is_parent || it.is_nearer));
-        let parent = above.filter(|_| !has_source).min_by_key(turns);
+        let parent = above.filter(|_| goes_up).min_by_key(turns);
         let other = parent.or(reviewers.iter().find(|it| !it.is_holder && goes_further));
-        let has_origin = holders.clone().any(|it| it.role == Role::Origin);
         let is_outranked = |it: &&Reviewer| holders.clone().all(|chosen| chosen.rank() < it.rank());
         let outranked = by_lot.iter().filter(|it| it.is_holder && !has_origin).find(is_outranked);
         holders.chain(other.or(outranked)).map(|it| it.link).collect()

@@ -36,6 +36,9 @@ const LEADS_MAX: (u32, u32) = (4, 24);
 /// Audits that one neighbour is sent in an interval. That is a third of its budget for our messages.
 const PER_LINK: u32 = 96;
 
+/// A flooded forwarder passes on about so many of those that we send at once.
+const LEADING: usize = 2;
+
 /// Audits that may wait for our workers.
 const BLENDING_MAX: usize = 32;
 
@@ -124,9 +127,15 @@ impl Audits {
             }
         }
         // If the allowances run short, no subject is asked about again ahead of another's first time.
-        // A forwarder may pass on only the first few, so no subject always comes last.
+        // A forwarder may pass on only the first few, so the subjects take turns at those places.
         plans.shuffle(&mut cx.rng);
-        plans.sort_by_key(|plan| (plan.to.is_empty(), self.cases[&plan.subject].asked_at()));
+        plans.sort_by_key(|plan| {
+            let case = &self.cases[&plan.subject];
+            (plan.to.is_empty(), case.asked_at(), case.led_at)
+        });
+        for plan in plans.iter().take(LEADING) {
+            self.cases.entry(plan.subject).and_modify(|it| it.led_at = Some(cx.now));
+        }
         plans.truncate(BLENDING_MAX.saturating_sub(self.blending));
         self.share_extras(cx, &mut plans);
         for Plan { subject, blocks, mut to, .. } in plans {

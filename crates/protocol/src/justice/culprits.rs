@@ -1,7 +1,6 @@
 //! Who is shut out: for good on a proof, or on an origin's word until the proof is needed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use patchswarm_trust::{Conviction, LogPart, PeerId, PeerSet, Proof};
 use serde::{Deserialize, Serialize};
@@ -40,6 +39,9 @@ pub(crate) struct Culprits {
     /// Of those that are listed and not proven: when each that has called is let in, and who is.
     lapses_at: BTreeMap<PeerId, Time>,
     reprieved: BTreeSet<PeerId>,
+    /// Of those that called in an earlier run: the Unix time in ms at which each is let in. The wall clock
+    /// may be wrong, so that holds only while it says so, until this run alone has waited for long enough.
+    lapses_by_wall: BTreeMap<PeerId, u64>,
     /// Those about whom a memo stands, which would let them in early if their proofs were lost.
     noted: BTreeSet<PeerId>,
     /// Of all that are listed, proven or lost. It does not depend on what came first.
@@ -58,6 +60,7 @@ impl Culprits {
             lost,
             lapses_at,
             reprieved,
+            lapses_by_wall: BTreeMap::new(),
             noted,
             tally,
             surplus,
@@ -85,16 +88,18 @@ impl Culprits {
         }
         match *memo {
             Memo::Contact(peer, wall_ms) if self.is_suspended(&peer) => {
-                let passed = Duration::from_millis(cx.wall_ms.saturating_sub(wall_ms));
-                let left = cx.interval.mul_f64(LAPSE_INTERVALS).saturating_sub(passed);
-                self.lapses_at.entry(peer).or_insert(cx.now + left);
+                let wait = cx.interval.mul_f64(LAPSE_INTERVALS);
+                self.lapses_at.insert(peer, cx.now + wait);
+                self.lapses_by_wall
+                    .entry(peer)
+                    .or_insert(wall_ms.saturating_add(wait.as_millis() as u64));
             }
             Memo::Reprieved(peer) if self.is_suspended(&peer) => {
-                self.lapses_at.remove(&peer);
+                self.end_wait(&peer);
                 self.reprieved.insert(peer);
             }
             Memo::Proven(peer) => {
-                self.lapses_at.remove(&peer);
+                self.end_wait(&peer);
                 self.reprieved.remove(&peer);
                 self.noted.remove(&peer);
             }
@@ -187,7 +192,7 @@ impl Culprits {
         if !self.add_proven(culprit) {
             return false;
         }
-        self.lapses_at.remove(&culprit);
+        self.end_wait(&culprit);
         self.reprieved.remove(&culprit);
         cx.outputs.push_back(Output::KeepProof(Box::new(conviction)));
         cx.report(Event::Verified { culprit });
@@ -228,14 +233,32 @@ impl Culprits {
         is_first
     }
 
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
-        let lapsed = self.lapses_at.extract_if(.., |_, at| *at <= cx.now);
-        let culprits: Vec<PeerId> = lapsed.map(|(peer, _)| peer).collect();
-        if !culprits.is_empty() {
-            self.reprieved.extend(&culprits);
-            cx.outputs.extend(culprits.iter().map(|&it| Output::Remember(Memo::Reprieved(it))));
-            cx.report(Event::Reprieved { culprits });
+    /// Returns those that are suspended again, since the wall clock has gone back.
+    pub(crate) fn tick(&mut self, cx: &mut Context) -> Vec<PeerId> {
+        let (mut lapsed, mut again) = (Vec::new(), Vec::new());
+        for (peer, _) in self.lapses_at.extract_if(.., |_, at| *at <= cx.now) {
+            self.lapses_by_wall.remove(&peer);
+            lapsed.extend(self.reprieved.insert(peer).then_some(peer));
+            cx.outputs.push_back(Output::Remember(Memo::Reprieved(peer)));
         }
+        for (&peer, &at_ms) in &self.lapses_by_wall {
+            match at_ms <= cx.wall_ms {
+                true => lapsed.extend(self.reprieved.insert(peer).then_some(peer)),
+                false => again.extend(self.reprieved.take(&peer)),
+            }
+        }
+        if !lapsed.is_empty() {
+            cx.report(Event::Reprieved { culprits: lapsed });
+        }
+        if !again.is_empty() {
+            cx.report(Event::Suspended { culprits: again.clone() });
+        }
+        again
+    }
+
+    fn end_wait(&mut self, peer: &PeerId) {
+        self.lapses_at.remove(peer);
+        self.lapses_by_wall.remove(peer);
     }
 
     fn is_suspended(&self, peer: &PeerId) -> bool {

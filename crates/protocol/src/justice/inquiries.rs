@@ -17,6 +17,7 @@ use crate::wire::Message;
 use crate::{LinkId, Time};
 
 /// Inquiries of one key's that have convicted nobody yet, and for how many intervals they count.
+/// Those that it passes on count apart, since anyone can have it relay false ones.
 pub(super) const OPEN_MAX: (usize, u32) = (8, 8);
 
 /// The budget: a tenth of a core, and at most 64 reads a second however small they are.
@@ -45,6 +46,7 @@ struct Waiting {
     accuser: PeerId,
     sketch: Sketch,
     since: Time,
+    is_own: bool,
 }
 
 struct Read {
@@ -52,6 +54,7 @@ struct Read {
     salt: [u8; 8],
     at: Time,
     has_excerpt: bool,
+    is_own: bool,
 }
 
 impl Inquiries {
@@ -61,21 +64,23 @@ impl Inquiries {
         cx: &mut Context,
         link: LinkId,
         (accuser, signer): (PeerId, PeerId),
-        sketch: Sketch,
+        (sketch, is_own): (Sketch, bool),
     ) {
         let read = self.read.get(&accuser).map_or(&[][..], Vec::as_slice);
         let is_repeat = |it: &Read| {
             (it.signer, it.salt) == (signer, sketch.salt) && cx.now - it.at < cx.interval
         };
-        let waiting = self.waiting.keys().filter(|key| key.1 == link);
-        if read.iter().any(is_repeat) || waiting.clone().any(|key| key.2 == signer) {
+        let waiting = self.waiting.iter().filter(|(key, _)| key.1 == link);
+        if read.iter().any(is_repeat) || waiting.clone().any(|(key, _)| key.2 == signer) {
             return;
         }
-        let open = read.len() + waiting.count();
-        if open >= OPEN_MAX.0 {
+        let open = read.len() + waiting.clone().count();
+        let kinds = read.iter().map(|it| it.is_own).chain(waiting.map(|it| it.1.is_own));
+        if kinds.filter(|&it| it == is_own).count() >= OPEN_MAX.0 {
             return cx.send(link, Message::GetSuspect(signer));
         }
-        self.waiting.insert((open, link, signer), Waiting { accuser, sketch, since: cx.now });
+        self.waiting
+            .insert((open, link, signer), Waiting { accuser, sketch, since: cx.now, is_own });
         if self.waiting.len() > WAITING_MAX
             && let Some(((_, link, signer), _)) = self.waiting.pop_last()
         {
@@ -120,10 +125,10 @@ impl Inquiries {
     fn start_reads(&mut self, cx: &mut Context) {
         while !self.waiting.is_empty()
             && self.budget.take(cx.now, BURST, read_time(cx) * BURST)
-            && let Some(((_, link, signer), Waiting { accuser, sketch, .. })) =
+            && let Some(((_, link, signer), Waiting { accuser, sketch, is_own, .. })) =
                 self.waiting.pop_first()
         {
-            let read = Read { signer, salt: sketch.salt, at: cx.now, has_excerpt: false };
+            let read = Read { signer, salt: sketch.salt, at: cx.now, has_excerpt: false, is_own };
             self.read.entry(accuser).or_default().push(read);
             cx.work(Task::Compare { link, signer, sketch });
         }

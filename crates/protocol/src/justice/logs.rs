@@ -3,12 +3,15 @@
 //! A peer tells each neighbour how long its copies are, and one that is behind asks for the pages
 //! that it lacks. A few new entries take no more room than that news, so they are sent in its place.
 
+mod gaps;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use patchswarm_pacing::SlimMap;
 use patchswarm_trust::{LOG_PAGE_LEN, LogId, LogPages, LogPart, PeerId};
 
+use self::gaps::Gaps;
 use super::Memo;
 use super::fetcher::Fetcher;
 use crate::context::Context;
@@ -47,6 +50,7 @@ pub(crate) struct Logs {
     /// For each kind of neighbour in [`NEWS_PER_INTERVAL`]: whether there is news, and its pace.
     news: [(bool, Allowance); 2],
     spare_copies: Allowance,
+    gaps: Gaps,
     pub(crate) grew_at: Option<Time>,
     /// A total that a stamp has named and we had not reached, and when that was.
     owed: Option<(u32, Time)>,
@@ -59,6 +63,8 @@ struct Position {
     told: u32,
     /// For each page that it has asked for, where our last answer ended.
     served: BTreeMap<u32, u32>,
+    /// The end of the last page that it has named beyond a gap of its own.
+    beyond_gap: u32,
 }
 
 impl Logs {
@@ -66,8 +72,9 @@ impl Logs {
     pub(crate) fn restore(cx: &Context, memos: &[Memo]) -> (Self, Vec<PeerId>) {
         let (lengths, links, fetcher, news, spare_copies, grew_at) = Default::default();
         let pages = LogPages::new(&cx.register);
+        let (gaps, owed) = Default::default();
         let mut logs =
-            Self { pages, lengths, links, fetcher, news, spare_copies, grew_at, owed: None };
+            Self { pages, lengths, links, fetcher, news, spare_copies, gaps, grew_at, owed };
         for memo in memos {
             if let Memo::Log(part) = memo {
                 logs.add(cx, part);
@@ -88,6 +95,7 @@ impl Logs {
 
     pub(crate) fn unlinked(&mut self, cx: &Context, link: LinkId) {
         self.links.remove(&link);
+        self.gaps.told.remove(&link);
         self.fetcher.unlinked(cx, link);
     }
 
@@ -119,12 +127,9 @@ impl Logs {
 
     /// This neighbour says that it has so many entries of a log.
     pub(crate) fn heard_length(&mut self, link: LinkId, log: LogId, len: u32) {
-        let Some(logs) = self.links.get_mut(&link) else { return };
-        if logs.len() >= self.lengths.len() + LOGS_MAX && !logs.contains_key(&log) {
-            return;
-        }
-        let theirs = &mut logs.entry(log).or_default().theirs;
-        let mut at = self.lengths.get(&log).map_or(*theirs, |&ours| ours.max(*theirs));
+        let ours = self.lengths.get(&log).copied().unwrap_or(0);
+        let Some(Position { theirs, .. }) = self.position(link, log) else { return };
+        let mut at = ours.max(*theirs);
         *theirs = len.max(*theirs);
         while at < len {
             at = len.min((at - at % LOG_PAGE_LEN).saturating_add(LOG_PAGE_LEN));
@@ -169,7 +174,9 @@ impl Logs {
                 self.ask(cx, link, (log, page));
             }
         }
-        self.heard_length(link, log, end);
+        if !self.is_beyond_their_gap(link, log, page) {
+            self.heard_length(link, log, end);
+        }
         if added.is_some() { self.keep(cx, part) } else { Vec::new() }
     }
 
@@ -232,8 +239,16 @@ impl Logs {
         }
     }
 
-    pub(crate) fn tick(&mut self, cx: &Context) {
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
         self.fetcher.forget_silent(cx);
+        self.tell_of_gaps(cx);
+    }
+
+    /// `None` if the neighbour has told us of too many logs.
+    fn position(&mut self, link: LinkId, log: LogId) -> Option<&mut Position> {
+        let logs = self.links.get_mut(&link)?;
+        let has_room = logs.len() < self.lengths.len() + LOGS_MAX || logs.contains_key(&log);
+        has_room.then(|| logs.entry(log).or_default())
     }
 
     fn ask(&self, cx: &mut Context, link: LinkId, (log, page): (LogId, u32)) {
@@ -274,6 +289,7 @@ impl Logs {
             len = self.end_of_page(log, len / LOG_PAGE_LEN);
         }
         self.lengths.insert(log, len);
+        self.gaps.inserted(part, len);
     }
 
     fn keep(&mut self, cx: &mut Context, part: LogPart) -> Vec<PeerId> {

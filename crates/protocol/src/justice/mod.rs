@@ -26,7 +26,7 @@ mod sketch_relay;
 mod surplus;
 mod suspects;
 
-pub(crate) use accusations::{Accusations, Holders};
+pub(crate) use accusations::{Accusations, HOPS, Holders};
 pub(crate) use audit_relay::AuditRelay;
 pub(crate) use audits::{Audits, Reviewer};
 pub(crate) use culprits::Culprits;

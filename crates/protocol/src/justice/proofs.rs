@@ -9,6 +9,7 @@ mod collecting;
 mod collectors;
 mod fetching;
 mod lacked;
+mod offers;
 mod proxy_fetches;
 mod share;
 mod spreading;
@@ -22,6 +23,7 @@ use patchswarm_trust::PeerId;
 
 use self::collecting::Collection;
 use self::collectors::Collectors;
+use self::offers::Offers;
 use self::proxy_fetches::ProxyFetches;
 use super::Culprits;
 use super::fetcher::Fetcher;
@@ -56,8 +58,11 @@ const COPIES: (u32, usize) = (4, 32 << 10);
 /// take only one part in so many of it. While that is spent, the others are put off for a whole interval.
 const LINE_PER_COPIES: u32 = 6;
 
-/// Unlisted culprits whose proofs one neighbour may have beyond those copies, if it claims a route.
+/// Unlisted culprits whose proofs one neighbour may have beyond those copies.
 const FAVOURED_MAX: usize = 128;
+
+/// Unless it claims a route, it has those only while all our answers take under one part in so many of the uplink.
+const LINE_PER_ANSWERS: u32 = 2;
 
 /// Answers to players in an interval that go on the control lane, ahead of tag pages and suspects.
 const URGENT_PER_INTERVAL: u32 = 6;
@@ -115,6 +120,7 @@ pub(crate) struct Proofs {
     /// For those, and for every neighbour's `waits_for`.
     waiting: Pool,
     has_news: bool,
+    has_offers: bool,
     pace: Pace,
 }
 
@@ -128,6 +134,8 @@ struct Pace {
     rewards: Allowance,
     witnessed: Allowance,
     news: Allowance,
+    offers: Allowance,
+    line: Allowance,
 }
 
 impl Pace {
@@ -147,16 +155,20 @@ struct Neighbour {
     queued: usize,
     /// Proofs that it is about to be told of.
     news: Vec<PeerId>,
+    offers: Offers,
+    offered_at: Time,
+    /// It has brought us a new proof, or new word of a culprit.
+    has_helped: bool,
     /// It has not been told of so many of the oldest in `announced`.
     backlog: usize,
-    /// Unlisted culprits whose proofs it has had beyond [`COPIES`], since it claims a route.
+    /// Unlisted culprits whose proofs it has had beyond [`COPIES`].
     favoured: BTreeSet<PeerId>,
     /// Its part of the share for collectors.
     own_part: Allowance,
 }
 
 impl Neighbour {
-    /// Anyone can claim a route, so that buys one copy of each new proof and no more.
+    /// Until a log lists the culprit, only the proof shuts it out. So everyone is owed one copy, and no more.
     fn is_owed_a_copy(&mut self, name: PeerId, culprits: &Culprits) -> bool {
         if self.favoured.len() == FAVOURED_MAX {
             self.favoured.retain(|it| !culprits.is_listed(it));
@@ -224,6 +236,7 @@ impl Proofs {
             self.collectors.yield_to(cx, &mut neighbour.own_part, neighbours);
             // The first copy lets the others have theirs from each other, however long our queues are.
             let is_first = !self.copies.contains_key(&name);
+            let has_room = self.pace.line.debt(cx.now) < cx.interval / 4;
             let urgent_max = cx.interval / if is_first { 1 } else { 2 };
             if !culprits.is_listed(&name)
                 && routes.is_nearer(cx, link)
@@ -232,13 +245,15 @@ impl Proofs {
                 cx.outputs.push_back(Output::SendUrgentProof(link, name));
             } else if !neighbour.is_source
                 && !neighbour.waits_for.remove(&name)
-                && (!may_lead_up || !neighbour.is_owed_a_copy(name, culprits))
+                && !((may_lead_up || has_room) && neighbour.is_owed_a_copy(name, culprits))
                 && !(self.copies.entry(name).or_default().take(cx.now, copies, cx.interval * 2)
                     && (is_first || !culprits.is_listed(&name) || self.pace.take_copy(cx)))
+                && !(cx.is_source() && self.collectors.spend_ahead(cx))
             {
                 let has_room = self.waiting.admits(self.put_off.len());
                 self.put_off.extend(has_room.then_some((cx.now, link, name)));
                 put_off.push(name);
+                continue;
             } else if is_waited_for
                 && self.pace.urgent.spend(cx.now, cx.interval / URGENT_PER_INTERVAL, urgent_max)
             {
@@ -250,6 +265,9 @@ impl Proofs {
                     false => self.to_send.push_front((link, name)),
                 }
             }
+            let time = cx.upload_time(share::PROOF_LEN).unwrap_or_default();
+            self.pace.line.charge(cx.now, time * LINE_PER_ANSWERS);
+            self.pace.line.forgive_beyond(cx.now, cx.interval);
         }
         if !put_off.is_empty() {
             cx.send(link, Message::LackProofs(put_off));
@@ -289,6 +307,7 @@ impl Proofs {
         if self.to_send.is_empty() {
             self.collectors.serve(cx);
         }
+        self.make_offers(cx, culprits, routes);
         if self.has_news && self.pace.news.take(cx.now, 8, cx.interval / 4) {
             self.has_news = false;
             for (&link, neighbour) in &mut self.links {
@@ -331,6 +350,7 @@ impl Proofs {
                 self.announce(cx, culprit, &informed);
             }
         }
+        self.make_overdue_offers(cx, culprits);
 
         let waits = [(interval, interval * 8), (patience, interval / 2)];
         for (urgency, wait) in [Urgency::Archive, Urgency::Owed].into_iter().zip(waits) {

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::wire::Message;
 use crate::{LinkId, Time};
 
-/// A holder counts these sketches as ours. So half of what it reads in vain is kept for our own.
+/// Cases of one neighbour's. All together are as many as a holder reads in vain for us.
 const CASES_MAX: usize = 4;
 
 #[derive(Default)]
@@ -50,7 +50,10 @@ impl SketchRelay {
         if let Some(case) = self.cases.get(&signer) {
             return cx.now - case.at < cx.interval * 3 / 8;
         }
-        let asked = if self.cases.len() < CASES_MAX { onward(cx) } else { Vec::new() };
+        let its_own = self.cases.values().filter(|it| it.accuser == accuser).count();
+        // Whoever has some leaves as many for the others.
+        let has_room = its_own < CASES_MAX && self.cases.len() + its_own < OPEN_MAX.0;
+        let asked = if has_room { onward(cx) } else { Vec::new() };
         if asked.is_empty() || sketch.generation >= cx.generations() {
             return false;
         }

@@ -377,6 +377,7 @@ impl Mesh {
             has_use
                 && (may_relay || contact.address.can_meet(self.home))
                 && !linked.contains(&contact.peer)
+                && !(cx.is_listed(&contact.peer) && self.dialler.is_hopeful(cx, &contact.peer))
                 && !self.stranded.is_reported(&contact.peer)
                 && !expelled(&contact.peer)
                 && !cx.conduct.is_banned(cx.now, &contact.peer)

@@ -24,10 +24,6 @@ const TOLD_MAX: (u32, u32) = (768, 12);
 /// How many an origin remembers.
 const REPORTS_MAX: usize = 64;
 
-/// It cannot tell which of them take calls. So it names so many to a newcomer at once, and as many
-/// again in each half interval, which leaves that some dials for its other needs.
-const HANDED_ON: usize = 4;
-
 #[derive(Default)]
 pub(super) struct Stranded {
     /// At an origin: those that it has been told of, newest first.
@@ -53,6 +49,10 @@ impl Mesh {
     /// Whether the origins have places for everyone. A larger swarm has ways enough around a cut.
     pub(super) fn is_small(&self, cx: &Context) -> bool {
         !self.origins.any_is_full() && (cx.role != Role::Origin || !self.is_crowded(cx))
+    }
+
+    pub(crate) fn has_stranded_neighbour(&self, cx: &Context) -> bool {
+        self.is_small(cx) && self.links.values().any(|link| link.isolated)
     }
 
     pub(crate) fn heard_of_stranded(
@@ -140,12 +140,10 @@ impl Mesh {
             if link.contact().is_none() || !link.is_live(cx) {
                 continue;
             }
-            let halves = ((cx.now - link.opened_at).div_duration_f32(cx.interval) * 2.0) as usize;
-            let most = halves.saturating_add(1).saturating_mul(HANDED_ON).min(STRANDED_MAX);
             let mut contacts = Vec::new();
             for &&Report { contact, reporter, heard_at } in &left_to_us {
                 let is_news = link.opened_at + cx.interval > heard_at
-                    && link.told_of.len() < most
+                    && link.told_of.len() < STRANDED_MAX
                     && !link.told_of.contains(&contact.peer);
                 if is_news && self.book.charge_dial(&reporter, &contact) {
                     link.told_of.push(contact.peer);

@@ -118,6 +118,7 @@ impl Node {
             Message::LogLengths(lengths) => {
                 lengths.into_iter().for_each(|(log, len)| logs.heard_length(link, log, len))
             }
+            Message::LogPages(ends) => logs.heard_of_pages(link, ends),
             Message::GetLog(log, from) => logs.serve(cx, link, log, from),
             Message::Log(part) => self.on_log(link, part),
             Message::HaveProofs(names) => proofs.offered(cx, link, &names, culprits),
@@ -266,6 +267,7 @@ impl Node {
         self.mesh.stamped(cx, link);
         self.evidence.logs.stamped(cx, reply.stamp.logged);
         self.gate.stirred = true;
+        self.timers.first_stamp.get_or_insert(cx.now);
         (self.timers.stamped, self.timers.pages) = (cx.now, cx.now);
         self.judge_clock();
         // Neighbours without a route are waiting to hear of one.

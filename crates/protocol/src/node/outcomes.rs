@@ -44,7 +44,9 @@ impl Node {
                     self.damage(generation);
                 }
             }
-            Done::Resumed(order, backed_up) => self.resume(order, backed_up),
+            Done::Resumed(order, backed_up, shelved) => self.resume(order, backed_up, shelved),
+            Done::Shelved(blocks) => gate.shelved(cx, blocks),
+            Done::Unshelved(found) => gate.unshelved(cx, found, inventory),
             Done::BackedUp(place) => self.backup.written(place),
             Done::Inspected { generation, intact, leftovers } => {
                 self.on_inspected(generation, intact, leftovers)
@@ -89,7 +91,13 @@ impl Node {
         self.backup.update(&mut self.cx, failed.chain(self.gate.spares()).filter(|_| is_download));
     }
 
-    fn resume(&mut self, order: Vec<u32>, backed_up: Vec<BackedUp>) {
+    fn resume(
+        &mut self,
+        order: Vec<u32>,
+        backed_up: Vec<BackedUp>,
+        shelved: Vec<(u32, SignedHeader)>,
+    ) {
+        self.gate.adopt_shelf(&mut self.cx, shelved, &mut self.inventory);
         self.backup.found(self.gate.adopt_spares(&mut self.cx, backed_up, &self.inventory));
         self.purge();
         self.inventory.inspect(&mut self.cx, order);

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -38,8 +39,13 @@ pub(crate) enum Task {
     Import { generation: patchswarm_trust::Generation, blocks: Vec<Held> },
     /// Mix, self-check and sign.
     Mix(Order),
-    /// Find the generations that an earlier run left unfinished, and the blocks in so many places of the backup.
-    Resume { places: u32 },
+    /// Find the generations that an earlier run left unfinished, and the blocks in so many places of the backup
+    /// and on the shelf.
+    Resume { places: u32, shelf: Range<u32> },
+    /// Write each block to its place on the shelf.
+    Shelve(Vec<(u32, Held)>),
+    /// Read these places of the shelf, and empty them.
+    Unshelve(Vec<u32>),
     /// Copy a block from memory to this place in the backup, or else empty the place.
     BackUp { place: u32, block: Option<(SignedHeader, Bytes)> },
     /// Hash a generation that an earlier run may have left, or else look for its coded blocks.
@@ -100,8 +106,11 @@ pub(crate) enum Done {
         blocks: Vec<(Held, Option<Bytes>)>,
     },
     Mixed(Order, Mixed),
-    /// Every generation, the unfinished ones first, and what the backup holds.
-    Resumed(Vec<u32>, Vec<BackedUp>),
+    /// Every generation, the unfinished ones first, and what the backup and the shelf hold.
+    Resumed(Vec<u32>, Vec<BackedUp>, Vec<(u32, SignedHeader)>),
+    /// Whether each block was written to its place.
+    Shelved(Vec<(u32, Arrival, bool)>),
+    Unshelved(Vec<(u32, Option<(SignedHeader, Bytes)>)>),
     /// This place is free for another job.
     BackedUp(u32),
     Inspected {
@@ -163,6 +172,8 @@ impl Job {
             | Task::Refute { .. }
             | Task::Verify { is_listed: false, .. }
             | Task::BackUp { .. }
+            | Task::Shelve(_)
+            | Task::Unshelve(_)
             | Task::Solve { haste: Haste::InTurn, .. }
             | Task::Receive { .. } => 0,
             Task::Check { .. }
@@ -191,6 +202,8 @@ impl Job {
             *self.0,
             Task::Receive { slot: Some(_), .. }
                 | Task::BackUp { .. }
+                | Task::Shelve(_)
+                | Task::Unshelve(_)
                 | Task::Solve { .. }
                 | Task::Import { .. }
                 | Task::Salvage { .. }
@@ -226,14 +239,11 @@ impl Store {
                 let mixed = self.mix(&order, scratch)?;
                 Done::Mixed(order, mixed)
             }
-            Task::Inspect { generation } => {
-                let intact = self.is_intact(generation, scratch)?;
-                let leftovers =
-                    if intact { Vec::new() } else { self.leftovers(generation, scratch)? };
-                Done::Inspected { generation, intact, leftovers }
-            }
+            Task::Inspect { generation } => self.inspect(generation, scratch)?,
             Task::Probe { generation } => self.probe(generation, scratch),
-            Task::Resume { places } => self.resume(places, scratch),
+            Task::Resume { places, shelf } => self.resume(places, shelf, scratch),
+            Task::Shelve(blocks) => Done::Shelved(self.shelve(blocks)),
+            Task::Unshelve(places) => Done::Unshelved(self.unshelve(places, scratch)),
             Task::BackUp { place, block } => Done::BackedUp(self.back_up(place, block)),
             Task::Carry { generation, given_up } => {
                 self.carry(generation, given_up);
@@ -283,15 +293,22 @@ impl Store {
         })
     }
 
+    fn inspect(&self, generation: u32, scratch: &mut Scratch) -> io::Result<Done> {
+        let intact = self.is_intact(generation, scratch)?;
+        let leftovers = if intact { Vec::new() } else { self.leftovers(generation, scratch)? };
+        Ok(Done::Inspected { generation, intact, leftovers })
+    }
+
     /// An error is an answer too.
     fn probe(&self, generation: u32, scratch: &mut Scratch) -> Done {
         self.load(generation, scratch).ok();
         Done::Probed
     }
 
-    fn resume(&self, places: u32, scratch: &mut Scratch) -> Done {
+    fn resume(&self, places: u32, shelf: Range<u32>, scratch: &mut Scratch) -> Done {
+        let shelved = self.shelved(shelf, scratch);
         let backed_up = (0..places).filter_map(|place| self.backed_up(place, scratch));
-        Done::Resumed(self.order_of_inspection(), backed_up.collect())
+        Done::Resumed(self.order_of_inspection(), backed_up.collect(), shelved)
     }
 
     fn compare(

@@ -3,6 +3,7 @@
 //! Otherwise a polluter whose bad block adds nothing, or has just failed, is freed by a restart.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use super::gate::SPARES_MAX;
 use super::{BUDGET_MIB, PATHS_MIB};
@@ -12,6 +13,10 @@ use crate::{Arrival, Stored};
 
 /// However small the blocks are. A restart looks at every place.
 const PLACES_MAX: u32 = 4096;
+
+/// The most blocks on the shelf, and the most of the disk that they may take.
+const SHELVED_MAX: u32 = 2048;
+const SHELF_MIB: usize = 512;
 
 #[derive(Default)]
 pub(crate) struct Backup {
@@ -27,7 +32,7 @@ impl Backup {
     pub(crate) fn new(cx: &mut Context, stored: Stored) -> Self {
         let is_unread = matches!(stored, Stored::Unknown | Stored::OnlyLabels);
         if is_unread {
-            cx.work(Task::Resume { places: places(cx) });
+            cx.work(Task::Resume { places: places(cx), shelf: shelf_places(cx) });
         }
         Self { is_unread, ..Self::default() }
     }
@@ -76,4 +81,9 @@ fn places(cx: &Context) -> u32 {
     (SPARES_MAX as u32)
         .saturating_add(cx.blocks_in_mib(BUDGET_MIB * 3 / 2 + PATHS_MIB))
         .min(PLACES_MAX)
+}
+
+/// Those of [the shelf](super::shelf) follow.
+pub(super) fn shelf_places(cx: &Context) -> Range<u32> {
+    places(cx)..places(cx) + cx.blocks_in_mib(SHELF_MIB).min(SHELVED_MAX)
 }

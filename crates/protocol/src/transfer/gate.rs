@@ -8,6 +8,7 @@ use patchswarm_trust::{Block, PeerId, Ticket};
 use super::hash_gate::HashGate;
 use super::partial::Waiting;
 use super::recent::Recent;
+use super::shelf::Shelf;
 use super::{BUDGET_MIB, FULL, Inventory};
 use crate::context::Context;
 use crate::justice::FailedBlock;
@@ -37,7 +38,8 @@ pub(crate) struct Gate {
     /// Since when they have left the download no room to go on.
     pub(super) held_up_since: Option<Time>,
     /// Spares that are being compared with their decoded generation.
-    judging: u32,
+    pub(super) judging: u32,
+    pub(super) shelf: Shelf,
     pub(super) checks_running: u32,
     /// Whether any block has passed the MAC yet.
     pub(super) has_passed: bool,
@@ -89,6 +91,11 @@ impl Gate {
         (self.arriving.len() + evidence) as u32 + self.judging
     }
 
+    /// How many more spares would take no room from requests.
+    pub(super) fn free_spares(&self) -> usize {
+        SPARES_FREE.saturating_sub(self.spares.len())
+    }
+
     /// How many more blocks may be on their way to us, if they come faster than the disk takes them.
     pub(super) fn room_on_disk(&self, cx: &Context) -> Option<u32> {
         let written = self.written.count_within(cx.now, cx.interval / BACKLOG_PARTS);
@@ -103,12 +110,12 @@ impl Gate {
     }
 
     pub(crate) fn spare_bytes(&self, cx: &Context) -> u64 {
-        (self.spares.len() * cx.manifest.layout().block_len()) as u64
+        ((self.spares.len() + self.shelf.len()) * cx.manifest.layout().block_len()) as u64
     }
 
     /// A player of one payload has only the next key to judge a spare of another by.
     pub(crate) fn is_judging(&self) -> bool {
-        self.judging > 0 || !self.arriving.is_empty() || !self.spares.is_empty()
+        self.judging > 0 || !self.arriving.is_empty() || self.spares.len() + self.shelf.len() > 0
     }
 
     pub(crate) fn is_checking(&self) -> bool {
@@ -212,7 +219,11 @@ impl Gate {
 
     /// Whether spares have taken half of the room for requests.
     pub(super) fn is_crowded(&self, cx: &Context) -> bool {
-        self.spares.len() > SPARES_FREE + cx.blocks_in_mib(BUDGET_MIB) as usize / 2
+        self.excess_spares(cx) > 0
+    }
+
+    pub(super) fn excess_spares(&self, cx: &Context) -> usize {
+        self.spares.len().saturating_sub(SPARES_FREE + cx.blocks_in_mib(BUDGET_MIB) as usize / 2)
     }
 
     pub(super) fn judge_spare(&mut self, cx: &mut Context, waiting: Waiting) {
@@ -250,6 +261,7 @@ impl Gate {
         inventory: &mut Inventory,
         expelled: impl Fn(&PeerId) -> bool,
     ) {
+        self.purge_shelf(cx, &expelled);
         let slotted = inventory
             .open
             .values()

@@ -62,7 +62,7 @@ impl Gate {
     }
 }
 
-fn find_again(cx: &mut Context, header: SignedHeader, place: Place) -> Waiting {
+pub(super) fn find_again(cx: &mut Context, header: SignedHeader, place: Place) -> Waiting {
     let (from, block) = (header.signer(), (&header).into());
     let held = Held::leftover(cx, header, place);
     cx.report(Event::Recv {

@@ -23,6 +23,7 @@ mod plea;
 mod ranks;
 mod recent;
 mod shares;
+mod shelf;
 mod shortcuts;
 mod supplier;
 mod tripwires;

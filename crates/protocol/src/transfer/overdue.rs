@@ -16,7 +16,7 @@ use crate::{Arrival, Event, Unjudged, Verdict};
 /// for others to share its audit.
 const PATIENCE: u32 = 9;
 const PATIENCE_ONCE_TRIED: u32 = 11;
-const PATIENCE_WITHOUT_KEYS: u32 = 4;
+const PATIENCE_WITHOUT_KEYS: u32 = 2;
 
 /// Eighths of an interval after the last key, from which we take it that none come.
 const KEYLESS_AFTER: u32 = 10;
@@ -82,33 +82,39 @@ impl Gate {
 
     /// A block that we asked for waits for its verdict, and requests wait for room. But only more blocks
     /// can finish the download, or clear good blocks that add nothing. So if spares have held it up for
-    /// an interval while a neighbour `has_offers`, some go. The likeliest holders have been asked about
-    /// them by then, so they are good unless those all lie. They go by lot, so that no signer can choose.
-    pub(crate) fn make_room(&mut self, cx: &mut Context, inventory: &Inventory, has_offers: bool) {
+    /// an interval while a neighbour `has_offers`, some go to the shelf. They go by lot, so that no signer
+    /// can choose which are lost if that is full too.
+    pub(crate) fn make_room(
+        &mut self,
+        cx: &mut Context,
+        inventory: &mut Inventory,
+        has_offers: bool,
+    ) {
         while self.is_crowded(cx)
-            && let Some(at) = self.spares.iter().rposition(|it| !it.asked)
+            && let Some(unasked) = self.spares.iter().rfind(|it| !it.asked)
         {
-            self.drop_spare(cx, at);
+            self.drop_spare(cx, unasked.held.arrival());
         }
         let is_held_up = has_offers
             && self.is_crowded(cx)
             && (self.in_memory() > cx.blocks_in_mib(BUDGET_MIB) * 3 / 4
                 || inventory.open.values().any(|partial| partial.mismatched));
         self.held_up_since = is_held_up.then(|| self.held_up_since.unwrap_or(cx.now));
-        while self.is_crowded(cx) && self.held_up_since.is_some_and(|at| cx.now - at > cx.interval)
-        {
-            let (now, age_min) = (cx.now, cx.interval * 2);
-            let may_go = self.spares.iter().enumerate().filter(|(_, it)| {
-                now - it.since > age_min && !self.hash.is_evidence(it.held.arrival())
-            });
-            let Some((at, _)) = may_go.choose(&mut cx.rng) else { return };
-            self.drop_spare(cx, at);
+        if !self.shelf.is_busy && self.held_up_since.is_some_and(|at| cx.now - at > cx.interval) {
+            let (now, age_min, excess) = (cx.now, cx.interval * 2, self.excess_spares(cx));
+            let may_go = self
+                .spares
+                .iter()
+                .filter(|it| now - it.since > age_min && !self.hash.is_evidence(it.held.arrival()));
+            let chosen = may_go.map(|it| it.held.clone()).sample(&mut cx.rng, excess);
+            self.shelve(cx, chosen, inventory);
         }
     }
 
-    fn drop_spare(&mut self, cx: &mut Context, at: usize) {
-        let arrival = self.spares.remove(at).held.arrival();
-        cx.report(Event::Drop { arrival, why: Unjudged::OverQuota });
+    pub(super) fn drop_spare(&mut self, cx: &mut Context, arrival: Arrival) {
+        if self.spares.extract_if(.., |it| it.held.arrival() == arrival).next().is_some() {
+            cx.report(Event::Drop { arrival, why: Unjudged::OverQuota });
+        }
     }
 
     /// An origin's blocks are left out, since nothing convicts one.

@@ -271,6 +271,10 @@ impl Upload {
                     self.stirred.insert(link);
                     break;
                 }
+                // It has been told that we hold this, and would blame us for a bare refusal.
+                Stock::Out if serving && request.gaps.is_empty() && !inventory.is_complete() => {
+                    cx.send(link, Message::Have(vec![(generation, 0)]))
+                }
                 Stock::Out => {}
             }
             outlet.requests.pop_front();

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use patchswarm_coding::GENERATION_BLOCKS;
 use patchswarm_trust::{
     Block, CHUNK_COLUMNS, Change, Channel, LOG_PAGE_LEN, LogPart, MIRRORS_MAX, Manifest,
-    NONCE_STEPS_MAX, ORIGINS_MAX, PRINTS_MAX, Review, Scope, TagPage,
+    NONCE_STEPS_MAX, ORIGINS_MAX, PRINTS_MAX, Scope, TagPage,
 };
 use serde::Serialize;
 
@@ -85,7 +85,6 @@ impl Message {
             // News of a few culprits has a deadline, and must not wait behind a forwarder's tag pages.
             Self::Log(LogPart { culprits, .. }) if culprits.len() <= NEWS_MAX => Lane::Control,
             Self::HaveProofs(culprits) if culprits.len() <= NEWS_MAX => Lane::Control,
-            Self::Review { review, .. } if **review != Review::Agrees => Lane::Evidence,
             Self::Suspect(_)
             | Self::Proof(_)
             | Self::HaveProofs(_)
@@ -161,7 +160,7 @@ impl Message {
             | Self::HurryProofs(list)
             | Self::LackProofs(list)
             | Self::CollectProofs(list) => list.len() <= LIST_MAX,
-            Self::LogLengths(list) => {
+            Self::LogLengths(list) | Self::LogPages(list) => {
                 list.len() <= LIST_MAX && list.iter().all(|it| it.1 <= LOG_LEN_MAX)
             }
             Self::Log(part) => {

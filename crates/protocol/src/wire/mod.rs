@@ -180,6 +180,8 @@ pub enum Message {
     Wanted(Vec<u32>),
     /// From a seeder to an origin on its private network: players reach it there.
     PublicAddress(SocketAddr),
+    /// Where the sender's pages of these logs end that lie beyond a gap in its copies.
+    LogPages(Vec<(LogId, u32)>),
 }
 
 /// See [`Message::Failed`]. It has no text, so a player can put none before an operator.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::wire::{Lane, Message};
 use patchswarm_protocol::{Event, Fault, Role, Unjudged};
 use patchswarm_trust::{Audit, Blend, Quote, Review};
 
@@ -89,12 +89,25 @@ fn so_is_one_whose_holder_lies_behind_three_players_without_the_generation() {
     assert!(tenths_behind(3).is_some_and(|it| it < 10));
 }
 
+#[test]
+fn so_is_one_whose_holder_lies_behind_nine_or_two_dozen() {
+    let took = [8, 9, 24].map(tenths_behind);
+    assert!(took.iter().all(|it| it.is_some_and(|it| it < 20)), "{took:?}");
+}
+
 /// See journal/bugs/a-holder-can-be-too-many-hops-away.md.
 #[test]
 #[should_panic(expected = "known issue: the audit ran out of hops")]
-fn so_is_one_whose_holder_lies_behind_nine() {
-    assert!(tenths_behind(8).is_some_and(|it| it < 20));
-    assert!(tenths_behind(9).is_some(), "known issue: the audit ran out of hops");
+fn an_audit_reaches_the_end_of_a_line_of_any_length() {
+    let (launch, mut message) = (launch(), Some(false_audit(&launch(), 0)));
+    let mut rig = player(&launch);
+    for _ in 0..1000 {
+        rig.restart();
+        assert!(rig.link(TAKER) && rig.link(HONEST));
+        rig.say(TAKER, message.expect("known issue: the audit ran out of hops"));
+        message =
+            rig.take(HONEST, |it| matches!(it, Message::Audit { .. }).then(|| it.clone())).pop();
+    }
 }
 
 /// Nothing tells its block from a good one. See journal/bugs/no-key-and-no-holder.md.
@@ -275,4 +288,14 @@ fn a_forwarder_passes_on_little_of_a_flood_and_has_room_for_another_neighbour() 
     rig.sent.clear();
     rig.say(TAKER, false_audit(&launch(), u64::MAX));
     assert_eq!(audits(&mut rig, ORIGIN).len(), 1);
+}
+
+/// Blocks are audited when their tag pages are late.
+#[test]
+fn no_review_waits_in_the_lane_of_the_tag_pages() {
+    let quote = Quote::new(&launch().manifest, 0, 0, &launch().generation(0)).unwrap();
+    for review in [Review::Agrees, Review::Chunks(vec![[0; 4]]), Review::Column(quote)] {
+        let message = Message::Review { audit: [0; 16], review: Box::new(review) };
+        assert_eq!(message.lane(), Lane::Control);
+    }
 }

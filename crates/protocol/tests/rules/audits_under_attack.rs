@@ -175,6 +175,16 @@ fn two_silent_seeders_do_not_keep_a_forwarder_from_a_player_that_holds_the_gener
     assert!(took.is_some_and(|it| it < 20), "{took:?}");
 }
 
+#[test]
+fn a_lying_seeder_does_not_keep_a_forwarders_audits_from_going_up() {
+    let mut rig = player(&launch());
+    (110..126).chain([TAKER, HONEST]).for_each(|name| assert!(rig.link(name)));
+    link_seeders(&mut rig, 100..101);
+    claim_route(&mut rig, HONEST, 3);
+    (0..24).for_each(|number| rig.say(TAKER, made_up(number, 8)));
+    assert!(audits(&mut rig, HONEST).len() >= 6);
+}
+
 fn vouch_for_all(rig: &mut Rig, liars: Range<Name>) {
     for name in liars {
         audits(rig, name).iter().for_each(|it| answer(rig, name, it, Review::Agrees));
@@ -249,4 +259,19 @@ fn every_seeder_is_soon_asked_about_every_generation_however_many_wait() {
         let asked = BTreeSet::from_iter(audits(&mut rig, name).iter().map(|it| it.generation));
         assert_eq!(asked.len(), 12);
     }
+}
+
+#[test]
+fn a_neighbour_that_decodes_the_generation_is_asked_at_once_however_many_lie() {
+    let mut rig = victim_in(8);
+    assert!(rig.link(HONEST));
+    (100..120).for_each(|name| rig.link_holder(name));
+    let has_just_had_its_turn = |_| {
+        rig.wait(INTERVAL / 10);
+        audits(&mut rig, HONEST).iter().any(|it| it.generation == 7)
+    };
+    assert!((0..100).any(has_just_had_its_turn));
+    rig.say(HONEST, Message::Have(vec![(7, 32)]));
+    rig.wait(INTERVAL / 10);
+    assert!(audits(&mut rig, HONEST).iter().any(|it| it.generation == 7));
 }

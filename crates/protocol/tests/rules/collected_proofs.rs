@@ -206,6 +206,22 @@ fn a_holder_saves_up_for_a_crowd_that_wants_a_new_proof() {
     assert!((40..=60).contains(&sent[0]) && sent[1..].iter().all(|&it| it <= 10), "{sent:?}");
 }
 
+/// Its uplink carries 400 proofs in an interval, and an eighth of that is saved up.
+#[test]
+fn a_source_goes_on_giving_a_crowd_new_proofs() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    rig.give(Input::UplinkSpeed(10_000_000));
+    (10..50).for_each(|name| assert!(rig.link(name)));
+    for culprit in CULPRITS {
+        rig.inject(culprit);
+        for name in 10..50 {
+            rig.say(name, Message::CollectProofs(vec![id(culprit)]));
+            assert_eq!(proofs_sent(&mut rig, name), 1, "{name} lacks {culprit}");
+        }
+        rig.wait(INTERVAL);
+    }
+}
+
 /// The line carries twenty proofs in an interval, and nothing is lost by asking: they come unasked.
 /// The culprits must be shut out within two intervals, and the line is cut just after that.
 #[test]

@@ -4,6 +4,7 @@ use patchswarm_protocol::wire::{CloseReason, Message, Status};
 use patchswarm_protocol::{Event, Fault, Input, Role};
 use patchswarm_trust::{LOG_PAGE_LEN, LogId, LogPart, PeerId};
 
+use crate::pairs::pump;
 use crate::rig::{Flaw, INTERVAL, LOG, Launch, Name, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
@@ -118,6 +119,25 @@ fn a_suspension_outlasts_restarts_and_lapses_16_intervals_after_the_first_call()
     assert!(rig.link(CROWD.start));
     rig.restart();
     assert!(rig.link(CROWD.start) && !rig.link(CROWD.start + 1));
+}
+
+#[test]
+fn a_lapse_by_a_clock_that_was_ahead_ends_when_that_is_put_right() {
+    for restarts_again in [false, true] {
+        let mut rig = notified_player();
+        assert!(!rig.link(CROWD.start));
+        rig.now.wall_ms += 3_600_000;
+        rig.restart();
+        assert!(rig.link(CROWD.start), "for all that it knows, an hour has passed");
+        rig.now.wall_ms -= 3_600_000;
+        restarts_again.then(|| rig.restart());
+        rig.wait(INTERVAL / 4);
+        assert_eq!(rig.link_to(CROWD.start), None);
+        rig.wait(INTERVAL * 15);
+        assert!(!rig.link(CROWD.start));
+        rig.wait(INTERVAL * 3 / 4);
+        assert!(rig.link(CROWD.start));
+    }
 }
 
 #[test]
@@ -299,21 +319,22 @@ fn a_page_that_grows_on_its_way_is_asked_for_again_only_once_it_has_come() {
     assert_eq!(rig.pages_asked_of(HONEST), [80]);
 }
 
+/// Each of two players has one page of the log.
 #[test]
-#[should_panic(expected = "known issue: the culprits beyond a gap are told to nobody")]
 fn a_page_is_passed_on_though_the_one_before_it_never_came() {
-    let mut rig = keyed_player(1);
-    let second = rig.sign_log(CROWD).remove(1);
-    rig.say(ORIGIN, Message::Log(second.clone()));
-    assert!(!rig.link(CROWD.start + 130) && rig.link(HONEST));
-    rig.wait(INTERVAL * 2);
-    let told = rig.take(HONEST, |message| match message {
-        Message::Log(part) => Some(part.end()),
-        Message::LogLengths(lengths) => lengths.iter().map(|it| it.1).max(),
-        _ => None,
-    });
-    assert!(
-        told.contains(&second.end()),
-        "known issue: the culprits beyond a gap are told to nobody"
-    );
+    let [mut rig, mut other] = [(); 2].map(|()| keyed_player(1));
+    let pages = rig.sign_log(CROWD);
+    other.sign_log(CROWD);
+    rig.say(ORIGIN, Message::Log(pages[1].clone()));
+    assert!(!rig.link(CROWD.start + 130) && rig.link(HONEST) && other.link(TAKER));
+    let mut talk = |other: &mut Rig| {
+        for _ in 0..10 {
+            [&mut rig, &mut *other].into_iter().for_each(|it| it.wait(INTERVAL / 10));
+            pump((&mut rig, HONEST), (other, TAKER));
+        }
+        [rig.node.progress().expelled, other.node.progress().expelled]
+    };
+    assert_eq!(talk(&mut other), [LOG_PAGE_LEN; 2]);
+    other.say(ORIGIN, Message::Log(pages[0].clone()));
+    assert_eq!(talk(&mut other), [2 * LOG_PAGE_LEN; 2], "the first page must go the other way");
 }

@@ -109,3 +109,16 @@ fn a_newcomer_behind_forwarders_asks_for_blocks_once_it_has_a_stamp_or_has_waite
         assert_eq!(rig.offer(HONEST, 1).len(), 1);
     }
 }
+
+#[test]
+fn the_way_out_for_a_stranded_neighbour_asks_for_no_blocks_in_its_first_interval() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link_holder(HONEST);
+    claim_route(&mut rig, HONEST, 3);
+    assert!(rig.link(TAKER));
+    rig.say(TAKER, Message::Stranded { is_isolated: true, contacts: Vec::new() });
+    rig.stamp_for_an_interval(HONEST);
+    assert_eq!(rig.offer(HONEST, 1), []);
+    rig.wait(INTERVAL / 4);
+    assert_eq!(rig.offer(HONEST, 1).len(), 1);
+}

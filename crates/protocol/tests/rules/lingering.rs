@@ -1,7 +1,7 @@
 //! A source, or a player that stays after its save, carries the whole patch even if its copy rots.
 
 use patchswarm_protocol::store::Disk;
-use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::wire::{Message, Status};
 use patchswarm_protocol::{Input, Role, Stored};
 
 use crate::imports::import;
@@ -53,6 +53,38 @@ fn a_neighbour_that_never_takes_a_generation_does_not_keep_the_others_out_of_mem
         serves(&mut rig, 1)
     };
     assert!((0..12).any(is_served));
+}
+
+#[test]
+fn a_holder_takes_each_rotten_generation_back_before_it_refuses_it() {
+    let (rig, _) = rotten_player(6);
+    for generation in 0..6 {
+        let first = rig.sent.iter().filter(|it| it.0 == TAKER).find(|it| match &it.1 {
+            Message::Have(ranks) => ranks.contains(&(generation, 0)),
+            Message::Shortfall { generation: it, .. } => *it == generation,
+            _ => false,
+        });
+        assert!(matches!(first, Some((_, Message::Have(_)))), "{first:?}");
+    }
+}
+
+#[test]
+fn such_refusals_do_not_cost_it_the_link_as_bare_ones_do() {
+    for takes_back in [true, false] {
+        let mut rig = Rig::new(&Launch::of_generations(12), Role::Player);
+        rig.link(ORIGIN);
+        rig.link_holder(HONEST);
+        let refusals = (0..10).filter(|_| {
+            rig.wait(INTERVAL);
+            let Some(request) = rig.offer(HONEST, u8::MAX).pop() else { return false };
+            let (generation, blocks) = (request.generation, request.blocks);
+            rig.say(HONEST, Message::Status(Status { serving: true, ..rig.plain_status() }));
+            takes_back.then(|| rig.say(HONEST, Message::Have(vec![(generation, 0)])));
+            rig.say(HONEST, Message::Shortfall { generation, blocks });
+            true
+        });
+        assert_eq!(refusals.count() == 10, takes_back);
+    }
 }
 
 #[test]

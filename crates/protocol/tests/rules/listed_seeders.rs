@@ -245,3 +245,12 @@ fn an_origin_spreads_a_crowd_over_the_list_and_not_over_the_few_seeders_that_hav
     let most = named.chunk_by(PartialEq::eq).map(<[_]>::len).max();
     assert!(named.len() >= 400 && most <= Some(10), "{most:?} of {}", named.len());
 }
+
+#[test]
+fn a_listed_seeder_that_the_launcher_names_too_is_dialled_once() {
+    let mut rig = Rig::new(&listing(Launch::of_generations(1), &[vec![300]]), Role::Player);
+    let address = SocketAddr::from(([127, 0, 0, 1], 300)).into();
+    rig.dials.clear();
+    rig.restart_with(&[Contact { peer: id(300), address, seeder: true }]);
+    assert_eq!(rig.dials[&id(300)], 1);
+}

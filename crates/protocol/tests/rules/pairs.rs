@@ -23,7 +23,7 @@ fn evidence(message: &Message) -> Option<Message> {
     );
     let proving =
         matches!(message, Proof(_) | UrgentProof(_) | HaveProofs(_) | GetProofs(_) | LackProofs(_));
-    let listing = matches!(message, LogLengths(_) | GetLog(..) | Log(_));
+    let listing = matches!(message, LogLengths(_) | LogPages(_) | GetLog(..) | Log(_));
     (accusing || proving || listing).then(|| message.clone())
 }
 

@@ -3,6 +3,7 @@
 use patchswarm_protocol::wire::Message;
 use patchswarm_trust::{Block, Excerpt};
 
+use crate::audits::{INJECTOR, player, tenths_to_expel};
 use crate::pairs::{claim_route, holder, pump};
 use crate::rig::{Flaw, INTERVAL, Name, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
@@ -98,4 +99,63 @@ fn few_false_sketches_are_relayed_and_only_towards_the_origins() {
         assert_eq!(is_asked_for_its_block(&mut rig, ATTACKER, signer, &block), signer >= 104);
     }
     assert_eq!([ORIGIN, TAKER].map(|name| inquiries(&mut rig, name).len()), [4, 0]);
+}
+
+/// Tenths of an interval to expel a polluter whose witness is four forwarders from a holder. A colluder
+/// beside each keeps sending it false sketches of these signers' blocks.
+fn tenths_behind_false_sketches(signers: &[Name]) -> Option<u32> {
+    let mut witness = keyed_player(1);
+    witness.link_holder(INJECTOR);
+    assert_eq!(witness.upload(INJECTOR, 1, witness.forgery()), 1);
+    witness.key_round(ORIGIN);
+    witness.hang_up(ORIGIN);
+    let launch = witness.launch.clone();
+    let mut row = Vec::from_iter([witness].into_iter().chain((0..4).map(|_| player(&launch))));
+    row.iter_mut().for_each(|rig| assert!(rig.link(HONEST)));
+    for rig in &mut row[1..] {
+        assert!(rig.link(TAKER) && rig.link(ATTACKER));
+        claim_route(rig, HONEST, 3);
+    }
+    row[4].say(HONEST, Message::HaveAll);
+    row.push(holder(&launch, INJECTOR..INJECTOR + 1));
+    tenths_to_expel(&mut row, |row| {
+        for (at, &signer) in (1..5).flat_map(|at| signers.iter().map(move |it| (at, it))) {
+            let block = row[at].mix(signer, 0, Flaw::None);
+            row[at].say(ATTACKER, launch.inquiry(signer, &block));
+        }
+    })
+}
+
+#[test]
+fn false_sketches_at_every_forwarder_do_not_delay_an_expulsion() {
+    let others = Vec::from_iter(100..112);
+    let took = [&[][..], &[INJECTOR], &others].map(tenths_behind_false_sketches);
+    assert!(took.iter().all(|it| it.is_some_and(|it| it < 5)), "{took:?}");
+}
+
+#[test]
+fn one_neighbours_false_sketches_leave_room_for_anothers() {
+    let mut rig = keyed_player(1);
+    assert!(rig.link(ATTACKER) && rig.link(TAKER));
+    for signer in 100..120 {
+        let block = rig.mix(signer, 0, Flaw::None);
+        is_asked_for_its_block(&mut rig, ATTACKER, signer, &block);
+    }
+    let block = rig.mix(SIGNER, 0, Flaw::Bit(0));
+    assert!(!is_asked_for_its_block(&mut rig, TAKER, SIGNER, &block));
+}
+
+#[test]
+fn false_sketches_that_a_forwarder_relays_leave_a_holder_room_for_its_own() {
+    let mut holder = holder(&keyed_player(1).launch, SIGNER..SIGNER + 1);
+    for signer in 100..120 {
+        let block = holder.mix(signer, 0, Flaw::None);
+        is_asked_for_its_block(&mut holder, TAKER, signer, &block);
+    }
+    let block = holder.mix(SIGNER, 0, Flaw::Bit(0));
+    let Message::Inquiry { signer, sketch, .. } = holder.launch.inquiry(SIGNER, &block) else {
+        panic!()
+    };
+    holder.say(TAKER, Message::Inquiry { signer, sketch, hops_left: 16 });
+    assert!(holder.sent.iter().any(|it| matches!(it.1, Message::WrongChunk { .. })));
 }

@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use patchswarm_coding::Coefficients;
-use patchswarm_protocol::Role;
-use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::wire::{Message, Status};
+use patchswarm_protocol::{Event, Role, Unjudged, Verdict};
 
 use crate::pairs::{holder, pump};
-use crate::rig::{Flaw, INTERVAL, Launch, Name, Rig};
+use crate::rig::{BLOCK_LEN, Flaw, INTERVAL, Launch, Name, ORIGIN, Rig};
 use crate::{ATTACKER, HONEST, TAKER};
 
 /// A player with no origin, and a real holder that is its neighbour [`HONEST`] once it has linked.
@@ -66,14 +66,12 @@ fn a_bad_block_outlasts_the_useless_blocks_of_any_number_of_accomplices() {
 }
 
 /// Polluters take turns as a generation's only sender, and each spoils the last of its 32 blocks.
-/// An honest holder serves only after them. Returns who was never expelled.
-fn polluters_left(count: Name, holder_is_in_reach: bool) -> Vec<Name> {
-    let polluters = 100..100 + count;
+fn polluted(polluters: Range<Name>, holder_is_in_reach: bool) -> Pair {
     let mut pair = Pair::new(256 << 10, polluters.clone());
     if holder_is_in_reach {
         pair.player.link_holder(HONEST);
     }
-    for name in polluters.clone() {
+    for name in polluters {
         pair.player.link_holder(name);
         let mut sent = 0;
         for _ in 0..400 {
@@ -86,6 +84,13 @@ fn polluters_left(count: Name, holder_is_in_reach: bool) -> Vec<Name> {
         }
         assert!(pair.player.referee.guilty.contains(&crate::rig::id(name)), "{name} had no turn");
     }
+    pair
+}
+
+/// An honest holder serves only after them. Returns who was never expelled.
+fn polluters_left(count: Name, holder_is_in_reach: bool) -> Vec<Name> {
+    let polluters = 100..100 + count;
+    let mut pair = polluted(polluters.clone(), holder_is_in_reach);
     pair.finish();
     polluters.filter(|&name| !pair.player.has_expelled(name)).collect()
 }
@@ -100,14 +105,60 @@ fn so_are_as_many_as_the_memory_holds_when_the_holder_comes_later() {
     assert_eq!(polluters_left(4, false), []);
 }
 
-/// Nothing tells these blocks from good ones, the memory is bounded, and the next stranger may be the
-/// only honest holder. See journal/bugs/no-key-and-no-holder.md.
+#[test]
+fn so_are_more_whose_blocks_must_wait_on_disk() {
+    assert_eq!(polluters_left(20, false), []);
+}
+
+#[test]
+fn blocks_that_wait_on_disk_outlast_a_restart_and_are_judged_once() {
+    let mut pair = polluted(100..120, false);
+    let unchecked = pair.player.node.progress().unchecked_bytes;
+    pair.player.restart();
+    assert_eq!(pair.player.node.progress().unchecked_bytes, unchecked);
+    pair.finish();
+    assert_eq!(pair.player.node.progress().expelled, 20);
+    pair.player.events.clear();
+    pair.player.restart();
+    assert!(!pair.player.events.iter().any(|it| matches!(it, Event::Recv { .. })));
+}
+
+#[test]
+fn blocks_that_wait_on_disk_get_their_verdicts_when_keys_return() {
+    let mut rig = polluted(100..120, false).player;
+    (100..120).for_each(|name| rig.hang_up(name));
+    assert!(rig.link(ORIGIN));
+    for _ in 0..3 {
+        rig.key_round(ORIGIN);
+    }
+    let failed = rig.events.iter().map(|it| match it {
+        Event::Check { arrivals, verdict: Verdict::Fail, .. } => arrivals.len(),
+        _ => 0,
+    });
+    assert_eq!((failed.sum::<usize>(), rig.node.progress().unchecked_bytes), (20, 0));
+}
+
+/// Nothing tells these blocks from good ones, their room is bounded, and the next stranger may be the
+/// only honest holder. See journal/bugs/requested-blocks-were-dropped-unjudged.md.
 #[test]
 #[should_panic(expected = "known issue: with neither a key nor a holder in reach")]
-fn so_are_any_number_when_the_holder_comes_later() {
-    let left = polluters_left(20, false);
+fn no_number_of_strangers_has_a_block_dropped_unjudged() {
+    let mut rig = Pair::new(1 << 20, 0..0).player;
+    rig.link_holder(HONEST);
+    for name in 100..1100 {
+        rig.link_holder(name);
+        if rig.offer(name, 0).is_empty() {
+            rig.say(name, Message::Status(Status { serving: true, ..rig.plain_status() }));
+            rig.wait(INTERVAL * 5 / 2);
+        }
+        rig.hang_up(name);
+        rig.upload_useless(name, 2);
+    }
+    let held = rig.node.progress().unchecked_bytes / BLOCK_LEN as u64;
+    assert!(held > 512 + 64, "the shelf is not full, with {held} blocks");
+    let is_drop = |it: &Event| matches!(it, Event::Drop { why: Unjudged::OverQuota, .. });
     assert!(
-        left.is_empty(),
-        "known issue: with neither a key nor a holder in reach, {left:?} escape"
+        !rig.events.iter().any(is_drop),
+        "known issue: with neither a key nor a holder in reach, blocks are dropped"
     );
 }

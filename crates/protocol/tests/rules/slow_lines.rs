@@ -195,10 +195,10 @@ fn a_slow_forwarder_passes_every_audit_on_but_to_fewer_holders() {
 fn blocks_taken_over(uplink_speed: u64, is_downlink_full: bool) -> usize {
     let mut rig = witness(0..0, HONEST, uplink_speed);
     // The first few sketches that convict nobody are relayed without their blocks.
-    assert!(rig.link(300));
-    for signer in 301..305 {
+    for (accuser, signer) in (300..308).zip(310..) {
+        assert!(rig.link(accuser));
         let block = rig.mix(signer, 0, Flaw::None);
-        rig.say(300, rig.launch.inquiry(signer, &block));
+        rig.say(accuser, rig.launch.inquiry(signer, &block));
     }
     let takes_over = |(injector, child): &(Name, Name)| {
         assert!(rig.link(*child));

@@ -163,7 +163,6 @@ fn an_origin_goes_on_to_name_the_older_reports_and_each_once() {
 
 /// Only the first may take calls. See journal/bugs/an-origin-named-only-the-newest-stranded.md.
 #[test]
-#[should_panic(expected = "known issue: an origin names only the newest stranded peers")]
 fn an_origin_hands_on_an_old_report_beside_many_newer_ones() {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
     assert!(rig.link(HONEST));
@@ -171,8 +170,7 @@ fn an_origin_hands_on_an_old_report_beside_many_newer_ones() {
     rig.hang_up(HONEST);
     assert!(rig.link(10));
     rig.wait(INTERVAL / 4);
-    let is_named = news_for(&mut rig, 10).contains(&contact(50));
-    assert!(is_named, "known issue: an origin names only the newest stranded peers");
+    assert!(news_for(&mut rig, 10).contains(&contact(50)));
 }
 
 /// Any of them may be the only one that can call it. But the report may as well be a liar's.

@@ -46,6 +46,7 @@ impl Backlog {
                 | Message::Audit { .. }
                 | Message::Review { .. }
                 | Message::LogLengths(_)
+                | Message::LogPages(_)
                 | Message::GetLog(..)
                 | Message::Log(_),
             ) if !self.greeting.contains_key(&link) => {

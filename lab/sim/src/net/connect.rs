@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use patchswarm_pacing::Claim;
 use patchswarm_protocol::{Input, LinkId};
 use patchswarm_scenario::{Nat, PeerIndex, Role};
 use patchswarm_trust::PeerId;
@@ -86,9 +87,13 @@ impl Net {
         while let Some(&(since, ref handshake)) = self.handshakes.front() {
             let is_source = self.map.plan.peers[self.host].role != Role::Player;
             let is_new = |from| !self.has_lately_answered(from, now);
-            let is_favoured =
-                is_source && matches!(*handshake, Handshake::Answer(from, _) if is_new(from));
-            let wait = self.uplink.begin_handshake(is_favoured, now);
+            let claim = match *handshake {
+                Handshake::Call(..) => Some(Claim::Dial),
+                Handshake::Answer(from, _) => {
+                    (is_source && is_new(from)).then_some(Claim::Newcomer)
+                }
+            };
+            let wait = self.uplink.begin_handshake(claim, now);
             let give_up_at = since + HANDSHAKE_WAIT_MAX;
             if wait > 0 && now < give_up_at {
                 return self.agenda.add(give_up_at.min(now + wait), Due::StartHandshakes);

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use patchswarm_net::handshake::{ANSWERS_MAX, Calls, HANDSHAKE_MAX, Repeats, Step};
-use patchswarm_pacing::{Bucket, CALLER_REMEMBERED, HandshakePrice};
+use patchswarm_pacing::{Bucket, CALLER_REMEMBERED, HandshakePrice, PiledCalls};
 use patchswarm_protocol::{Input, LinkId, Time};
 use patchswarm_scenario::{PeerIndex, Role};
 use patchswarm_trust::PeerId;
@@ -31,6 +31,7 @@ pub(super) struct Opening {
     /// What callers' handshakes have taken of the uplink: in all, and from each address.
     taken: (Bucket<Time>, BTreeMap<IpAddr, Bucket<Time>>),
     answered_at: BTreeMap<IpAddr, Time>,
+    piled_calls: PiledCalls<Time>,
 }
 
 enum Caller {
@@ -110,6 +111,9 @@ impl Net {
             return;
         }
         if let (Step::UnprovedCall | Step::PaddedUnprovedCall, count) = call.step {
+            if !self.opening.piled_calls.take(self.map.address(from), time(now)) {
+                return;
+            }
             let cookie = Body::OnLink(call.callers_link, Ack::default(), Signal::Cookie(count));
             self.set_home_of(from, None);
             self.transmit(from, cookie, wire_len(Step::Cookie, false), 0, now);

@@ -29,6 +29,8 @@ pub(crate) struct Reviewer {
 
 pub(super) struct Case {
     opened_at: Time,
+    /// When it last went ahead of the other subjects.
+    pub(super) led_at: Option<Time>,
     asked: BTreeMap<LinkId, Asked>,
     /// An origin has found nothing wrong up to this block.
     cleared: Arrival,
@@ -51,7 +53,7 @@ impl Reviewer {
 
 impl Case {
     pub(super) fn new(now: Time) -> Self {
-        Self { opened_at: now, asked: BTreeMap::new(), cleared: 0 }
+        Self { opened_at: now, led_at: None, asked: BTreeMap::new(), cleared: 0 }
     }
 
     pub(super) fn asked_at(&self) -> Option<Time> {
@@ -110,6 +112,11 @@ impl Case {
         if !is_early {
             reviewers.extend(extras.extract_if(.., is_seeder));
         }
+        // One that has just decoded the generation may be the only true holder among many that say so.
+        let is_new_holder = |it: &mut Reviewer| {
+            it.is_holder && self.asked.get(&it.link).is_some_and(|asked| !asked.as_holder)
+        };
+        reviewers.extend(extras.extract_if(.., is_new_holder));
         extras.retain(|it| !is_early && is_due(it));
         reviewers.retain(is_due);
         extras.shuffle(&mut cx.rng);

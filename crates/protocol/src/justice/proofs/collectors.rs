@@ -20,6 +20,9 @@ const SPARE_PER_INTERVAL: u32 = 16;
 /// them, over so many intervals. That makes a burst of an eighth of an interval.
 const SAVED: (u32, u32) = (64, 8);
 
+/// The same at a source, which may have the only copy when its word goes out.
+const SAVED_AT_SOURCE: (u32, u32) = (8, 1);
+
 #[derive(Default)]
 pub(super) struct Collectors {
     /// The latest wish of each, in the order of their turns.
@@ -54,7 +57,7 @@ impl Collectors {
 
     pub(super) fn serve(&mut self, cx: &mut Context) {
         while !self.wishes.is_empty()
-            && (self.uplink.room(cx) > 0 || self.spend_savings(cx))
+            && (self.uplink.room(cx) > 0 || self.spend_savings(cx, 1))
             && let Some(mut wish) = self.wishes.pop_front()
             && let Some(name) = wish.names.pop_front()
         {
@@ -67,9 +70,15 @@ impl Collectors {
         }
     }
 
-    fn spend_savings(&mut self, cx: &Context) -> bool {
+    /// A proof that is waited for may overdraw the savings, so it is never put off for collectors' sake.
+    pub(super) fn spend_ahead(&mut self, cx: &Context) -> bool {
+        self.spend_savings(cx, 2)
+    }
+
+    fn spend_savings(&mut self, cx: &Context, times: u32) -> bool {
         let Some(time) = cx.upload_time(PROOF_LEN) else { return false };
-        self.saved.spend(cx.now, time * SAVED.0, cx.interval * SAVED.1)
+        let (parts, intervals) = if cx.is_source() { SAVED_AT_SOURCE } else { SAVED };
+        self.saved.spend(cx.now, time * parts, cx.interval * intervals * times)
     }
 
     fn send(&mut self, cx: &mut Context, link: LinkId, name: PeerId) {

@@ -52,7 +52,10 @@ impl Proofs {
         let has_come_down = cx.role != Role::Origin && from.is_some_and(|it| parents.contains(&it));
         parents.retain(|link| !has_come_down && !informed.contains(link));
         let most = if cx.is_source() { PUSHES_PER_INTERVAL.1 } else { PUSHES_PER_INTERVAL.0 };
-        let pushes = !parents.is_empty() && self.pace.pushes.take(cx.now, most, cx.interval);
+        // One that we were offered is on its way to everyone, so our parents may well have it.
+        let was_offered = from.is_some_and(|it| self.fetcher.candidates(&culprit).contains(&it));
+        let pushes =
+            !was_offered && !parents.is_empty() && self.pace.pushes.take(cx.now, most, cx.interval);
         for &link in &parents {
             match self.links.get_mut(&link) {
                 Some(neighbour) if !pushes => neighbour.news.push(culprit),
@@ -71,6 +74,7 @@ impl Proofs {
     fn obtained(&mut self, cx: &Context, culprit: PeerId, from: Option<LinkId>) {
         if let Some(link) = from {
             self.collection.received(cx, link, culprit);
+            self.links.entry(link).and_modify(|it| it.has_helped = true);
         }
         self.wanted.remove(&culprit);
         self.proxy_fetches.done(&culprit);
@@ -84,9 +88,9 @@ impl Proofs {
     pub(super) fn announce(&mut self, cx: &Context, culprit: PeerId, informed: &[LinkId]) {
         self.unheard.get_or_insert((culprit, cx.now));
         self.announced.push(culprit);
-        self.has_news = true;
+        self.has_offers = true;
         let others = self.links.iter_mut().filter(|(link, _)| !informed.contains(link));
-        others.for_each(|(_, neighbour)| neighbour.news.push(culprit));
+        others.for_each(|(_, neighbour)| neighbour.offers.push((cx.now, culprit)));
     }
 
     /// Names a culprit once, and to those alone who are linked now. No log will list it.

@@ -295,9 +295,10 @@ impl Download {
             if !request.cancelled && supplier.serving {
                 supplier.drained.insert(generation, supplier.rank(generation));
                 // A partial holder may truly have nothing new, and is only asked less often. A
-                // whole one has no excuse.
+                // whole one has no excuse, unless it has said that its copy has rotted.
                 supplier.misses += 1;
-                supplier.demerits += if request.recoded { 0 } else { USELESS };
+                let is_partial = request.recoded || supplier.rank(generation) < FULL;
+                supplier.demerits += if is_partial { 0 } else { USELESS };
                 let misses =
                     if request.recoded { supplier.misses / MISSES_BY_CHANCE } else { u32::MAX };
                 supplier.rest_until = cx.now + cx.interval / 8 * misses.min(4);

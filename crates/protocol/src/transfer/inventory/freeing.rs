@@ -1,6 +1,6 @@
 //! A player that is short of disk holds only a few generations at a time.
 
-use super::{Inventory, OPEN_MAX, State};
+use super::{FULL, Inventory, OPEN_MAX, State};
 use crate::Output;
 use crate::context::Context;
 
@@ -18,7 +18,7 @@ impl Inventory {
     }
 
     pub(in crate::transfer) fn may_open(&self) -> bool {
-        self.open.len() < OPEN_MAX && self.room() > 0
+        self.open.len() + self.shelved.div_ceil(FULL.into()) < OPEN_MAX && self.room() > 0
     }
 
     /// Gives up a decoded generation for good. Once all have come, the room is of no use to us,
