@@ -360,6 +360,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`withdraw` moved another release's withdrawal away](withdraw-moved-another-releases-withdrawal-away.md) | new | mended |
 | S1 | [`withdraw` skips a public folder that has no statement](withdraw-skips-an-earlier-formats-public-folder.md) | new | mended |
 | S1 | [`withdraw` succeeds though the web folder was not written](withdraw-succeeds-though-the-web-folder-was-not-written.md) | new | mended |
+| S1 | [`withdraw` with a key in a folder of its own misses the release's other sites](withdraw-with-the-new-key-misses-copies.md) | new | mended |
 | S2 | [1,100 tickets could keep an isolated peer from its only way in](guest-queue-shuts-out.md) | K12 | mended |
 | S2 | [A Rust launcher gets no yes behind a redirect](rust-gets-no-yes-behind-a-redirect.md) | new | mended |
 | S2 | [A URL's token showed on the dashboard and in logs](a-urls-token-shows-on-the-dashboard-and-in-logs.md) | new | mended |
@@ -408,6 +409,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A handover keeps a serial that is used up](a-handover-keeps-a-used-up-serial.md) | new | mended |
 | S2 | [A holder's answer came just after a round of inquiries, and cost an interval](a-holders-late-answer-was-ignored.md) | new | mended |
 | S2 | [A hostile relay made a player keep memory without limit](a-relay-filled-its-client.md) | T7 | mended |
+| S2 | [A hotfix draws a second key for an origin that the beta has added](a-hotfix-gets-a-second-key-for-an-origin.md) | new | mended |
 | S2 | [A hotfix overwrote a stopped fetch's evidence](a-hotfix-overwrites-a-stopped-fetchs-evidence.md) | new | mended |
 | S2 | [A kill in the repair of a shared object is not resumed](a-kill-in-the-repair-of-a-shared-object-is-not-resumed.md) | new | mended |
 | S2 | [A large server that was killed in a repair took its other rot for an edit](unfound-rot-stopped-a-killed-server.md) | new | mended |
@@ -487,6 +489,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A server would not start without a withdrawn release's payloads](a-withdrawn-release-needed-its-payloads.md) | new | mended |
 | S2 | [A short id could shut out an honest peer](a-short-id-could-shut-out-an-honest-peer.md) | B86 | mended |
 | S2 | [A short unmount made a saved folder seem changed](a-short-unmount-makes-a-saved-folder-changed.md) | new | mended |
+| S2 | [A site that is made again after a handover shuts out every launcher](a-rebuilt-site-drops-the-handover.md) | new | mended |
 | S2 | [A slow clock renews a channel into the past](a-slow-clock-renews-a-channel-into-the-past.md) | new | mended |
 | S2 | [A slow uplink kept its router's queue full, so evidence took seconds to cross it](a-slow-uplink-never-saw-its-queue.md) | H3 | mended |
 | S2 | [A socket that was once full ended the signals for good](a-full-socket-ended-the-signals.md) | T5 | mended |
@@ -513,9 +516,11 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A wrong origin refused a whole swarm that reached it through one peer](a-swarm-behind-one-neighbour-of-a-wrong-origin.md) | new | mended |
 | S2 | [A wrong origin that only one peer could reach refused the swarm behind it, though it had evidence of its error](a-frozen-origin-with-one-neighbour.md) | new | mended |
 | S2 | [After `amend`, a server with `--also` could not start](also-could-not-restart-after-amend.md) | O3 | mended |
+| S2 | [After a handover, `renew` refuses the latest channel](a-handover-stops-renew-for-good.md) | new | mended |
 | S2 | [After a pause a rewrite in place began unchecked, and with its stage gone could never end](a-rewrite-began-on-what-was-seen-before-a-pause.md) | new | mended |
 | S2 | [After a run with read errors, a half updated game could not be finished while its URL was down](read-errors-left-a-mixed-game-without-its-manifest.md) | new | mended |
 | S2 | [After one stall, a busy origin never again made a tag page in time](origin-never-catches-up-with-tags.md) | L1 | mended |
+| S2 | [After the studio's folder has moved, `withdraw` leaves its site unwritten](a-moved-studio-withdraws-past-its-site.md) | new | mended |
 | S2 | [An added origin gets another key for each channel](an-added-origin-gets-another-key-for-each-channel.md) | new | mended |
 | S2 | [An added origin never starts after one failure](an-added-origin-never-starts-after-one-failure.md) | new | mended |
 | S2 | [An archive that was unreadable at the start was never read again](an-archive-that-was-unreadable-stays-partial.md) | new | mended |
@@ -817,6 +822,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [In a flood of throwaway proofs, honest peers banned each other](honest-peers-banned-each-other-in-a-flood-of-proofs.md) | new | mended |
 | S3 | [Links that hold just under the memory mark may slow a seeder](links-just-under-the-memory-mark-may-slow-a-seeder.md) | B84 | mended |
 | S3 | [Looks for statements passed `--down-mbit`](looks-for-statements-pass-the-limit.md) | new | mended |
+| S3 | [Moving an origin fails on the second channel](moving-an-origin-fails-on-the-second-channel.md) | new | mended |
 | S3 | [Newcomers' blocks held up their first stamps](a-newcomers-blocks-held-up-its-first-stamp.md) | new | mended |
 | S3 | [News of a stranded peer aimed dials at a third party, and nobody paid](news-of-the-stranded-aimed-at-a-former-address.md) | new | mended |
 | S3 | [No alert fires for an origin that lacks the release](no-alert-fires-for-an-origin-that-lacks-the-release.md) | new | mended |

@@ -23,6 +23,14 @@ pub(crate) struct EarlierKeys<'a> {
 /// An origin's key, and the text of its file.
 pub(crate) type OriginKey = (PeerId, String);
 
+/// Where the key comes from of an origin that only another release has.
+enum Source {
+    /// `amend` has derived it.
+    Added(Box<Identity>),
+    /// It lies in this `--out`.
+    Published(PathBuf),
+}
+
 impl<'a> EarlierKeys<'a> {
     pub(crate) fn in_folder(folder: &'a Path) -> Result<Self, Error> {
         let manifest = manifest_in(folder)?.map(|it| amended(folder, it)).transpose()?;
@@ -59,22 +67,26 @@ impl<'a> EarlierKeys<'a> {
         let mut indexes = self.indexes_of(addresses)?;
         let (mut origins, mut numbers) = (Vec::new(), Vec::new());
         for (place, address) in addresses.iter().enumerate() {
-            let added = match indexes[place] {
-                None => self.added_elsewhere(address, publisher)?,
+            let elsewhere = match indexes[place] {
+                None => self.elsewhere(address, publisher)?,
                 Some(_) => None,
             };
-            if indexes[place].is_none() && added.is_none() {
+            if indexes[place].is_none() && !matches!(elsewhere, Some((_, Source::Added(_)))) {
                 indexes[place] = (0..).find(|&it| !indexes.contains(&Some(it)));
             }
             let number = indexes[place].unwrap_or(place);
             numbers.push(number);
             let own = indexes[place].map_or(Ok(false), |it| self.has_origin(it))?.then_some(number);
             // This folder's origins, then those that run for another release, and the new ones last.
-            let rank = (own.unwrap_or(usize::MAX), added.as_ref().map_or(u8::MAX, |it| it.0));
-            let key = match own {
+            let rank = (own.unwrap_or(usize::MAX), elsewhere.as_ref().map_or(u8::MAX, |it| it.0));
+            let key = match (own, elsewhere) {
                 _ if replaced.contains(&number) => None,
-                Some(index) => Some(self.origin(index, publisher)?),
-                None => added.map(|(_, key)| (key, Some(publisher.id()))),
+                (Some(index), _) => Some(self.origin(index, publisher)?),
+                (None, Some((_, Source::Added(key)))) => Some((*key, Some(publisher.id()))),
+                (None, Some((index, Source::Published(out)))) => {
+                    Some(EarlierKeys::in_folder(&out)?.origin(index.into(), publisher)?)
+                }
+                (None, None) => None,
             };
             let key = match key {
                 None => None,
@@ -162,13 +174,13 @@ impl<'a> EarlierKeys<'a> {
         Ok((key, source))
     }
 
-    /// The index and the key of an origin that `amend` has added to another release than this folder's. The
+    /// The index and the key of an origin that another release has, and this folder's lacks. The
     /// latest release with this address decides. A withdrawal is how a leaked key is retired, so that ends it.
-    fn added_elsewhere(
+    fn elsewhere(
         &self,
         address: &str,
         publisher: &Identity,
-    ) -> Result<Option<(u8, Identity)>, Error> {
+    ) -> Result<Option<(u8, Source)>, Error> {
         let all = self.relatives()?.iter().map(|(out, it)| amended(out, it.clone()));
         let all = all.collect::<Result<Vec<_>, _>>()?;
         let mut lists = all.iter().map(|it| &it.terms().origins);
@@ -185,9 +197,18 @@ impl<'a> EarlierKeys<'a> {
             );
             return Ok(None);
         }
-        Ok(all.iter().filter(has_it).find_map(|it| {
+        let added = all.iter().filter(has_it).find_map(|it| {
             let index = it.origin_index(&key)?;
-            Some((index, it.spare_origin(publisher, index)?))
+            Some((index, Source::Added(it.spare_origin(publisher, index)?.into())))
+        });
+        let latest = all.iter().zip(self.relatives()?).find(|(it, _)| has_it(it));
+        Ok(added.or_else(|| {
+            let (release, (out, _)) = latest?;
+            let index = release.origin_index(&key)?;
+            // The key may have moved on to another address.
+            let is_there = index_of(&release.terms().origins, address) == Some(index.into());
+            (is_there && usize::from(index) < release.published_origins().len())
+                .then(|| (index, Source::Published(out.clone())))
         }))
     }
 

@@ -212,7 +212,8 @@ pub(crate) enum Failure {
     KeyHasChanged(PathBuf),
     #[error(
         "every origin has the withdrawal, but the copy in {0} is out of reach, and may still confirm the \
-         release; mount it and run this again or, if that site is gone, delete its line in the release's copies.txt"
+         release; mount it and run this again or, if that site has moved or is gone, correct or delete its line in \
+         the release's copies.txt"
     )]
     CopyOutOfReach(PathBuf),
     #[error(

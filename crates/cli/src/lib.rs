@@ -18,6 +18,7 @@ mod offline;
 mod orders;
 mod out_folder;
 mod outlet;
+mod own_out;
 mod payloads;
 mod publish;
 mod records;
@@ -32,6 +33,7 @@ mod statement_files;
 mod statements;
 mod studio;
 mod update;
+mod ways;
 
 use std::process::ExitCode;
 

@@ -67,7 +67,7 @@ pub(crate) struct LaunchArgs {
     block_size: Option<u64>,
     /// Sign with the publisher.key of an earlier patch, instead of a new one
     #[arg(long, value_name = "FILE")]
-    publisher_key: Option<PathBuf>,
+    pub(crate) publisher_key: Option<PathBuf>,
     /// Use all the keys in this earlier --out folder, so that one origin can serve both launches
     #[arg(long, value_name = "DIR")]
     pub(crate) keys: Option<PathBuf>,

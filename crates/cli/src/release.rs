@@ -140,6 +140,9 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
         fs::remove_dir_all(&draft).ok();
         fs::remove_dir(&public).ok();
     })?;
+    if let Some(key) = &args.launch.publisher_key {
+        crate::own_out::note(&key.with_file_name(""), &args.launch.out, release.manifest());
+    }
 
     let summary = Summary::of(&release, &recipe, &launch);
     if args.json {

@@ -7,7 +7,8 @@ use patchswarm_runtime::Error;
 use patchswarm_runtime::files::{self, Readers};
 use patchswarm_trust::{Identity, PeerId};
 
-use crate::studio::{folders_around, if_sound};
+use crate::studio::{folders_around, if_sound, note_in, real_path};
+use crate::ways;
 
 /// As many as a channel holds. A circle of notes must end.
 const HANDOVERS_MAX: usize = 64;
@@ -16,9 +17,9 @@ const HANDOVERS_MAX: usize = 64;
 /// not copied, since it may sign other games too.
 pub(crate) fn note(previous: &Path, (new, new_file): (PeerId, &Path)) {
     let Ok(previous) = previous.canonicalize() else { return };
-    let text = format!("{}\n", previous.display());
     let write = |beside: &Path| {
-        files::write_durably(beside.with_file_name(name(new)), text.as_bytes(), Readers::OwnerOnly)
+        let line = ways::line(&beside.with_file_name(""), &previous)? + "\n";
+        files::write_durably(beside.with_file_name(name(new)), line.as_bytes(), Readers::OwnerOnly)
     };
     // Later releases have copies of the new key, and lie beside the old one's folder. That may be read-only.
     write(&previous).ok();
@@ -45,13 +46,14 @@ pub(crate) fn all(given: (PeerId, &Path)) -> impl Iterator<Item = Result<Found, 
 }
 
 fn previous((key, file): (PeerId, &Path)) -> Result<Option<Found>, Error> {
-    for note in folders_around(&file.with_file_name(""))?.iter().map(|it| it.join(name(key))) {
-        if files::is_file(&note)?
-            && let Some(path) = files::text(&files::read_small(&note)?).lines().next()
-            && files::is_file(path.as_ref())?
-            && let Some(found) = if_sound(files::read_key(path.as_ref()))?
-        {
-            return Ok(Some((found, path.into())));
+    for folder in folders_around(&file.with_file_name(""))? {
+        let note = note_in(&folder.join(name(key)))?;
+        for path in note.lines().take(1).flat_map(|it| ways::places(&folder, it)) {
+            if files::is_file(&path)?
+                && let Some(found) = if_sound(files::read_key(&path))?
+            {
+                return Ok(Some((found, real_path(&path)?.unwrap_or(path))));
+            }
         }
     }
     Ok(None)

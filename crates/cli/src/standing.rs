@@ -6,7 +6,7 @@ use patchswarm_runtime::{Error, ask_the_origins};
 use patchswarm_trust::Manifest;
 use patchswarm_update::Release;
 
-use crate::statement_files::{copies, ensure_stands, holds, out_near, places_in, signed_at};
+use crate::statement_files::{copies, ensure_stands, holds, places_in, signed_at};
 use crate::studio::folders_around;
 
 pub(crate) struct Standing {
@@ -38,7 +38,7 @@ impl Standing {
     /// be the release's own.
     pub(crate) fn around(self, keys: &Path) -> Result<Self, Error> {
         let (own, places) =
-            (out_near(keys, &self.manifest)?, beside_any_key(keys, &self.manifest)?);
+            (crate::own_out::find(keys, &self.manifest)?, beside_any_key(keys, &self.manifest)?);
         let mut folders = [keys].into_iter().chain(own.as_deref());
         folders.try_fold(self, Self::in_folder)?.at(&places)
     }

@@ -15,9 +15,10 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Change, Digest, Identity, Manifest, Statement, StatementError};
 use patchswarm_update::Release;
 
-use crate::studio::{folders_around, manifest_at, real_path, unless_barred};
+use crate::studio::{manifest_at, real_path, unless_barred};
+use crate::ways;
 
-/// A file in a release's `--out`, with the way from there to each folder that `promote --copy` has made of it.
+/// A file in a release's `--out`, with [a line](ways) for each folder that `promote --copy` has made of it.
 pub(crate) const COPIES_NOTE: &str = "copies.txt";
 
 /// Time for two commands that wait in vain for an origin.
@@ -159,7 +160,7 @@ pub(crate) fn copies(
     }
     for out in outs {
         let noted = noted_copies(&out)?;
-        out_of_reach.extend(noted.iter().filter(|it| !it.with_file_name("").is_dir()).cloned());
+        out_of_reach.extend(noted.iter().filter(|it| !is_in_reach(it)).cloned());
         folders.extend(noted);
     }
     let mut folders = Vec::from_iter(folders.into_iter().map(|it| it.canonicalize().unwrap_or(it)));
@@ -186,7 +187,20 @@ pub(crate) fn copies(
 pub(crate) fn noted_copies(out: &Path) -> Result<Vec<PathBuf>, Error> {
     let path = out.join(COPIES_NOTE);
     let note = files::if_present(std::fs::read(&path)).to("read", &path)?.unwrap_or_default();
-    Ok(files::text(&note).lines().filter(|it| !it.is_empty()).map(|it| out.join(it)).collect())
+    let folder = |line| {
+        let places = ways::places(out, line);
+        places
+            .iter()
+            .find(|it| it.is_dir())
+            .or(places.iter().find(|it| is_in_reach(it)))
+            .unwrap_or(&places[0])
+            .clone()
+    };
+    Ok(files::text(&note).lines().filter(|it| !it.is_empty()).map(folder).collect())
+}
+
+fn is_in_reach(copy: &Path) -> bool {
+    copy.with_file_name("").is_dir()
 }
 
 /// Those in a folder of keys that may be this patch's.
@@ -201,23 +215,6 @@ pub(crate) fn places_in(keys: &Path, manifest: &Manifest) -> Result<Vec<PathBuf>
         }
     }
     Ok(places)
-}
-
-/// The release's own `--out`, if that is this folder of `keys`, or lies beside it.
-pub(crate) fn out_near(keys: &Path, release: &Manifest) -> Result<Option<PathBuf>, Error> {
-    for out in folders_around(keys)? {
-        if has_keys(&out)? && holds(&out.join("public").join(Release::MANIFEST), release)? {
-            return Ok(Some(out));
-        }
-    }
-    Ok(None)
-}
-
-/// Whether this folder is an `--out`, and no copy of what is public.
-pub(crate) fn has_keys(out: &Path) -> Result<bool, Error> {
-    ["publisher.key", "admission.key", "origin-0.key", "unlock.key"]
-        .iter()
-        .try_fold(false, |has_one, it| Ok(has_one || files::exists(&out.join(it))?))
 }
 
 pub(crate) fn holds(path: &Path, manifest: &Manifest) -> Result<bool, Error> {

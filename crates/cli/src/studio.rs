@@ -98,6 +98,12 @@ pub(crate) fn is_unread(error: &Error) -> bool {
     }
 }
 
+/// The text of a note, which is empty if there is none.
+pub(crate) fn note_in(path: &Path) -> Result<String, Error> {
+    let bytes = files::is_file(path)?.then(|| files::read_small(path)).transpose()?;
+    Ok(files::text(&bytes.unwrap_or_default()))
+}
+
 /// That of the launch in this `--out`, as it was published.
 pub(crate) fn manifest_in(out: &Path) -> Result<Option<Manifest>, Error> {
     let [release, patch] = MANIFESTS.map(|it| out.join(it));

@@ -9,6 +9,7 @@ use patchswarm_runtime::{Controls, Error, file_name_of, load_channel, seeder_lis
 use patchswarm_trust::{Channel, Identity, Lineage, PeerId};
 
 use super::file::folder_of;
+use super::handovers;
 use super::record::Record;
 use crate::failure::Failure;
 use crate::retired_keys;
@@ -63,13 +64,9 @@ impl KeyArgs {
         let mut lineage = match (self.other_lineage(product)?, old) {
             (Some(other), _) => other,
             (None, Some(old)) => old.lineage().clone(),
-            // Launchers go on pinning the first key, so a new channel needs the game's handovers too.
-            (None, None) => (neighbours.iter().map(Channel::lineage))
-                .filter(|it| it.present() == publisher.id())
-                .filter(|it| previous.as_ref().is_none_or(|key| it.has(key.id())))
-                .max_by_key(|it| it.keys().count())
-                .cloned()
-                .unwrap_or_else(|| Lineage::new(previous.as_ref().unwrap_or(publisher).id())),
+            (None, None) => {
+                self.first_lineage(product, &neighbours, (previous.as_ref(), publisher))?
+            }
         };
         let is_due = |it: &&Identity| it.id() == lineage.present() && it.id() != publisher.id();
         let handing_over = previous.as_ref().filter(is_due);
@@ -100,6 +97,31 @@ impl KeyArgs {
         })
     }
 
+    /// Launchers go on pinning the first key, so a new channel needs the game's handovers too.
+    fn first_lineage(
+        &self,
+        product: &str,
+        neighbours: &[Channel],
+        (previous, publisher): (Option<&Identity>, &Identity),
+    ) -> Result<Lineage, Error> {
+        let (previous, publisher) = (previous.map(Identity::id), publisher.id());
+        let mut noted = handovers::noted(product, (publisher, &self.publisher_key))?;
+        if noted.iter().any(|it| it.publisher() != publisher) {
+            tracing::warn!(
+                "this key has been handed over, so installs that have seen that refuse this channel; hand it over too"
+            );
+        }
+        if let Some(previous) = previous.zip(self.previous_key.as_deref()) {
+            noted.extend(handovers::noted(product, previous)?);
+        }
+        let first = previous.unwrap_or(publisher);
+        let longest = (neighbours.iter().chain(&noted).map(Channel::lineage))
+            .filter(|it| it.present() == publisher && it.has(first))
+            .max_by_key(|it| it.keys().count());
+        let so_far = || noted.iter().map(Channel::lineage).find(|it| it.present() == first);
+        Ok(longest.or_else(so_far).cloned().unwrap_or_else(|| Lineage::new(first)))
+    }
+
     pub(super) fn record_of(
         &self,
         path: &Path,
@@ -121,6 +143,11 @@ impl KeyArgs {
             |file: &&PathBuf| files::read_key(file).is_ok_and(|it| Some(it.id()) == last);
         if let Some(previous) = self.previous_key.as_ref().filter(is_the_last) {
             retired_keys::note(previous, (channel.publisher(), &self.publisher_key));
+            // As for that note, later releases lie beside the old key's folder, which may be read-only.
+            handovers::note(channel, previous).ok();
+        }
+        if let Err(error) = handovers::note(channel, &self.publisher_key) {
+            tracing::warn!(%error, "a channel that is begun in another folder will need --handovers-from");
         }
     }
 

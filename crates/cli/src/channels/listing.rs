@@ -125,8 +125,7 @@ impl Past {
             }
         }
         let others = channels_in(&channel.with_file_name("")).into_iter().flatten();
-        for other in others.filter(|it| !dropped.is_empty() && it.channel.live().patch != live.id())
-        {
+        for other in others.filter(|it| it.channel.live().patch != live.id()) {
             if other
                 .load(other.channel.live(), &Controls::default())
                 .is_ok_and(|it| has_other_origins(live, &it))

@@ -1,6 +1,7 @@
 //! `patchswarm promote` and `patchswarm renew`: writing a channel.
 
 mod file;
+mod handovers;
 mod keys;
 mod listing;
 mod promote;

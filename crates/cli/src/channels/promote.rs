@@ -287,7 +287,7 @@ impl Promotion<'_> {
     fn way_to(&self, path: &Path) -> Result<String, Failure> {
         let place = match is_url(path) {
             true => path.to_str().map(String::from),
-            false => site::path_from(&folder_of(&self.args.channel)?, path)?,
+            false => crate::ways::path_from(&folder_of(&self.args.channel)?, path)?,
         };
         let place = place.ok_or_else(|| Failure::NoPathFromChannel(path.into()))?;
         let mut listed = self.old.iter().flat_map(|it| &it.channel.grant().releases);

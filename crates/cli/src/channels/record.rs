@@ -32,10 +32,9 @@ impl Record {
                 let text = files::text(&files::read_small(&path)?);
                 let mut lines = text.lines().map(String::from);
                 let keys = lines.next().unwrap_or_default();
-                let is_of_this_game =
-                    channel.lineage().keys().any(|it| keys.contains(&it.to_string()));
-                let serial =
-                    lines.next().filter(|_| is_of_this_game).and_then(|it| it.parse().ok());
+                // A new key counts afresh, so what only an earlier one has signed says nothing of its channel.
+                let has_its_key = keys.contains(&channel.publisher().to_string());
+                let serial = lines.next().filter(|_| has_its_key).and_then(|it| it.parse().ok());
                 latest = latest.max(serial.map(|it| (it, Vec::from_iter(lines))));
             }
         }

@@ -10,7 +10,7 @@ use patchswarm_runtime::files::{self, Readers};
 use patchswarm_trust::{Channel, Digest};
 
 use super::record::real;
-use crate::studio::{folders_around, unless_barred};
+use crate::studio::{folders_around, note_in, unless_barred};
 
 /// Another file that is still this channel, if the one at `path` has never been noted as such.
 pub(super) fn twin_of(
@@ -20,7 +20,7 @@ pub(super) fn twin_of(
 ) -> Result<Option<PathBuf>, Error> {
     let mut noted = Vec::new();
     for folder in folders_around(&key.with_file_name(""))? {
-        noted.extend(read(&folder.join(name(channel)))?.lines().map(PathBuf::from));
+        noted.extend(note_in(&folder.join(name(channel)))?.lines().map(PathBuf::from));
     }
     // A link may since have taken the place of a folder that was moved.
     let noted = noted.iter().map(|it| real(it)).collect::<Result<Vec<_>, _>>()?;
@@ -43,7 +43,7 @@ const FILES_MAX: usize = 64;
 
 pub(super) fn note(path: &Path, channel: &Channel, key: &Path) -> Result<(), Error> {
     let (note, own) = (key.with_file_name(name(channel)), real(path)?.display().to_string());
-    let before = read(&note)?;
+    let before = note_in(&note)?;
     let lines = [&*own].into_iter().chain(before.lines().filter(|it| *it != own));
     let text = String::from_iter(lines.take(FILES_MAX).flat_map(|it| [it, "\n"]));
     if text == before {
@@ -51,11 +51,6 @@ pub(super) fn note(path: &Path, channel: &Channel, key: &Path) -> Result<(), Err
     } else {
         files::write_durably(note, text.as_bytes(), Readers::Anyone)
     }
-}
-
-fn read(note: &Path) -> Result<String, Error> {
-    let bytes = files::is_file(note)?.then(|| files::read_small(note)).transpose()?;
-    Ok(files::text(&bytes.unwrap_or_default()))
 }
 
 fn name(channel: &Channel) -> String {

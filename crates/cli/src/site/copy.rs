@@ -9,13 +9,14 @@ use patchswarm_runtime::{Controls, Error, copy_patch, is_url};
 use patchswarm_trust::{Change, Digest, Manifest};
 use patchswarm_update::Release;
 
-use super::folders::{let_all_read, path_from};
+use super::folders::let_all_read;
 use super::objects::has;
 use crate::failure::Failure;
 use crate::release::bases;
 use crate::statement_files::{
-    COPIES_NOTE, ensure_stands, has_keys, out_near, signed_at, take_turn_beside, write_statements,
+    COPIES_NOTE, ensure_stands, signed_at, take_turn_beside, write_statements,
 };
+use crate::{own_out, ways};
 
 /// The folder beside a channel that has one for each release's manifest.
 const RELEASES: &str = "releases";
@@ -60,10 +61,11 @@ pub(crate) fn copy(
     let_all_read(&channel.with_file_name(""), &written);
     let real = from.canonicalize().to("read", from)?;
     let out = match real.ancestors().nth(2) {
-        Some(out) if has_keys(out)? => Some(out.into()),
+        Some(out) if own_out::has_keys(out)? => Some(out.into()),
         // It may come from another site.
-        _ => out_near(keys, manifest)?,
+        _ => own_out::find(keys, manifest)?,
     };
+    out.iter().for_each(|out: &PathBuf| own_out::note(keys, out, manifest));
     match out.map_or(Ok(()), |out| note_copy(&out, folder, channel)) {
         // An archive of releases may be read-only for good.
         Err(Error::File { reason, .. })
@@ -141,19 +143,17 @@ fn cut_to_length(manifest: &Manifest, objects: &Path) -> Result<(), Error> {
 
 /// Notes in a release's `out` that this `folder`, beside that `channel`, has a copy.
 fn note_copy(out: &Path, folder: &Path, channel: &Path) -> Result<(), Error> {
-    let way = match path_from(out, folder)? {
-        Some(way) => way,
-        None => std::path::absolute(folder).to("find", folder)?.display().to_string(),
-    };
+    let line = ways::line(out, folder)?;
     let path = out.join(COPIES_NOTE);
     let _turn = take_turn_beside(&path, channel);
     let note = files::text(
         &files::if_present(std::fs::read(&path)).to("read", &path)?.unwrap_or_default(),
     );
-    if note.lines().any(|it| it == way) {
+    if note.lines().any(|it| it == line) {
         return Ok(());
     }
-    let lines = String::from_iter(note.lines().chain([&*way]).flat_map(|it| [it, "\n"]));
+    let others = note.lines().filter(|it| ways::places(out, it)[0] != ways::places(out, &line)[0]);
+    let lines = String::from_iter(others.chain([&*line]).flat_map(|it| [it, "\n"]));
     files::write_durably(&path, lines.as_bytes(), Readers::Anyone)
 }
 

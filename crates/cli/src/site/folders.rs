@@ -1,8 +1,8 @@
-//! A site's folders: their channels, who may read them, and the ways between them.
+//! A site's folders: their channels, and who may read them.
 
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::files::{self, FileContext};
+use patchswarm_runtime::files;
 use patchswarm_runtime::{Controls, Error, LoadedChannel, file_name_of, load_channel};
 use patchswarm_trust::Channel;
 
@@ -46,22 +46,3 @@ pub(super) fn let_all_read(site: &Path, paths: &[PathBuf]) {
 
 #[cfg(not(unix))]
 pub(super) fn let_all_read(_: &Path, _: &[PathBuf]) {}
-
-/// The way from a folder to a file, with `/` between the names. It goes through the links that were
-/// named, as a web server would, unless that leads to another file.
-pub(crate) fn path_from(folder: &Path, file: &Path) -> Result<Option<String>, Error> {
-    let real = |path: &Path| path.canonicalize().to("read", path);
-    let named = |path: &Path| std::path::absolute(path).to("find", path);
-    let between = |folder: PathBuf, file: PathBuf| {
-        let shared = folder.components().zip(file.components()).take_while(|(a, b)| a == b).count();
-        let up = folder.components().skip(shared).map(|_| Some(".."));
-        let down = file.components().skip(shared).map(|it| match it {
-            Component::Normal(name) => name.to_str(),
-            _ => None,
-        });
-        Some(up.chain(down).collect::<Option<Vec<_>>>()?.join("/"))
-    };
-    let leads_there = |way: &String| real(&folder.join(way)).ok() == real(file).ok();
-    let by_name = between(named(folder)?, named(file)?).filter(leads_there);
-    Ok(by_name.or(between(real(folder)?, real(file)?)))
-}

@@ -103,11 +103,27 @@ fn change_servers(
     let Answers { exchange: before, asked, unmoved } = answers;
     let old = &before.manifest;
     let mut earlier = Earlier::read(&subject.key_file, old);
-    let new = subject.sign(old, args.change(before, &earlier)?)?;
+    let mut new = subject.sign(old, args.change(before, &earlier)?)?;
+    // Channels share releases, so this very move may have been made by way of another, while the old machine
+    // still runs. That statement is only spread again, which can undo no other.
+    let is_named = |origin: &Origin| {
+        let index = old.origin_index(&origin.key).map(usize::from);
+        args.move_origin.iter().any(|it| Some(it.0) == index)
+    };
+    let has_answered = |it: &Origin| {
+        before.answered.contains(&it.key)
+            || is_named(it) && unmoved.iter().any(|at| at.key == it.key)
+    };
+    let is_a_repeat = !unmoved.is_empty()
+        && (&new.terms().origins, &new.terms().mirrors)
+            == (&old.terms().origins, &old.terms().mirrors)
+        && old.terms().origins.iter().all(has_answered);
     new.check_family().map_err(StatementError::from)?;
     ensure_free(subject, &new.terms().origins[old.terms().origins.len()..])?;
-    // One receipt confirms an amendment, so any one origin may be alone in holding the latest.
-    if !args.origins_down {
+    if is_a_repeat {
+        new = old.clone();
+    } else if !args.origins_down {
+        // One receipt confirms an amendment, so any one origin may be alone in holding the latest.
         answers.ensure_from_all(Failure::NotAsked)?;
     }
     earlier.note(old, unmoved, &new);
@@ -131,7 +147,7 @@ fn change_servers(
         let answered =
             asked.iter().rfind(|it| it.key == new.key && before.answered.contains(&it.key));
         answered
-            .or(unmoved.iter().find(|it| it.key == new.key && new != old))
+            .or(unmoved.iter().find(|it| it.key == new.key && (new != old || is_a_repeat)))
             .unwrap_or(new)
             .clone()
     });

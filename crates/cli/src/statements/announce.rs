@@ -56,7 +56,7 @@ pub(super) fn announce(
     written.map_err(Failure::Unwritten)?;
     let path = statement_location(&subject.own_place());
     print_uploads(subject, &path, &urls(subject, old, latest), latest);
-    if latest.index().is_some() && subject.manifest.via().is_none() {
+    if latest.index().is_some() {
         print("to run this again on any channel whose copy of this release is not named above");
     }
     match (informed.is_empty(), answered.is_empty()) {

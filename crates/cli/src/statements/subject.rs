@@ -10,15 +10,15 @@ use patchswarm_runtime::{
     Code, Error, is_url, load_manifest, load_manifest_as_published, without_password,
 };
 use patchswarm_trust::{Change, ChannelError, Identity, Manifest, Origin, PeerId, Statement};
+use patchswarm_update::Release;
 
 use super::choice;
 use crate::args::parse_contact;
 use crate::failure::Failure;
-use crate::retired_keys;
 use crate::screen::print;
 use crate::standing::beside_any_key;
-use crate::statement_files::{Copies, copies, out_near, places_in, signed_at, take_turns};
-use crate::studio::manifest_in;
+use crate::statement_files::{Copies, copies, holds, places_in, signed_at, take_turns};
+use crate::{own_out, retired_keys};
 
 #[derive(Clone, Debug, Args)]
 pub(super) struct StatementArgs {
@@ -139,7 +139,7 @@ impl StatementArgs {
             key_folders.push(key_file.with_file_name(""));
         }
         let mut unsearched = None;
-        match own_out(&key_folders[0], &manifest) {
+        match other_out(&key_folders, &manifest) {
             Err(error) if purpose == Purpose::Withdraw => unsearched = Some(error),
             own => key_folders.extend(own?),
         }
@@ -217,12 +217,13 @@ impl Subject {
     }
 }
 
-/// The release's own `--out`, if these `keys` lie in another's. `vouch` and a new origin go by that folder.
-fn own_out(keys: &Path, release: &Manifest) -> Result<Option<PathBuf>, Error> {
-    match manifest_in(keys)?.is_some_and(|it| it.id() != release.id()) {
-        true => out_near(keys, release),
-        false => Ok(None),
+/// The release's own `--out`, if these folders of `keys` lead to it and it is not the first.
+fn other_out(keys: &[PathBuf], release: &Manifest) -> Result<Option<PathBuf>, Error> {
+    if release.index().is_none() || holds(&keys[0].join("public").join(Release::MANIFEST), release)?
+    {
+        return Ok(None);
     }
+    keys.iter().find_map(|it| own_out::find(it, release).transpose()).transpose()
 }
 
 /// A withdrawal builds on no earlier statement, so one that is damaged is moved out of its way, and one

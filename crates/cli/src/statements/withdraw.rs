@@ -49,9 +49,7 @@ pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
             Err(mismatch.unwrap_or_else(|| Failure::NotAllTold(silent.join(", "), file)))
         } else if !unaware.is_empty() {
             Err(Failure::WebStillConfirms(unaware.join(", "), file))
-        } else if let Some(folder) = subject.copies()?.out_of_reach.pop()
-            && manifest.terms().web_confirms
-        {
+        } else if let Some(folder) = subject.copies()?.out_of_reach.pop() {
             Err(Failure::CopyOutOfReach(folder))
         } else {
             Ok(())

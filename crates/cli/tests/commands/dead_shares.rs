@@ -109,7 +109,13 @@ fn a_site_that_was_lost_is_made_again_with_no_origin() {
 fn a_share_that_missed_a_withdrawal_is_no_source_for_a_promotion() {
     let launch = staged();
     unmount(&launch, SHARE);
-    withdraw_apart(&launch, &format!("{FIRST} --publisher-key r1/publisher.key"));
+    let told = origin(&launch, "r1/public", "--state far/state");
+    launch.fail(
+        &format!("withdraw {FIRST} --publisher-key r1/publisher.key --reason crashes"),
+        7,
+        "copies.txt",
+    );
+    drop(told);
     mend(&launch, SHARE);
     let line = format!("promote {SHARE}/live.channel --copy --channel {LIVE}");
     launch.fail(&format!("{line} --publisher-key r2/publisher.key"), 11, "crashes");

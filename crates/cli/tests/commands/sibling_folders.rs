@@ -138,3 +138,27 @@ fn a_new_key_that_lies_apart_finds_the_old_ones_folders() {
     add_release(&launch, 2, &format!("--open --keys r1 {new}"));
     launch.succeed("vouch r1/public/release.manifest --publisher-key r2/publisher.key");
 }
+
+#[test]
+fn a_hotfix_takes_the_key_of_an_origin_that_a_beta_has_added() {
+    let launch = studio("localhost:1");
+    release(&launch, 2, &[1, 2, 3]);
+    let hotfix = "release v1 --keys r1 --origin localhost:3 localhost:2 localhost:1 --out";
+    launch.succeed(&format!("{hotfix} r3"));
+    assert_eq!(origin_keys(&launch, "r3"), origin_keys(&launch, "r2"));
+    ["r2", "r3"]
+        .iter()
+        .for_each(|it| fs::remove_file(launch.path(it).join("origin-1.key")).unwrap());
+    let hotfix = "release v1 --keys r1 --origin localhost:1 localhost:2 --out r4";
+    launch.fail(hotfix, 4, "origin-1.key");
+    launch.succeed(&format!("{hotfix} --new-origin-key 1"));
+}
+
+#[test]
+fn promote_names_a_channel_whose_origins_have_other_keys() {
+    let launch = releases(1);
+    let more = "--open --keys r1 --origin localhost:2 --new-origin-key 1";
+    (2..=3).for_each(|it| add_release(&launch, it, more));
+    launch.succeed(&promotion(2).replace("live", "beta"));
+    assert!(launch.succeed(&promotion(3)).contains("to promote it on beta.channel"));
+}

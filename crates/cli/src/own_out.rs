@@ -1,0 +1,62 @@
+//! Finding a release's own `--out` from the folder of a key. Its note of copies lies there, and `vouch` and a
+//! new origin go by its statements.
+
+use std::path::{Path, PathBuf};
+
+use patchswarm_runtime::Error;
+use patchswarm_runtime::files::{self, Readers};
+use patchswarm_trust::Manifest;
+use patchswarm_update::Release;
+
+use crate::statement_files::holds;
+use crate::studio::{folders_around, note_in, real_path, unless_barred};
+use crate::ways;
+
+/// It is this folder of `keys`, or lies beside it, or is [noted](note) in one of those.
+pub(crate) fn find(keys: &Path, release: &Manifest) -> Result<Option<PathBuf>, Error> {
+    let is_it = |out: &Path| {
+        Ok(has_keys(out)? && holds(&out.join("public").join(Release::MANIFEST), release)?)
+    };
+    let folders = folders_around(keys)?;
+    for out in &folders {
+        if is_it(out)? {
+            return Ok(Some(out.clone()));
+        }
+    }
+    for folder in &folders {
+        let note = note_in(&folder.join(name(release)))?;
+        for out in note.lines().flat_map(|it| ways::places(folder, it)) {
+            if unless_barred(is_it(&out))? {
+                return real_path(&out);
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Leaves the way to this `out` among these `keys`, if they lie apart from it. Their folder may be read-only.
+pub(crate) fn note(keys: &Path, out: &Path, release: &Manifest) {
+    let write = || {
+        let above =
+            |it: &Path| Ok::<_, Error>(real_path(&it.join("."))?.map(|it| it.with_file_name("")));
+        if above(keys)? == above(out)? {
+            return Ok(());
+        }
+        let line = ways::line(keys, out)? + "\n";
+        files::write_durably(keys.join(name(release)), line.as_bytes(), Readers::Anyone)
+    };
+    if let Err(error) = write() {
+        tracing::warn!(%error, "the release's folder is not noted beside the key, so give `withdraw` the manifest in it");
+    }
+}
+
+/// Whether this folder is an `--out`, and no copy of what is public.
+pub(crate) fn has_keys(out: &Path) -> Result<bool, Error> {
+    ["publisher.key", "admission.key", "origin-0.key", "unlock.key"]
+        .iter()
+        .try_fold(false, |has_one, it| Ok(has_one || files::exists(&out.join(it))?))
+}
+
+fn name(release: &Manifest) -> String {
+    format!("{:.16}.out", release.id())
+}

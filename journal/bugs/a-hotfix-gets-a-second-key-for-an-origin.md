@@ -1,0 +1,15 @@
+# A hotfix draws a second key for an origin that the beta has added
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent test of the operator's commands, on real processes.
+
+**How it showed.** The beta had a third origin. A hotfix with the live release's `--keys` listed it too, and no origin would serve the hotfix. Neither `release` nor `promote` said anything.
+
+**Cause.** Only the key of an origin that `amend` had added was taken from another release. `promote` compared origins with other channels only if its own had dropped a release.
+
+**Fix.** An address that would get a new key takes the one that it has in the latest release beside `--keys`. `promote` always compares.
+
+**Test.** `a_hotfix_takes_the_key_of_an_origin_that_a_beta_has_added` and `promote_names_a_channel_whose_origins_have_other_keys`, which both failed before.
+
+**Cost.** If that key's file is gone, `release` needs `--new-origin-key`.

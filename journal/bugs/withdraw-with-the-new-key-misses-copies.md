@@ -1,0 +1,13 @@
+# `withdraw` with a key in a folder of its own misses the release's other sites
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent test of the operator's commands, on real processes.
+
+**How it showed.** After a handover, `withdraw CHANNEL --publisher-key new-key/identity.key` succeeded, but wrote only to that channel's site. A second site went on confirming the release.
+
+**Cause.** The release's `--out`, which has the note of its copies, was looked for only if the key lay in another `--out`.
+
+**Fix.** It is looked for around every key that the command uses. `release` and `promote --copy` leave the way to it beside a key that lies apart. A machine that has only a copy of the key still knows only the site that it is given, and the command says to repeat it for any other.
+
+**Test.** `a_key_in_a_folder_of_its_own_withdraws_from_every_site`, which failed before.
