@@ -16,7 +16,7 @@ file. A server that ignores ranges is held back by a receive buffer of about one
 `a_server_that_ignores_ranges_is_held_to_the_limit` was the expected failure.
 
 **Cost.** A player with a limit makes up to 2.5 requests a second for large files. A request that fails has still used its 0.4 s.
-An answer that began under a low limit keeps its small buffer to its end, even if the limit is lifted. From a server that ignores ranges, that is a whole file.
+If a low limit is lifted, such a server [is asked again](a-lifted-limit-keeps-its-small-buffer.md).
 The first form of this fix made [some downloads never finish](one-failed-slice-threw-a-generation-away.md).
 
 **Independent check.** An independent tester found a sound mirror as quick as before under a limit. But if every 20th request failed, or a redirect's

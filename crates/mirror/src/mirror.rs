@@ -42,6 +42,8 @@ pub(crate) struct Stream {
     pub(crate) body: Body,
     pub(crate) at: u64,
     pub(crate) end: u64,
+    /// Its connection's [buffer](crate::Throttle::buffer).
+    pub(crate) buffer: Option<usize>,
 }
 
 /// The first request for a large file. It is kept here, so that it outlives a fetch that is called off.

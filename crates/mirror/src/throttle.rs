@@ -124,10 +124,15 @@ impl Throttle {
         self.account().bits_per_s.is_some()
     }
 
+    /// What one request may ask for, if there is a limit.
+    pub(crate) fn slice(&self) -> Option<u64> {
+        self.account().slice()
+    }
+
     /// The receive buffer that holds a server which ignores ranges to about a slice at once, unless the
     /// system's own does. It is a power of two, since each size has its own connections.
     pub(crate) fn buffer(&self) -> Option<usize> {
-        let slice = self.account().slice().filter(|&it| it <= SYSTEMS_BUFFER / 2)?;
+        let slice = self.slice().filter(|&it| it <= SYSTEMS_BUFFER / 2)?;
         Some(slice.next_power_of_two() as usize)
     }
 

@@ -180,3 +180,29 @@ async fn a_server_that_ignores_ranges_is_held_to_the_limit() {
     let written = tokio::time::timeout(Duration::from_secs(100), caller.write_all(&whole)).await;
     assert!(written.is_err(), "a server that ignores ranges passes the limit in bursts");
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn an_answer_that_began_under_a_low_limit_is_asked_for_again_once_that_is_lifted() {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    static ASKED: AtomicUsize = AtomicUsize::new(0);
+    let asked = || ASKED.load(Ordering::SeqCst);
+    let (url, _lengths) = serve_unless(
+        |_| 0,
+        |number, _| {
+            ASKED.store(number + 1, Ordering::SeqCst);
+            Some(answer("200 ", &file(0)))
+        },
+    );
+    let ((client, throttle), manifest, mirror) = (limited(), manifest(), Mirror::new(&url));
+    throttle.set_limit(Some(800));
+    let lift = async {
+        while throttle.mirror_bytes() == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        throttle.set_limit(None);
+    };
+    assert!(tokio::join!(client.generation(&manifest, &mirror, 0, &throttle), lift).0.is_ok());
+    assert_eq!(asked(), 2);
+}

@@ -19,6 +19,9 @@ use crate::{FetchError, Mirror, Throttle};
 /// could have us ask for each byte.
 pub(super) const PROGRESS_MIN: usize = 1 << 10;
 
+/// A small buffer carries about so many times its own limit, on a usual path.
+const WIDER: u64 = 8;
+
 /// To read past so many bytes of a whole file costs about as much as to ask for the range again.
 const SKIP_MAX: u64 = 1 << 20;
 
@@ -93,11 +96,21 @@ impl<'a> Reader<'a> {
                 (borrowed.0, *done) = (None, if is_kept { *done } else { before });
                 return Err(error);
             }
-            if *done < before + PROGRESS_MIN.min((end - from) as usize) {
+            if self.is_too_narrow(stream) {
+                borrowed.0 = None;
+            } else if *done < before + PROGRESS_MIN.min((end - from) as usize) {
                 return Err(FetchError::Truncated);
             }
         }
         Ok(())
+    }
+
+    /// Whether the limit has been raised so far since this answer began that another is worth reading the file's start again.
+    fn is_too_narrow(&self, stream: &Stream) -> bool {
+        stream
+            .buffer
+            .is_some_and(|it| self.throttle.slice().is_none_or(|slice| slice >= WIDER * it as u64))
+            && (stream.end - stream.at).saturating_mul(WIDER) > stream.at
     }
 
     /// A cold cache fetches a whole file for each request that it gets meanwhile, and answers a range
@@ -120,7 +133,7 @@ impl<'a> Reader<'a> {
         self.throttle.count_overhead(answer.as_ref().map_or(0, Body::head_len));
         match answer {
             Ok(body) if !body.is_range() => {
-                let stream = stream_of(piece, 0..0, body)?;
+                let stream = stream_of(piece, 0..0, body, self.throttle.buffer())?;
                 self.mirror.note_whole_answer();
                 self.mirror.note_setback(FetchError::IgnoresRanges);
                 self.mirror.park(stream);
@@ -187,6 +200,7 @@ impl<'a> Reader<'a> {
         let mut request = Request { range, ..Request::new(url.clone(), wait) };
         loop {
             let is_slow = || self.mirror.note_setback(FetchError::Slow);
+            let buffer = self.throttle.buffer();
             let asked = self.client.ask(&request, self.throttle, is_slow).await;
             // The ranges of a file that is stored compressed are those of the compressed copy.
             let is_useless = match &asked.answer {
@@ -197,7 +211,8 @@ impl<'a> Reader<'a> {
                 continue;
             }
             let len = asked.prepaid.bytes;
-            let stream = asked.answer.and_then(|body| stream_of(piece, from..from + len, body));
+            let stream =
+                asked.answer.and_then(|body| stream_of(piece, from..from + len, body, buffer));
             self.mirror.fit(|fit| match &stream {
                 Ok(stream) => {
                     fit.was_encoded = stream.body.is_encoded();
@@ -219,7 +234,7 @@ impl<'a> Reader<'a> {
         mut prepaid: Prepaid,
     ) -> Result<(), FetchError> {
         let end = stream.end.min(from + (place.len() - *done) as u64);
-        while stream.at < end {
+        while stream.at < end && !self.is_too_narrow(stream) {
             let is_wanted = stream.at >= from;
             let len_max = if is_wanted { end } else { from } - stream.at;
             let chunk = stream.body.read(len_max.try_into().unwrap_or(usize::MAX)).await?;
@@ -237,7 +252,12 @@ impl<'a> Reader<'a> {
 }
 
 /// Works out which of the file's bytes an answer holds. The hash is the judge of whether it does.
-fn stream_of(piece: &Piece, asked: Range<u64>, body: Body) -> Result<Stream, FetchError> {
+fn stream_of(
+    piece: &Piece,
+    asked: Range<u64>,
+    body: Body,
+    buffer: Option<usize>,
+) -> Result<Stream, FetchError> {
     let Range { start: at, end } = match (body.is_range(), body.file_version()) {
         (true, _) if !body.has_begun() => return Err(FetchError::Truncated),
         (true, _) => match body.content_range() {
@@ -256,5 +276,5 @@ fn stream_of(piece: &Piece, asked: Range<u64>, body: Body) -> Result<Stream, Fet
         (false, Some((len, _))) => return Err(FetchError::OtherLength(len, piece.file_len)),
         (false, None) => 0..piece.file_len,
     };
-    Ok(Stream { file: piece.url.clone(), body, at, end })
+    Ok(Stream { file: piece.url.clone(), body, at, end, buffer })
 }
