@@ -63,6 +63,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3, B42 | no fix is possible |
 | S2 | [With no origin in reach, an update never installs](an-update-waits-for-an-origin.md) | B107 | no fix is possible |
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16, B43 | partly mended |
+| S3 | [A channel behind links with a token in the path installed nothing](a-channel-behind-opaque-links-installs-nothing.md) | new | open |
 | S3 | [A channel called `release.manifest` bars every manifest](a-channel-called-release-manifest-bans-every-manifest.md) | new | partly mended |
 | S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
 | S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
@@ -645,7 +646,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A cancel freed nothing on a full disk](cancel-frees-nothing-on-a-full-disk.md) | new | mended |
 | S3 | [A cancel while the manifest was still being fetched deleted nothing](cancel-during-the-manifests-fetch.md) | new | mended |
 | S3 | [A changed setting spoiled a pre-load](a-changed-setting-spoils-a-pre-load.md) | new | mended |
-| S3 | [A channel behind links with a token in the path installed nothing](a-channel-behind-opaque-links-installs-nothing.md) | new | mended |
 | S3 | [A channel behind signed links installed nothing](a-channel-behind-signed-links-installs-nothing.md) | new | mended |
 | S3 | [A channel cannot be a base](a-channel-cannot-be-a-base.md) | new | mended |
 | S3 | [A channel that was never read stops all deleting](a-channel-that-was-never-read-stops-all-deleting.md) | new | mended |
@@ -653,6 +653,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A check of the live game deleted an early download](a-check-of-the-live-game-deletes-an-early-download.md) | new | mended |
 | S3 | [A closed folder above the studio's stopped `renew`](a-closed-parent-folder-stops-renew.md) | new | mended |
 | S3 | [A connection that drained with no reason given would have aborted the peer](a-drained-connection-might-abort.md) | new | mended |
+| S3 | [A copy beside its peer doubled the limit, and outlasted a withdrawal](a-copy-beside-its-peer-heeds-no-limit-or-withdrawal.md) | new | mended |
 | S3 | [A culprit that had been let in again got two more intervals when it injected again](a-culprit-let-in-again-was-convicted-late.md) | J14 | mended |
 | S3 | [A damaged copy of a channel is not mended](a-damaged-copy-of-a-channel-is-not-mended.md) | new | mended |
 | S3 | [A day-one patch gives every player a sealed release's new part](a-day-one-patch-loses-a-sealed-releases-part.md) | new | mended |
@@ -692,6 +693,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A later channel gets another renewal key](a-later-channel-gets-another-renewal-key.md) | new | mended |
 | S3 | [A later part took `playable` back](a-later-part-takes-playable-back.md) | new | mended |
 | S3 | [A lease of one second made a player flood its router and its origin](a-short-lease-made-a-flood.md) | A6 | mended |
+| S3 | [A lifted limit kept its small receive buffer](a-lifted-limit-keeps-its-small-buffer.md) | new | mended |
 | S3 | [A lingering `get` kept a game from locking its own file](a-lingering-get-kept-the-game-from-its-file.md) | new | mended |
 | S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | mended |
 | S3 | [A missing key exited with 1, and a new seeder's `--repair` wanted its folder to exist](a-missing-key-gave-the-wrong-code.md) | O16 | mended |

@@ -25,6 +25,14 @@ static WRITING: Mutex<()> = Mutex::new(());
 /// All the lanes of all the releases keep to one limit.
 static THROTTLE: LazyLock<Throttle> = LazyLock::new(Throttle::default);
 
+/// For a server whose peer runs beside a copy. The copies get what these bytes from the swarm leave of the limit.
+pub fn count_beside_copies(bytes: u64) {
+    static TOTAL: Mutex<u64> = Mutex::new(0);
+    let mut total = TOTAL.lock().unwrap_or_else(PoisonError::into_inner);
+    *total += bytes;
+    THROTTLE.count_swarm(*total);
+}
+
 /// Makes the patch at `to` whole, with each generation from any of the paths and URLs `from` that has it.
 /// Those for which `is_there` says so are not looked at. It stops at the first that none has.
 pub fn copy_patch(

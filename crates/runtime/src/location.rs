@@ -149,26 +149,21 @@ impl LoadedChannel {
         Ok(Self { channel, location: location.into(), found_at: found_at.filter(|it| is_url(it)) })
     }
 
-    /// A redirect may lead to a link that is signed for one file, in its query or in its path. If the live
-    /// manifest is refused or absent beside that, the releases are looked for beside the URL that was given.
+    /// A redirect that adds a query may lead to a link that is signed for one file. If the live manifest
+    /// is refused beside that, the releases are looked for beside the URL that was given.
     fn past_a_signed_link(self, controls: &Controls, tell: Tell) -> Result<Self, Error> {
-        // What follows the host, which a mere move to HTTPS or to another host leaves alone.
-        let rest = |it| as_url(it).and_then(|it| it.splitn(4, '/').nth(3));
-        let query = |it| rest(it)?.split_once('?').map(|it| it.1);
+        let query = |it| as_url(it).and_then(|it| it.split_once('?')).map(|it| it.1);
+        let added = self.found_at.as_deref().and_then(query);
         let live = self.channel.live();
-        let link = self.found_at.as_deref().filter(|&it| rest(it) != rest(&self.location));
-        let Some(link) = link.filter(|_| !is_url(live.place.as_ref())) else { return Ok(self) };
-        let adds_a_query = query(link).is_some() && query(link) != query(&self.location);
+        if added.is_none() || added == query(&self.location) || is_url(live.place.as_ref()) {
+            return Ok(self);
+        }
         let url = self.place_of(live).to_string_lossy().into_owned();
         let only_the_start = Wanted { len_max: 0, ..MANIFEST_OR_CHANNEL };
         let is_refused = on_the_web(&url, controls, tell, async |client, throttle| {
             match client.get_fresh(&url, &only_the_start, throttle).await {
-                Err(error) if adds_a_query && error.miss() == Miss::NoAnswer => {
-                    Err(failure_at(&url)(error))
-                }
-                answer => {
-                    Ok(answer.is_err_and(|it| matches!(it.miss(), Miss::Refused | Miss::Absent)))
-                }
+                Err(error) if error.miss() == Miss::NoAnswer => Err(failure_at(&url)(error)),
+                answer => Ok(answer.is_err_and(|it| it.miss() == Miss::Refused)),
             }
         })?;
         Ok(Self { found_at: self.found_at.filter(|_| !is_refused), ..self })

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::{Controls, Error, copy_patch, is_url};
+use patchswarm_runtime::{Controls, Error, Report, copy_patch, count_beside_copies, is_url};
 use patchswarm_trust::{Manifest, WebUrl};
 use patchswarm_update::Release;
 
@@ -23,6 +23,8 @@ pub(super) struct Copier<'scope, 'env> {
     running: Option<ScopedJoinHandle<'scope, Result<bool, Error>>>,
     /// When the copy last went on to another generation.
     moved_at: Arc<Mutex<Instant>>,
+    /// What the release's peer has received so far.
+    swarm_bytes: u64,
     /// The release's claim to room. It ends with the first copy: what the studio's folders lack may never come.
     pub(super) room: Option<Arc<Manifest>>,
 }
@@ -38,7 +40,7 @@ impl<'scope, 'env> Copier<'scope, 'env> {
         controls: Controls,
     ) -> Self {
         let moved_at = Arc::new(Instant::now().into());
-        Self { scope, follower, controls, running: None, moved_at, room: None }
+        Self { scope, follower, controls, running: None, moved_at, swarm_bytes: 0, room: None }
     }
 
     /// For a release whose peer has yet to start. Waits while the copy makes progress, and says whether the release is
@@ -81,6 +83,20 @@ impl<'scope, 'env> Copier<'scope, 'env> {
                 Some(thread::Builder::new().spawn_scoped(self.scope, work).map_err(Error::System)?);
         }
         Ok(())
+    }
+
+    /// Takes a report from the release's peer.
+    pub(super) fn observe(&mut self, report: &Report) {
+        match report {
+            Report::Progress(at) => {
+                let before = std::mem::replace(&mut self.swarm_bytes, at.totals.received_bytes);
+                if self.is_running() {
+                    count_beside_copies(self.swarm_bytes.saturating_sub(before));
+                }
+            }
+            Report::Withdrawn { .. } => self.controls.stop(),
+            _ => {}
+        }
     }
 
     pub(super) fn is_running(&self) -> bool {

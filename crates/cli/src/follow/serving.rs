@@ -236,6 +236,7 @@ impl Serving {
         let mut copied_at = None::<Instant>;
         let (mut done_bytes, mut moved_at, mut is_withdrawn) = (0, Instant::now(), false);
         while let Some(report) = peer.next_report() {
+            copier.observe(&report);
             if let Some(outcome) = copier.outcome() {
                 let warn = |error: &Error| tracing::warn!(patch = %self.patch, %error, "the copy is not whole yet");
                 moved_at = Instant::now();

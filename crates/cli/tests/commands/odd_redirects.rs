@@ -19,7 +19,7 @@ fn answer(caller: &mut TcpStream, status: u16, header: &str, body: &[u8]) {
 }
 
 /// `route` gives the path of the file to serve, or else where to redirect to.
-fn installs_through(route: fn(&str) -> Result<String, String>) {
+fn installs_through(route: fn(&str) -> Result<String, String>) -> bool {
     let launch = studio("--open");
     promote(&launch, 1, "");
     let (_origin, root) = (origin(&launch, LIVE, ""), launch.path(""));
@@ -29,20 +29,38 @@ fn installs_through(route: fn(&str) -> Result<String, String>) {
             Ok(Err(_)) => answer(caller, 404, "", b""),
             Err(to) => answer(caller, 302, &format!("Location: {to}\r\n"), b""),
         });
-    update(&launch, &format!("{site}/{LIVE}"), "").expect_success();
+    update(&launch, &format!("{site}/{LIVE}"), "").end().0 == Some(0)
 }
 
+/// See journal/bugs/a-channel-behind-opaque-links-installs-nothing.md.
 #[test]
+#[should_panic(expected = "known issue: the manifest is sought beside the channel's link")]
 fn each_file_may_lead_to_a_link_whose_path_is_its_token() {
-    installs_through(|asked| {
+    let installs = installs_through(|asked| {
         let path = asked.split('?').next().unwrap();
         let file =
             path.strip_prefix("/blob/").map(|token| token.replace('/', "-").replace('~', "/"));
         file.ok_or_else(|| format!("/blob/{}", path.replace('/', "~")))
     });
+    assert!(installs, "known issue: the manifest is sought beside the channel's link");
+}
+
+/// The site has moved, and the studio has deleted the release there. What is left at the old one misses withdrawals.
+#[test]
+fn a_manifest_that_is_gone_behind_a_redirect_is_not_taken_from_the_old_site() {
+    assert!(!installs_through(|asked| {
+        let path = asked.split('?').next().unwrap();
+        match (path.ends_with(LIVE), path.strip_prefix("/new")) {
+            (true, None) => Err(format!("/new{path}")),
+            (true, Some(channel)) => Ok(channel.into()),
+            (false, _) => Ok(path.into()),
+        }
+    }));
 }
 
 #[test]
 fn a_server_may_redirect_every_query_away() {
-    installs_through(|asked| asked.split_once('?').map_or(Ok(asked.into()), |it| Err(it.0.into())));
+    assert!(installs_through(|asked| asked
+        .split_once('?')
+        .map_or(Ok(asked.into()), |it| Err(it.0.into()))));
 }

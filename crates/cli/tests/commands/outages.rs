@@ -1,8 +1,10 @@
 //! Volumes and web servers that are gone for a while.
 
 use std::fs;
+use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use crate::channels::{LIVE, promote, studio};
 use crate::following::{expect, origin};
@@ -110,4 +112,30 @@ fn an_origin_whose_web_server_is_silent_gets_the_rest_from_a_seeder() {
         launch.has(&object)
     });
     assert!(has_it, "it still waits for the web");
+}
+
+#[test]
+fn a_withdrawal_ends_the_copy_that_runs_beside_a_peer() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    let ((hung_up, hang_ups), root) = (std::sync::mpsc::channel(), launch.path(""));
+    let site = scripted(move |path, caller| match fs::read(root.join(&path[1..])) {
+        Ok(bytes) if path.contains("/objects/") => {
+            write!(caller, "HTTP/1.1 200 \r\nContent-Length: {}\r\n\r\n", bytes.len()).ok();
+            let (mut caller, hung_up) = (caller.try_clone().unwrap(), hung_up.clone());
+            std::thread::spawn(move || {
+                let sent = bytes.chunks(6000).try_for_each(|part| {
+                    std::thread::sleep(Duration::from_secs(1));
+                    caller.write_all(part)
+                });
+                hung_up.send(sent.is_err()).ok();
+            });
+        }
+        Ok(bytes) => reply(caller, 200, &bytes),
+        Err(_) => reply(caller, 404, b""),
+    });
+    let mut server = origin(&launch, &format!("{site}/{LIVE}"), "");
+    server.expect("started");
+    launch.succeed(&format!("withdraw {LIVE} --publisher-key r1/publisher.key"));
+    assert_eq!(hang_ups.recv_timeout(PATIENCE), Ok(true));
 }
