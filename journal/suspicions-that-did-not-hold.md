@@ -6,7 +6,6 @@ Independent tests left these without a reproduction. None breaks a promise.
 | --- | --- | --- |
 | `copy_patch` takes an object with bytes after its end. | Two bytes were added to an object in a stopped origin's store. | The origin cut it to its length at the next start, and a player installed from it. `promote --copy` cuts such an object too. |
 | `withdraw MANIFEST` misses a copy that fea3be8c's `promote --copy` made. | With both programs. | It does, since that program noted no copies, and it says to run it on the channel too. Such a copy cannot say yes: with the origin down, a player exited with 13. The changelog has the step. |
-| A listed seeder that goes through the whole list calls itself. | A seeder ran for 20 key intervals with no origin, on a list of three. | It never had a link. By the code, the sweep does not leave out the seeder's own entry, which costs a call as any dead entry does. |
 | An origin sends a withdrawal without the channel of the rollback. | By reading. | It does. A player whose cache is stale exits with 11, as promise H11 says, and gets the rollback once its cache does. |
 | A killed seeder leaves a `*-new` draft. | By reading. | The draft's name is fixed for a server, a release and an object, so kills do not add up. A store deletes it with its object. |
 | Two bad blocks got no verdict at a change of release. | From the judge's report. | The players had not asked for them, and promise 4e lets such blocks be dropped unchecked. |
@@ -28,3 +27,6 @@ Independent tests left these without a reproduction. None breaks a promise.
 | An old list of seeders puts back one that was struck off. | A player was given a list that named only a seeder with no ticket. | That seeder could not start, and the player saved from the origin. A list admits nobody, so only the end of its ticket shuts a seeder out. |
 | Tagging ahead fails at the end of a chain of keys. | With keys 100 ms apart, a player downloaded from 370 s to 455 s after the origin's start, and so across the 4,096th. | It never stalled, no block failed, and no key was older than 102 ms. |
 | An origin that a later release adds cannot serve a rollback. | With only that origin running. | It cannot, since a manifest names its own origins, and the player waits for one of those. `promote` now says so at the rollback. |
+| A link stalls when the notes' clock wraps, after 71 minutes. | One real download ran for 76 minutes over a line of 1 Mbit/s. | It kept its link, and 0.97 to 0.99 Mbit/s through the wrap. |
+| An origin's memory grows for ever with players who have come and gone. | 48,000 real players, each with a new key and address, in 65 minutes. | It reached 27 MB. After the first 16,384 it grew by about 290 bytes for each. That fits its directory, which keeps a player for four hours and 524,288 at most. The run reached neither limit. |
+| One object that cannot be opened ends a seeder. | An independent test saw it. | It exits with 1, as promise F13 says. A file that cannot be read is not taken for a damaged one. |

@@ -745,6 +745,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A second upload stalled a limited player at the cache](a-second-upload-stalls-a-limited-player-at-the-cache.md) | new | mended |
 | S3 | [A seeder keeps the blocks of a dropped release for ever](a-seeder-keeps-the-blocks-of-a-dropped-release-for-ever.md) | new | mended |
 | S3 | [A seeder's key lay in the public folder if the manifest did not](a-seeders-key-lay-beside-the-payloads.md) | new | mended |
+| S3 | [A seeder's sweep of its list called itself](a-seeders-sweep-calls-itself.md) | new | mended |
 | S3 | [A server that redirects queries away served nothing](a-server-that-strips-queries-serves-nothing.md) | new | mended |
 | S3 | [A short outage of UDP left a seeder on TCP](an-outage-leaves-a-seeder-on-tcp.md) | new | mended |
 | S3 | [A site that sends missing files to a plain-HTTP page stopped every run](an-error-page-by-plain-http-stopped-every-run.md) | new | mended |

@@ -41,4 +41,6 @@ A second tester found that [the first form of the turns](teasers-starve-a-limite
 
 **The least limit.** At 0.032 Mbit/s beside 25 players, four such players got no block in 160 s. Each opened about 180 links meanwhile, and the answers to twelve dials in 5 s are more than that limit. Under 0.1 Mbit/s, dials are now paced by the limit. The same four then got 98 to 245 KB. The test is `the_least_download_limit_is_not_spent_on_the_answers_to_dials`. Such a player finds a new neighbour more slowly: it dials once in 4.5 s at the least limit.
 
-**Still open.** Under the least `--down-mbit`, 0.032, blocks take only 15 to 40% of the limit, and stop while a crowd of neighbours calls. The player lets in as many as any other. The expected failure is `the_least_limit_is_not_spent_on_a_crowd_of_neighbours`.
+Under such a limit, a player with four neighbours is now full to other players who call. Beside 25 others, six real players at the least limit got 535 KB between them in 160 s, where they had got 81 (one run each). `the_least_limit_is_not_spent_on_a_crowd_of_neighbours` was the expected failure.
+
+**Still open.** Under the least `--down-mbit`, 0.032, blocks take under a quarter of the limit beside a crowd, and a player may get none for minutes. Only real runs show it, so it has no expected failure.

@@ -10,6 +10,6 @@ Found as new. Severity S3. Open.
 
 **What was tried.** Deleting the proofs of all but the last three releases. An independent test then resumed a beta after three hotfixes, with no origin in reach, and its culprit was let in again: a list without proofs lapses. That breaks promise 4b, so the change was undone.
 
-**What to try.** Keep the keys of the proven in place of proofs that an origin has listed. A withdrawn release's proofs can simply go.
+**What to try.** A withdrawn release's proofs can go. Any other may run again, and keys alone will not do for it: promise 3b lets nobody stay shut out without a proof, and 4b lets nobody back in.
 
 **Still open.** A game's state folder keeps the proofs of every release that it has fetched, up to 50 MB for each heavily attacked one. The expected failure is `the_proofs_of_old_releases_do_not_pile_up`.

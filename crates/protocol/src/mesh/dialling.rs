@@ -49,7 +49,7 @@ const LINE_PER_SEARCH: u32 = 2;
 const SEARCH_DIALS_MAX: u32 = 48;
 
 /// In bits a second.
-const LOW_LIMIT: u64 = 100_000;
+pub(super) const LOW_LIMIT: u64 = 100_000;
 
 /// The least time that a dial is counted on for, and the longest handshake that can lengthen it.
 const PATIENCE_MIN: Duration = Duration::from_millis(200);

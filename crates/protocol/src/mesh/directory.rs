@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::wire::Contact;
 use crate::{Role, Time};
 
-/// Twice a full launch's, in about 70 MB. Only an open patch, whose tickets are free, gets so far.
+/// Twice a full launch's, in about 150 MB. Only an open patch, whose tickets are free, gets so far.
 const PLAYERS_MAX: usize = 1 << 19;
 const SEEDERS_MAX: usize = 1 << 14;
 

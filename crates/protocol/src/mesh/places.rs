@@ -11,6 +11,7 @@ use std::time::Duration;
 use patchswarm_trust::{PeerId, Ticket};
 use rand::RngExt;
 
+use super::dialling::LOW_LIMIT;
 use super::history::Outcome;
 use super::{Link, Mesh};
 use crate::conduct::TAKERS;
@@ -26,6 +27,9 @@ const GUESTS_MAX: usize = 16;
 /// Further places at a player for links with a symmetric NAT at either end. Such a NAT allows only ten
 /// scans in half a minute, and a link that is turned away has had its scan all the same.
 const SCANNED_PLACES: usize = 8;
+
+/// Under a very low limit, other players find us full at so many neighbours, since their talk alone would use it up.
+const NARROW_PLACES: usize = 4;
 
 /// Of the guests that we have called, so many keep their places. The rest of the room is for callers,
 /// and for visits, since those that stay may all be liars.
@@ -140,7 +144,12 @@ impl Mesh {
             return true;
         }
         let spare = self.places_for_players(cx).filter(|_| role == Role::Player);
-        if self.count() - guests < self.places_for(cx, new) && spare.is_none_or(|it| it > 0) {
+        let is_narrow = cx.downlink_limit.is_some_and(|it| it < LOW_LIMIT) && !cx.is_source();
+        let places = match is_narrow && role == Role::Player && !self.links[&new].chosen {
+            true => NARROW_PLACES,
+            false => self.places_for(cx, new),
+        };
+        if self.count() - guests < places && spare.is_none_or(|it| it > 0) {
             return true;
         }
         if spare.is_some_and(|it| it < 0)

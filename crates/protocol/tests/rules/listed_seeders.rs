@@ -227,6 +227,15 @@ fn with_no_origin_every_player_finds_the_only_seeder_that_is_up() {
 }
 
 #[test]
+fn a_seeder_that_goes_through_the_whole_list_leaves_itself_out() {
+    let launch = listing(Launch::of_generations(1), &[vec![300, 301, 302]]);
+    let mut rig = Rig::new(&launch, Role::Seeder);
+    become_peer(&mut rig, 300);
+    (0..200).for_each(|_| rig.wait(INTERVAL / 10));
+    assert_eq!([300, 301, 302].map(|it| rig.dials.contains_key(&id(it))), [false, true, true]);
+}
+
+#[test]
 fn an_origin_spreads_a_crowd_over_the_list_and_not_over_the_few_seeders_that_have_called_it() {
     let mut rig = Rig::new(&launch(), Role::Origin);
     for name in NEAR.take(4) {

@@ -204,9 +204,7 @@ fn a_silent_sender_keeps_nobody_out_under_the_lowest_limits_either() {
     assert!(received(&rig) > 0, "known issue: a teaser holds a limited player's only turn");
 }
 
-/// See journal/bugs/a-low-limit-was-shared-among-too-many.md.
 #[test]
-#[should_panic(expected = "known issue: the least limit has as many neighbours as any")]
 fn the_least_limit_is_not_spent_on_a_crowd_of_neighbours() {
     let (mut rig, names) = (player_with_block_cost(8, true, 16 << 10), 100..120);
     rig.give(Input::DownlinkLimit(Some(32_000)));
@@ -214,7 +212,7 @@ fn the_least_limit_is_not_spent_on_a_crowd_of_neighbours() {
         Holder::link(&mut rig, name, seconds(1000), millis(20));
     }
     let linked = names.filter(|&name| rig.link_to(name).is_some()).count();
-    assert!(linked < 20, "known issue: the least limit has as many neighbours as any");
+    assert!(linked < 20, "the least limit has as many neighbours as any");
 }
 
 /// See journal/bugs/teasers-starve-a-limited-player.md.

@@ -190,6 +190,17 @@ mod tests {
         }
     }
 
+    /// See journal/bugs/an-origin-of-a-very-large-patch-needs-more-memory.md.
+    #[test]
+    #[should_panic(expected = "known issue: the pages outgrow half a gibibyte")]
+    fn the_pages_of_a_large_patch_fit_in_half_a_gibibyte() {
+        let most = launch(RATE, 1, (10.0, 0.2)).iter().map(|it| it.pages_held).fold(0.0, f64::max);
+        assert!(
+            most * PAGES_OF_A_KEY < f64::from(1 << 29),
+            "known issue: the pages outgrow half a gibibyte"
+        );
+    }
+
     #[test]
     fn a_sudden_demand_waits_for_about_one_read_however_long_the_origin_has_run() {
         for start in [1, 10_000] {

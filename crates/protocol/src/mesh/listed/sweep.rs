@@ -30,8 +30,9 @@ impl Mesh {
         };
         // Those that are not due are passed over a few at a time, so that a step's work is bounded.
         let steps = self.listed.swept..self.listed.swept + SEEDERS_MAX;
-        let is_due =
-            |seeder: &ListedSeeder| self.is_due(cx, needs, seeder) && !expelled(&seeder.key);
+        let is_due = |seeder: &ListedSeeder| {
+            seeder.key != cx.id && self.is_due(cx, needs, seeder) && !expelled(&seeder.key)
+        };
         let found = steps.clone().filter_map(at).find(|(.., seeder)| is_due(seeder));
         self.listed.swept = found.map_or(steps.end, |(step, ..)| step + 1);
         let (_, region, seeder) = found?;
