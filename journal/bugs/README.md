@@ -82,6 +82,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | B47 | partly mended |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
 | S3 | [After a hotfix, a pre-load with the default number was refused as older](a-hotfix-makes-a-pre-load-older.md) | B113 | partly mended |
+| S3 | [After the upgrade, one look at a stale server makes a game refuse its own channel](a-stale-server-takes-an-upgraded-games-home.md) | new | open |
 | S3 | [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) | new | no fix is possible |
 | S3 | [An origin of a very large patch needs more memory than was promised](an-origin-of-a-very-large-patch-needs-more-memory.md) | B115 | open |
 | S3 | [An origin whose clock is wrong is not refused](a-wrong-origin-goes-on-serving.md) | B50 | partly mended |
@@ -149,6 +150,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A planted `.patchswarm` made `update` write to any file outside the install](update-trusted-its-own-folder.md) | F7, O1 | mended |
 | S1 | [A played copy with no sign of play moves a player's save](a-played-copy-moves-a-players-save.md) | B2 | mended |
 | S1 | [A pre-load lets a stale channel take a game back](a-pre-load-lets-a-stale-channel-roll-back.md) | new | mended |
+| S1 | [A pre-load replaces its own sealed fix](a-pre-load-replaces-its-own-sealed-fix.md) | new | mended |
 | S1 | [A pre-load's choice of parts deleted parts of the live game](a-pre-loads-parts-delete-the-old-games-parts.md) | new | mended |
 | S1 | [A pre-load's parts outranked the player's later choice](a-fetch-outranks-the-players-later-choice.md) | new | mended |
 | S1 | [A promotion changed the game after `playable`](a-promotion-changes-the-game-after-playable.md) | new | mended |
@@ -777,7 +779,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [After a moment of jitter, playing mode filled the line](after-a-moment-of-jitter-playing-mode-fills-the-line.md) | new | mended |
 | S3 | [After a save on a full disk, later rot needed `--repair`](a-save-on-a-full-disk-was-never-noted.md) | new | mended |
 | S3 | [After a withdrawal, thousands of seeders would keep an origin busy with their calls](seeders-keep-calling-after-a-withdrawal.md) | new | mended |
-| S3 | [After the upgrade, one look at a stale server makes a game refuse its own channel](a-stale-server-takes-an-upgraded-games-home.md) | new | mended |
 | S3 | [An `--exclude` with a space is refused for a clean build](an-idle-exclude-with-a-space-is-refused.md) | new | mended |
 | S3 | [An `update` exited without judging a block of another payload](an-update-left-a-spare-unjudged.md) | new | mended |
 | S3 | [An added origin sets off an alert for earlier releases](an-added-origin-sets-off-an-alert-for-earlier-releases.md) | new | mended |
@@ -899,6 +900,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The weekly commands fail after a new key](the-weekly-commands-fail-after-a-new-key.md) | new | mended |
 | S3 | [Twenty handshakes a second from a stranger filled a slow uplink](handshakes-filled-a-slow-uplink.md) | K19d | mended |
 | S3 | [Two games shared one note of promotions](two-games-share-one-note-of-promotions.md) | new | mended |
+| S3 | [Two guards against stale channels stop steps forward](two-guards-stop-steps-forward.md) | new | mended |
 | S3 | [Two players behind one router that started together met late, and fetched the same blocks](housemates-meet-late.md) | C8 | mended |
 | S3 | [Two volumes were taken for one output](two-volumes-are-taken-for-one-output.md) | new | mended |
 | S3 | [What a player sent to a mirror did not count against `--up-mbit`](what-is-sent-to-a-mirror-is-not-counted.md) | new | mended |

@@ -12,8 +12,8 @@ Found as B113. Severity S3. Partly mended.
 
 Where no time decides, a manifest's pre-load is admitted if the game has none of its new files, and most of their paths are as in a build that it has a delta from. A game with a small hotfix may also begin a pre-load.
 
-**Test.** The four in `preloads_and_hotfixes.rs`, and `a_preload_is_installed_after_a_hotfix_with_a_higher_number_but_not_after_a_later_game`.
+**Test.** Those in `preloads_and_hotfixes.rs`, and `a_preload_is_installed_after_a_hotfix_with_a_higher_number_but_not_after_a_later_game`.
 
-**Cost.** Six bytes in the statement, and a note in each install. A hotfix that is made after the unlock counts as a fix of the sealed release.
+**Cost.** Six bytes in the statement, and a note in each install. A hotfix that is made after the unlock counts as a fix of the sealed release. A beta from before the unlock counts as a hotfix, for a player who fetches the sealed release.
 
-**Still open.** If no origin confirmed a hotfix to an install before the unlock, no channel brought it, and it changes most of the files that a pre-load changes, that pre-load is refused as older. A day-one patch has the same bytes, and must not be undone. Install it by the live channel. The expected failure is `a_preload_is_installed_after_a_hotfix_of_the_same_files`.
+**Still open.** If no origin confirmed a hotfix to an install before the unlock, no channel brought it, and it changes most of the files that a pre-load changes, that pre-load is refused as older. A day-one patch has the same bytes, and must not be undone. A game that has a hotfix and has not fetched the sealed release refuses it too, since a beta looks the same. Install it by the live channel. The expected failures are `a_preload_is_installed_after_a_hotfix_of_the_same_files` and `a_game_with_a_hotfix_takes_a_sealed_release_that_it_has_not_fetched`.

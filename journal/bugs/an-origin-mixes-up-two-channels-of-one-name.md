@@ -14,11 +14,11 @@ If two places that an origin follows still give one id with different live relea
 
 A new id for each promotion from another folder was tried, and undone. A fresh checkout cannot be told from a copy, so it [lost rollbacks](a-rollback-from-another-folder-misses-an-origin.md) in plain use.
 
-So `promote` asks. It notes beside the key at which files a channel lies. It refuses a new release on a copy elsewhere while one of those is still there, unless it is given `--same-channel`. A rollback is never held up.
+So `promote` asks. It notes beside the key at which files a channel lies. It refuses to change the live release on a copy elsewhere while one of those is still there, unless it is given `--same-channel`.
 
-**Test.** `an_origin_keeps_two_channels_of_one_name_apart`, `an_origin_gives_nobody_a_channel_on_which_its_places_disagree` and `no_new_release_is_promoted_on_a_copy_until_the_studio_has_said_what_that_is`.
+**Test.** `an_origin_keeps_two_channels_of_one_name_apart`, `an_origin_gives_nobody_a_channel_on_which_its_places_disagree` and `no_other_release_is_promoted_on_a_copy_until_the_studio_has_said_what_that_is`.
 
-**Cost.** 32 bytes in the file. A job that checks the site out anew, and leaves the last checkout, needs that option.
+**Cost.** 32 bytes in the file. A job that checks the site out anew, and leaves the last checkout, needs that option, for a rollback too.
 
 **Still open.** A channel that is begun by copying another's file to a machine that lacks the original, or the note of it, passes for that channel. If an origin follows only the copy, the other's players can be given its release. That promotion reads the very files that one in a fresh checkout does, so no check can tell. Begin each channel with `promote` alone.
 The expected failure is `a_promotion_on_another_machines_copy_begins_a_channel_of_its_own`.

@@ -269,8 +269,8 @@ pub(crate) enum Failure {
     )]
     FormersUnknown(Error),
     #[error(
-        "{path} is a copy of {other}, whose players would get this release too; add --same-channel if they \
-         should or, to begin a channel of its own, delete the copy and run this again"
+        "{path} and {other} are one channel, so the players of both would get this release; add \
+         --same-channel if they should or, to part the two, delete the file that no players read yet, and promote on it anew"
     )]
     CopiedChannel { path: PathBuf, other: PathBuf },
     #[error("{0}; so those who look there have not heard: run this again once it can be written")]

@@ -214,13 +214,13 @@ impl Promotion<'_> {
         self.release.manifest().via().map_or(&self.args.manifest, |via| &via.manifest_at[0])
     }
 
-    /// Fails if a release is new to a copy of the channel that may be meant as another. A rollback goes on, and
-    /// leaves that question open. Says whether it is settled.
+    /// Fails if this changes the live release in a file that may be meant as another channel. To sign the same
+    /// one again leaves that question open. Says whether it is settled.
     fn check_for_a_twin(&self) -> Result<bool, Failure> {
         let (args, id) = (self.args, self.release.manifest().id());
         let Some(old) = self.old.as_ref().filter(|_| !args.same_channel) else { return Ok(true) };
         let twin = twins::twin_of(&args.channel, &old.channel, &args.keys.publisher_key);
-        if old.channel.grant().releases.iter().any(|it| it.patch == id) {
+        if old.channel.live().patch == id {
             return Ok(matches!(twin, Ok(None)));
         }
         twin?.map_or(Ok(true), |other| {

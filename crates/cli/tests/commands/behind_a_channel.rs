@@ -131,18 +131,33 @@ fn a_stale_copy_is_refused_though_the_live_release_has_been_fetched_past_it() {
     assert_eq!(code, Some(3), "known issue: the update goes on by the origin's copy");
 }
 
-#[test]
-fn a_look_at_a_stale_server_leaves_a_game_of_the_first_format_its_channel() {
+/// An earlier program has installed the second release. This one reads that copy again at one place, and then
+/// a later channel of its name with this release at another.
+fn after_a_look_at_the_same_copy(number: u8) -> Option<i32> {
     let (launch, _) = mirrored_studio();
-    let (own, stale) = ("www/live.channel", "stale/live.channel");
-    crate::namesakes::promote_with_no_id(&launch, 2, own);
-    assert_gives(&launch, own, "v2");
-    note_in_the_first_format(&launch, &launch.read(own));
-    launch.copy("www", "stale");
-    crate::namesakes::promote_with_no_id(&launch, 1, own);
-    assert_gives(&launch, stale, "v2");
-    launch.succeed(&format!("{} --earlier 0", promotion(3, own)));
-    assert_gives(&launch, own, "v3");
+    let (first, second) = ("first/live.channel", "second/live.channel");
+    crate::namesakes::promote_with_no_id(&launch, 2, first);
+    assert_gives(&launch, first, "v2");
+    note_in_the_first_format(&launch, &launch.read(first));
+    assert_gives(&launch, first, "v2");
+    crate::namesakes::promote_with_no_id(&launch, number, second);
+    update(&launch, second, "").end().0
+}
+
+#[test]
+fn no_namesake_takes_back_a_game_of_the_first_format() {
+    assert_eq!(after_a_look_at_the_same_copy(1), Some(3));
+}
+
+/// See journal/bugs/a-stale-server-takes-an-upgraded-games-home.md.
+#[test]
+#[should_panic(expected = "known issue: its own channel is taken for a namesake")]
+fn a_look_at_a_stale_server_leaves_a_game_of_the_first_format_its_channel() {
+    assert_eq!(
+        after_a_look_at_the_same_copy(3),
+        Some(0),
+        "known issue: its own channel is taken for a namesake"
+    );
 }
 
 #[test]

@@ -6,7 +6,7 @@ use patchswarm_runtime::files::read_key;
 use patchswarm_runtime::unix_ms;
 use patchswarm_trust::{Channel, ChannelGrant};
 
-use crate::channels::{assert_gives, pin, promotion, studio, update};
+use crate::channels::{assert_gives, pin, studio, update};
 use crate::following::{expect, origin};
 use crate::harness::{Launch, Process, free_port};
 use crate::updates::assert_holds;
@@ -14,11 +14,15 @@ use crate::updates::assert_holds;
 const WWW: &str = "www/live.channel";
 const COPY: &str = "copy/live.channel";
 
+fn promotion(number: u8, channel: &str) -> String {
+    format!("{} --same-channel", crate::channels::promotion(number, channel))
+}
+
 /// The first release is live on both, and then the second on the copy alone.
 fn promote_on_a_copy(launch: &Launch) {
     launch.succeed(&promotion(1, WWW));
     launch.copy("www", "copy");
-    launch.succeed(&format!("{} --same-channel", promotion(2, COPY)));
+    launch.succeed(&promotion(2, COPY));
 }
 
 fn serving_both(launch: &Launch, channels: &str) -> Process {
@@ -97,7 +101,7 @@ fn a_hotfix_on_a_copy_leaves_the_staged_release_to_nobody() {
     launch.succeed(&promotion(1, WWW));
     ["copy", "cache"].iter().for_each(|it| launch.copy("www", it));
     launch.succeed(&promotion(3, WWW));
-    launch.succeed(&format!("{} --same-channel", promotion(2, COPY)));
+    launch.succeed(&promotion(2, COPY));
     let mut origin = serving_both(&launch, &format!("{COPY} {WWW}"));
     expect(&mut origin, "progress", &launch, 3);
     update(&launch, "cache/live.channel", "--ask-for 1s").end();

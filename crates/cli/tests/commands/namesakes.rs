@@ -131,11 +131,12 @@ fn each_of_two_origins_may_follow_a_namesake_of_its_own() {
 }
 
 #[test]
-fn no_new_release_is_promoted_on_a_copy_until_the_studio_has_said_what_that_is() {
+fn no_other_release_is_promoted_on_a_copy_until_the_studio_has_said_what_that_is() {
     let launch = studio("--open");
     (1..=2).for_each(|it| _ = launch.succeed(&promotion(it, FIRST)));
     launch.copy("first", "second");
-    launch.succeed(&promotion(1, SECOND));
+    launch.succeed(&promotion(2, SECOND));
+    launch.fail(&promotion(1, SECOND), 2, "are one channel");
     launch.fail(&promotion(3, SECOND).replace("r1/", "r3/"), 2, "--same-channel");
     fs::remove_file(launch.path(SECOND)).unwrap();
     launch.succeed(&promotion(3, SECOND));

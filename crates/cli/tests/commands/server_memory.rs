@@ -196,7 +196,7 @@ fn an_origin_with_an_empty_disk_says_that_it_does_not_serve_a_release_that_was_r
 fn an_origin_without_a_store_tells_of_another_releases_withdrawal_but_gives_no_receipt() {
     let launch = studio("--open");
     let _origin = channels::origin(&launch, "r2/public", "");
-    let manifest = bare_manifest(&launch, 1, "office");
+    let manifest = bare_manifest(&launch, 1, "far/office");
     launch.copy("r1/publisher.key", "far/office/key");
     let ended = launch
         .command(&format!("withdraw {manifest} --publisher-key far/office/key"))

@@ -247,3 +247,16 @@ fn a_rollback_waits_for_an_origin_where_the_web_confirms() {
     player.expect_success();
     assert_holds(&launch, "game", "v1");
 }
+
+#[test]
+fn a_first_channels_release_is_weighed_and_fetched_while_no_origin_answers() {
+    let launch = studio("--open");
+    let first = origin(&launch, "r1/public", "");
+    assert_gives(&launch, "r1/public/release.manifest", "v1");
+    drop(first);
+    promote(&launch, 2, "");
+    launch.succeed(&format!("status {LIVE} --install game"));
+    let mirror = format!("--mirror {}/r2/public/", crate::uploads::site(&launch));
+    update(&launch, LIVE, &format!("{mirror} --ask-for 0s")).expect_failure(13, "is kept");
+    update(&launch, LIVE, "--unconfirmed").expect_success();
+}

@@ -119,7 +119,8 @@ impl Job<'_> {
             channel,
             is_a_successor: self.release.key().is_some()
                 || builds.iter().any(|it| index.has_a_delta_from(it)),
-            updates_an_ancestor: self.updates_an_ancestor_of(installed)?,
+            updates_an_ancestor: self.descends_from(installed, index.builds().skip(1))?,
+            web_confirms: manifest.terms().web_confirms,
         };
         facts.step_back(|| self.is_listed_as_withdrawn(installed.release), is_latest)
     }

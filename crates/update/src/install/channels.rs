@@ -155,16 +155,9 @@ impl Seen {
         let before = Vec::from_iter(seen.copies());
         // Each stage of an update comes with the copy by which the update began.
         let news = via.map(|via| {
-            let latest = seen.latest_of(via);
-            // The first format did not say where a copy lay, and the same grant may lie on any stale server.
-            let is_unplaced = latest
-                .as_ref()
-                .is_some_and(|it| it.place.is_none() && it.channel.grant() == via.channel.grant());
-            let later = latest.map(|it| it.channel).filter(|it| it.outranks(&via.channel));
-            Kept {
-                channel: later.unwrap_or_else(|| via.channel.clone()),
-                place: Kept::of(via).place.filter(|_| !is_unplaced),
-            }
+            let later =
+                seen.latest_of(via).map(|it| it.channel).filter(|it| it.outranks(&via.channel));
+            Kept { channel: later.unwrap_or_else(|| via.channel.clone()), ..Kept::of(via) }
         });
         let channel = news.as_ref().map(|it| &it.channel);
         let channel = channel.filter(|new| before.iter().all(|it| it.channel != **new));

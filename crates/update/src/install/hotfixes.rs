@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Job;
 use super::channels::Seen;
+use super::choice::Choice;
 use super::disk::Disk;
 use super::reserved::Reserved;
 use super::state::Version;
@@ -59,20 +60,28 @@ impl Job<'_> {
         if offered.zip(held).is_some_and(|(offered, held)| Some(offered.by_ms) < held.unlocked_ms) {
             return Ok(Some(Ordering::Less));
         } else if !manifest.is_from(installed.publisher)
-            || self.release.whole().number >= installed.number
+            || !self.release.is_sealed() && self.release.key().is_none()
         {
             return Ok(None);
         }
-        let is_preloaded = Reserved::read(self.disk)?.lists(manifest.id());
-        // A channel's serial is the time of its promotion.
+        // A game that has had it has been rolled back since.
+        let is_preloaded = offered.is_none() && Reserved::read(self.disk)?.lists(manifest.id());
+        // A channel's serial is the time of its promotion. A sealed release may be promoted, and even unlocked,
+        // before the one that it mends.
         let promoted = seen.homes_of(installed.release).map(|it| it.channel.grant().serial);
-        let out_by_ms = promoted.chain(held.map(|it| it.by_ms)).min();
+        let was_open = held.is_none_or(|it| it.unlocked_ms.is_none())
+            && !Choice::read(self.disk)?.was_sealed(installed.release);
+        let out_by_ms = promoted.max().or(held.map(|it| it.by_ms)).filter(|_| was_open);
         let is_later = match (self.release.outline(), out_by_ms.zip(self.release.unlocked_ms)) {
             // It is judged again once it is open.
             (Some(outline), _) => {
                 is_preloaded || outline.need(&self.as_outlined(outline)?, &[].into()).0 > 0
             }
-            _ if !is_preloaded || self.release.key().is_none() => false,
+            _ if !is_preloaded
+                || self.descends_from(installed, [&self.release.whole().build])? =>
+            {
+                false
+            }
             (_, Some((out_by_ms, unlocked_ms))) if out_by_ms < unlocked_ms => true,
             // What was made after the unlock may be a fix that has taken all of the release back.
             (_, Some((_, unlocked_ms)))

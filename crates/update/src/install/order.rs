@@ -24,6 +24,8 @@ pub(super) struct Facts<'a> {
     pub(super) is_a_successor: bool,
     /// It has one from a build that came before the installed one.
     pub(super) updates_an_ancestor: bool,
+    /// Its commit would not wait for an origin.
+    pub(super) web_confirms: bool,
 }
 
 /// Why a release may be behind the installed one.
@@ -63,9 +65,11 @@ impl Facts<'_> {
         } else if has_no_home {
             // A studio's first channel looks like a stale one that names the old game's last hotfix, but for that
             // one's delta. So this waits for an origin, which can tell if it follows the channel.
+            let must_ask = self.updates_an_ancestor || self.web_confirms;
             has_had_it
                 || self.is_a_successor
-                || !self.was_preloaded_past_it && (is_latest()? || !self.updates_an_ancestor)
+                || !self.was_preloaded_past_it
+                    && (must_ask && is_latest()? || !self.updates_an_ancestor)
         } else {
             // A serial is the time of its promotion, and the game came before its channel expired.
             let is_promoted_since = others().all(|it| it.expires_ms() < grant.serial);

@@ -4,7 +4,7 @@
 //! the sealed release was made.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use patchswarm_trust::{Digest, ENTRIES_MAX, PatchId};
 use serde::{Deserialize, Serialize};
@@ -104,11 +104,20 @@ impl Job<'_> {
 /// The length and the time of each that is not empty.
 type Files = BTreeMap<String, (u64, Option<SystemTime>)>;
 
-/// What the folder has been at each time, the latest first. Saves come after the game, so one of these is its name.
+/// What the folder is, and what it was before each pause in its growth, the longest first. Saves come after the
+/// game, so one of these is its name.
 fn shapes_of(files: &Files) -> Vec<Digest> {
-    let times = BTreeSet::from_iter(files.values().map(|it| it.1));
-    let shape = |time| {
-        Prints::shape(files.iter().filter(|it| it.1.1 <= time).map(|(path, it)| (path, it.0)))
+    let times = Vec::from_iter(BTreeSet::from_iter(files.values().map(|it| it.1)));
+    let pause_after = |at: usize| (*times.get(at + 1)?)?.duration_since(times[at]?).ok();
+    let mut places = Vec::from_iter(0..times.len());
+    places.sort_by_key(|&at| pause_after(at).unwrap_or(Duration::MAX));
+    let shape = |at: usize| {
+        Prints::shape(files.iter().filter(|it| it.1.1 <= times[at]).map(|(path, it)| (path, it.0)))
     };
-    times.into_iter().rev().take(PATHS_HASHED_MAX.div_ceil(files.len().max(1))).map(shape).collect()
+    places
+        .into_iter()
+        .rev()
+        .take(PATHS_HASHED_MAX.div_ceil(files.len().max(1)))
+        .map(shape)
+        .collect()
 }

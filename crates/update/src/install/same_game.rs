@@ -104,16 +104,15 @@ impl Job<'_> {
         })
     }
 
-    /// Whether this release has a delta from a build from which the installed one descends.
-    pub(super) fn updates_an_ancestor_of(&self, installed: &Version) -> Result<bool, Error> {
+    /// Whether the installed release's signed ancestry has one of these builds.
+    pub(super) fn descends_from<'b>(
+        &self,
+        installed: &Version,
+        builds: impl IntoIterator<Item = &'b Build>,
+    ) -> Result<bool, Error> {
         let mut noted = self.disk.recall::<Noted>(NOTE)?.into_iter().flatten();
         let Some((_, held)) = noted.find(|it| it.0 == installed.release) else { return Ok(false) };
-        Ok(self
-            .release
-            .whole()
-            .builds()
-            .skip(1)
-            .any(|old| held.is_in_line_with(&Ancestry::of(old))))
+        Ok(builds.into_iter().any(|old| held.is_in_line_with(&Ancestry::of(old))))
     }
 
     /// Before an admitted release changes the game.
