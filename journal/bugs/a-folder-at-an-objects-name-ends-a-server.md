@@ -8,8 +8,8 @@ Found as new. Severity S3. Mended.
 
 **Cause.** No file can be renamed over a folder.
 
-**Fix.** The folder is set aside first, with all that it holds.
+**Fix.** The folder is set aside first, with all that it holds. A following server does that before it copies, which an independent test had found missing.
 
-**Test.** `a_folder_at_an_objects_name_is_set_aside`, which was seen to fail without the fix.
+**Test.** `a_folder_at_an_objects_name_is_set_aside`, which was seen to fail without the fix, and `a_following_server_sets_aside_a_folder_that_has_an_objects_name`.
 
 **Cost.** None.

@@ -8,8 +8,8 @@ Found as new. Severity S2. Mended.
 
 **Cause.** A note that could not be read counted as no redirect.
 
-**Fix.** A kept channel or manifest is then not used, and is fetched again.
+**Fix.** A kept channel or manifest is then not used, and is fetched again. The note also has a hash now, so that any damage shows.
 
-**Test.** `and_so_it_does_if_its_notes_of_that_cannot_be_read` in `crates/cli/tests/commands/stores.rs`, which was seen to fail without the fix.
+**Test.** `and_so_it_does_if_its_note_of_that_is_damaged` in `crates/cli/tests/commands/stores.rs`. Its first form, with a note that was no text, was seen to fail without the fix.
 
-**Cost.** Such an origin needs the web server to start.
+**Cost.** Such an origin needs the web server to start. We put the right answer before that.

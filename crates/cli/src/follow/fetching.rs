@@ -50,6 +50,7 @@ impl<'scope, 'env> Copier<'scope, 'env> {
         if manifest.layout().has_objects() && !manifest.objects().all(|it| store.has_file_for(&it))
         {
             store.mark(manifest.id(), false);
+            manifest.objects().try_for_each(|it| store.free_name_of(&it))?;
         }
         let is_on_the_web = sources(self.follower, manifest).first().is_some_and(|it| is_url(it));
         if store.is_whole(manifest.id()) || (is_first && origin.is_none() && is_on_the_web) {

@@ -185,12 +185,23 @@ fn is_the_same(one: &Channel, other: &Channel) -> bool {
 
 /// Where `location` led when the `copy` of its file was made. Statements lie there, and not at `location`.
 pub(super) fn redirect(copy: &Path, location: &Path) -> std::io::Result<Option<PathBuf>> {
-    let note = files::if_present(fs::read_to_string(with_suffix(copy, FOUND)))?;
-    Ok(note.and_then(|it| it.strip_prefix(&hash(location))?.strip_prefix(' ').map(PathBuf::from)))
+    let Some(note) = files::if_present(fs::read_to_string(with_suffix(copy, FOUND)))? else {
+        return Ok(None);
+    };
+    let is_of_format_1 = note.split(' ').next().is_some_and(|it| it.parse::<Digest>().is_ok());
+    let body = note.splitn(3, ' ').nth(2).filter(|it| with_check(it) == note);
+    let body = body.or(is_of_format_1.then_some(&note)).ok_or(std::io::ErrorKind::InvalidData)?;
+    Ok(body.strip_prefix(&format!("{} ", hash(location))).map(PathBuf::from))
+}
+
+/// A note of format 2. One of format 1 is the body alone.
+fn with_check(body: &str) -> String {
+    format!("2 {} {body}", Digest::of(body.as_bytes()))
 }
 
 pub(super) fn keep_redirect(copy: &Path, location: &Path, to: Option<&Path>) -> Result<(), Error> {
-    let note = to.map(|it| format!("{} {}", hash(location), it.display()).into_bytes());
+    let note =
+        to.map(|it| with_check(&format!("{} {}", hash(location), it.display())).into_bytes());
     // A URL may hold a password.
     write_if_changed(&with_suffix(copy, FOUND), note.as_deref(), Readers::OwnerOnly)
 }

@@ -116,7 +116,21 @@ impl Store {
     /// Whether there is a file of the object's length. A server hashes whatever it serves.
     pub(super) fn has_file_for(&self, object: &Object) -> bool {
         let found = self.root.join(Release::OBJECTS).join(object.path()).metadata();
-        found.is_ok_and(|it| it.len() == u64::from(object.len))
+        found.is_ok_and(|it| it.is_file() && it.len() == u64::from(object.len))
+    }
+
+    /// No file can be renamed over a folder, so one that has an object's name is set aside.
+    pub(super) fn free_name_of(&self, object: &Object) -> Result<(), Error> {
+        let objects = self.root.join(Release::OBJECTS);
+        let (path, aside) =
+            (objects.join(object.path()), files::with_suffix(&objects, ".set-aside"));
+        if path.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+            files::create_folder(&aside)?;
+            let to = aside.join(format!("{}-{}", object.hash, patchswarm_runtime::unix_ms()));
+            fs::rename(&path, &to).to("move", &path)?;
+            tracing::warn!(to = %to.display(), "a folder had an object's name, and was set aside");
+        }
+        Ok(())
     }
 
     /// Fails unless what this release lacks fits beside what the others do. A part of it would serve nobody,

@@ -122,12 +122,18 @@ fn a_restarted_origin_looks_for_withdrawals_where_the_channels_url_leads() {
 }
 
 #[test]
-fn and_so_it_does_if_its_notes_of_that_cannot_be_read() {
+fn and_so_it_does_if_its_note_of_that_is_damaged() {
     finds_a_withdrawal_behind_a_redirect_after(|launch| {
         let kept =
             fs::read_dir(launch.path("store/channels")).unwrap().map(|it| it.unwrap().path());
         let notes = kept.filter(|it| it.extension().is_some_and(|it| it == "found"));
-        assert_eq!(notes.map(|it| fs::write(it, [0xff])).filter(Result::is_ok).count(), 1);
+        assert_eq!(
+            notes
+                .map(|it| fs::write(&it, fs::read_to_string(&it)?.replace("/game/", "/gbme/")))
+                .filter(Result::is_ok)
+                .count(),
+            1
+        );
     });
 }
 
@@ -269,4 +275,18 @@ fn a_finished_beta_keeps_no_later_release_from_being_deleted() {
     expect(&mut server, "started", &launch, 3);
     expect(&mut server, "dropped", &launch, 2);
     assert!(has(&launch, 1) && !has(&launch, 2));
+}
+
+#[test]
+fn a_following_server_sets_aside_a_folder_that_has_an_objects_name() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    expect(&mut origin(&launch, LIVE, ""), "progress", &launch, 1);
+    let manifest =
+        patchswarm_runtime::files::read_manifest(&launch.path("r1/public/release.manifest"));
+    let path =
+        launch.path(&format!("store/objects/{}", manifest.unwrap().object(0).unwrap().path()));
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    expect(&mut origin(&launch, LIVE, ""), "started", &launch, 1);
+    assert!(path.is_file() && launch.has("store/objects.set-aside"));
 }
