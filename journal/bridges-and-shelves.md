@@ -13,7 +13,7 @@ sources [give out proofs faster](bugs/the-word-outruns-the-proofs.md), and audit
 | 77001249 | 10.11 | 1.03 | [the origins' share for collectors](bugs/the-word-outruns-the-proofs.md) |
 | 77002227 | 2.55 for a proof | holds, narrowly | [copies of proofs](bugs/a-bridge-sent-everyone-every-proof.md) |
 | 61000302 | 2.98 | **2.12** | [tag pages fill a slow origin](bugs/reviews-waited-behind-tag-pages.md) |
-| 77002397 | 2.82 | **2.76** | A player with no link left has never heard the one address that would lead out: [hearsay](bugs/a-path-known-only-by-hearsay.md) is not passed on. |
+| 77002397 | 2.82 | **2.76** | A player with no link left has never heard the one address that would lead out, most likely since [hearsay](bugs/a-path-known-only-by-hearsay.md) is not passed on. |
 
 ## Trials
 

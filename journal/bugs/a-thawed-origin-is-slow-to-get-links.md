@@ -1,6 +1,6 @@
 # After a long pause, an origin on a slow line gets no link for two intervals
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Mended.
 
 **Found by.** A developer, while running the known stress launches again.
 
@@ -12,8 +12,10 @@ Over 300 calls were made to it meanwhile too, of which it answers 48 before it a
 
 Part of it was the simulator's own fault. At the end of a pause its relay put 305 KB, a whole second of the line, into the modem at once, though it otherwise keeps to half of the line as TCP would.
 
-**Fix.** None in the product. The simulated relay now keeps to its share after a pause too (`lab/sim/src/net/mod.rs`). Of eight streams all were late before that, by 0.2 to 1.2 s. Four are now, by up to 0.16 s, and in six
-the first link opens after 0.2 s.
+**Fix.** A peer that wakes [no longer answers every call that has piled up](a-thawed-peer-answered-every-stale-call.md). With that and [the mends that came with it](../bridges-and-shelves.md), none of 200 streams is late after the thaw. We did not try each alone.
+
+The simulated relay also keeps to its share after a pause too (`lab/sim/src/net/mod.rs`). Of eight streams all were late before that, by 0.2 to 1.2 s. Four were after it, by up to 0.16 s, and in six
+the first link opened after 0.2 s.
 
 Two changes to the answering of calls were tried in the simulator, under four streams, before that fault was found. All four stayed late under each, so neither was built.
 
@@ -24,9 +26,6 @@ Two changes to the answering of calls were tried in the simulator, under four st
 | only the newest of one caller's waiting calls is answered | 1.6 to 2.0 s |
 | both | 1.6 to 1.9 s |
 
-**Test.** The expected failure below. [Only about one stream in 64 still shows it](../seeds-after-five-changes.md), by 0.03 s, so the test searches up to 200.
+**Test.** `a_thawed_origin_on_a_slow_line_hears_of_culprits_in_time` in `lab/sim/tests/late_expulsions.rs`. It was an expected failure, in [about one stream of 64](../seeds-after-five-changes.md).
 
-**Cost.** None.
-
-**Still open.** An origin that wakes from a long pause can take a little over two key intervals to shut out the polluters that others caught meanwhile, if it has only a few Mbit/s and relays for many players. Answering fewer callers did not mend it.
-The expected failure is `a_thawed_origin_on_a_slow_line_hears_of_culprits_in_time`.
+**Cost.** None of its own.

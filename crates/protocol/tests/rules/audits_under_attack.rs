@@ -264,8 +264,8 @@ fn every_seeder_is_soon_asked_about_every_generation_however_many_wait() {
 #[test]
 fn a_neighbour_that_decodes_the_generation_is_asked_at_once_however_many_lie() {
     let mut rig = victim_in(8);
-    assert!(rig.link(HONEST));
     (100..120).for_each(|name| rig.link_holder(name));
+    assert!(rig.link(HONEST));
     let has_just_had_its_turn = |_| {
         rig.wait(INTERVAL / 10);
         audits(&mut rig, HONEST).iter().any(|it| it.generation == 7)
