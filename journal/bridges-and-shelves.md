@@ -15,6 +15,8 @@ sources [give out proofs faster](bugs/the-word-outruns-the-proofs.md), and audit
 | 61000302 | 2.98 | **2.12** | [tag pages fill a slow origin](bugs/reviews-waited-behind-tag-pages.md) |
 | 77002397 | 2.82 | **2.76** | A player with no link left has never heard the one address that would lead out, most likely since [hearsay](bugs/a-path-known-only-by-hearsay.md) is not passed on. |
 
+Of 30 plans that had once been late, under three salts each and cut short, 46 launches were late before and **37 are now**. The mends were chosen on those same plans.
+
 ## Trials
 
 Each ran alone on 22 plans that were known to be late, under four salts, cut short. The mean is of each launch's slowest expulsion, counted as at most `4T`. Differences of five launches, or of 0.08, are within the noise.
@@ -49,5 +51,6 @@ Passing over holders whose leads came to nothing made a bundle of these no bette
 | A newcomer's handshake and hello wait at an origin whose line is full. | 90004571 |
 | Whole blocks and proofs fill the downlinks of the only go-betweens. | 90003281 |
 | Players behind NATs wait for proofs from one slow origin, which also relays their links. | 90001658 |
+| With no origin in reach, a proof waits at each of several players with under 1 Mbit/s. | 90005441 |
 
 Hostile seeders share the favoured turns of a full uplink, but leave any other link at least half of an equal part: `favoured_links_leave_any_other_half_of_an_equal_part`.

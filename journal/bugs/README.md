@@ -44,6 +44,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7, B39 | partly mended |
 | S2 | [Answers to audits waited behind the tag pages that they stand in for](reviews-waited-behind-tag-pages.md) | B94 | partly mended |
 | S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | partly mended |
+| S2 | [Evidence is late across a chain of players that has only just formed](a-cold-chain-of-players-expels-late.md) | new | open |
 | S2 | [Liars keep a slow go-between too busy to pass a proof on](liars-keep-a-go-between-from-passing-a-proof.md) | new | open |
 | S2 | [On a machine with no processor time to spare, a newcomer learns of old culprits late](newcomers-start-late-on-a-full-machine.md) | R1, R2, H5 | no fix is possible |
 | S2 | [On an open patch, proofs filled disks without limit](proofs-filled-disks-on-an-open-patch.md) | K19i | partly mended |

@@ -45,6 +45,17 @@ fn a_slow_lone_origin_has_returning_attackers_expelled_in_time() {
     assert!(in_time, "known issue: tag pages filled a lone origin's line");
 }
 
+/// See journal/bugs/a-cold-chain-of-players-expels-late.md.
+#[test]
+#[should_panic(expected = "known issue: a new path was slow to carry evidence")]
+fn evidence_crosses_a_path_that_has_only_just_formed_in_time() {
+    for seed in [90_001_339, 90_004_571] {
+        let reports = salted(&Scenario { deadline_s: 6.0, ..random::scenario(seed) });
+        let in_time = reports.iter().all(|it| it.expel_max_intervals < 2.0);
+        assert!(in_time, "known issue: a new path was slow to carry evidence");
+    }
+}
+
 /// See journal/bytes-before-timers.md.
 #[test]
 #[should_panic(expected = "known issue: evidence waited behind our own traffic")]
