@@ -72,3 +72,7 @@ Wine, and that read tried again, both say mended.
 **Calls that only some runs make** kept the tool from ever exiting with 0. It still tries each five times and names it, but fails for it only if eight further runs with no fault all make it.
 With `--every 40`, on the programs of `c324872c`, the three updates and the two withdrawals had 7,027 trials, of which 6,957 met their fault. One broke, by the tool's own mistake: its gate passed a signal on to
 a program that had ended. That is mended.
+
+**That excuse was then bounded.** Such a call is tried 40 times more. It is excused only if a like call on the same path has met that fault, and only for one trial in a hundred.
+On the programs of `5e1294b8`, no trial of ten jobs broke: the downloads and the repairs with every call, and the others with `--every 40`. But `quick-update` and `seeder-file` had three and four unmet calls beyond that
+bound, all late readings of `resume.json`, whose number goes by how long a run takes. So on a busy machine the tool exits with 3.

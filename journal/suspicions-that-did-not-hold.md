@@ -30,3 +30,5 @@ Independent tests left these without a reproduction. None breaks a promise.
 | A link stalls when the notes' clock wraps, after 71 minutes. | One real download ran for 76 minutes over a line of 1 Mbit/s. | It kept its link, and 0.97 to 0.99 Mbit/s through the wrap. |
 | An origin's memory grows for ever with players who have come and gone. | 48,000 real players, each with a new key and address, in 65 minutes. | It reached 27 MB. After the first 16,384 it grew by about 290 bytes for each. That fits its directory, which keeps a player for four hours and 524,288 at most. The run reached neither limit. |
 | One object that cannot be opened ends a seeder. | An independent test saw it. | It exits with 1, as promise F13 says. A file that cannot be read is not taken for a damaged one. |
+| A ticket for a newer release keeps a game half updated. | `a_ticket_for_a_newer_release_does_not_keep_a_game_half_updated` | It is finished, with the ticket that the install has kept. |
+| `--quick` takes an edited kept file for the release's own once its mark is gone. | `a_quick_update_sets_aside_an_edit_with_the_same_length_and_time_once_its_mark_is_gone` | It is set aside. |

@@ -54,6 +54,5 @@ All ran on full cores, with at most 50 s of faults. From the sixth on, they have
 
 ## What independent checks of these changes left to do
 
-- `tools/each-call` excuses a call that any of eight fault-free runs lacks, with no cap. So its exit code 0 does not show that every call was made to fail. It should retry until the call is met.
 - The judge of U4 accepts a file that is reported as `left`, without checking that it shares no piece with the old one. That lets nothing through, since the recorder's edits replace the whole file with random bytes. No history makes a partial edit.
 - The new check of 4a has a deadline, so it cannot fail `scripts/test-history`; `witnesses.rs` guards that rule in CI. The new check of P4 now can. That script's seed does not draw `--web-confirms`.

@@ -8,7 +8,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
-| S1 | [A borrowed mark keeps a bad release's file](a-borrowed-mark-keeps-a-bad-releases-file.md) | new | partly mended |
 | S1 | [A first install takes another game's channel](a-first-install-takes-another-games-channel.md) | new | partly mended |
 | S1 | [A first install with no pin takes any publisher](a-first-install-with-no-pin-takes-any-publisher.md) | B80 | partly mended |
 | S1 | [A folder of only the changed files deletes the rest of the game](a-folder-of-changed-files-deletes-the-rest.md) | B64 | partly mended |
@@ -36,6 +35,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | partly mended |
 | S2 | [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) | new | partly mended |
 | S2 | [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) | new | no fix is possible |
+| S2 | [A sealed replacement in another channel forgets a pre-load's parts](a-replaced-pre-load-in-the-live-channel-loses-its-parts.md) | new | partly mended |
 | S2 | [A short outage of a volume ended a download or a server](a-short-outage-ends-a-download-or-a-server.md) | new | partly mended |
 | S2 | [A slow bridge sent everyone every proof](a-bridge-sent-everyone-every-proof.md) | new | partly mended |
 | S2 | [After a kill on a short disk, part of a pre-load is fetched again](a-kill-on-a-short-disk-loses-part-of-a-pre-load.md) | new | open |
@@ -63,6 +63,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3, B42 | no fix is possible |
 | S2 | [With no origin in reach, an update never installs](an-update-waits-for-an-origin.md) | B107 | no fix is possible |
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16, B43 | partly mended |
+| S3 | [A cancelled fetch of a fix deletes the earlier fetch](a-cancelled-fetch-of-a-fix-deletes-the-earlier-fetch.md) | new | open |
 | S3 | [A channel behind links with a token in the path installed nothing](a-channel-behind-opaque-links-installs-nothing.md) | new | open |
 | S3 | [A channel called `release.manifest` bars every manifest](a-channel-called-release-manifest-bans-every-manifest.md) | new | partly mended |
 | S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
@@ -73,7 +74,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | B44 | open |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | partly mended |
-| S3 | [A rerun deletes the whole build that it had turned to](a-rerun-deletes-the-whole-build-that-it-had-turned-to.md) | new | open |
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
 | S3 | [A stale channel is passed over, and not refused](a-stale-channel-is-passed-over-and-not-refused.md) | new | no fix is possible |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
@@ -96,7 +96,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5, B52 | partly mended |
 | S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | partly mended |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
-| S3 | [`get` of a release refuses its own state folder](get-refuses-its-own-state-folder.md) | new | open |
 | S3 | [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) | new | partly mended |
 
 ## Mended
@@ -105,6 +104,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | --- | --- | --- | --- |
 | S1 | [A Rust launcher misses a withdrawal behind a redirect](rust-misses-a-withdrawal-behind-a-redirect.md) | new | mended |
 | S1 | [A `promote` that waits its turn undoes the one before it](a-waiting-promote-undoes-a-promotion.md) | new | mended |
+| S1 | [A borrowed mark keeps a bad release's file](a-borrowed-mark-keeps-a-bad-releases-file.md) | new | mended |
 | S1 | [A build without its data passes by an old ancestor](a-build-without-its-data-passes-by-an-old-ancestor.md) | new | mended |
 | S1 | [A cache that ignores both `no-cache` and queries says yes to a withdrawn release](a-cache-that-ignores-queries-says-yes.md) | new | mended |
 | S1 | [A cache that tells nothing says yes](a-silent-cache-says-yes.md) | B1 | mended |
@@ -129,6 +129,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A handover during an update is forgotten](a-handover-during-an-update-is-forgotten.md) | new | mended |
 | S1 | [A hit that repeated an inner cache's age said yes](a-hit-with-an-inner-caches-age-says-yes.md) | new | mended |
 | S1 | [A hotfix beside a beta resets every player's settings](a-hotfix-beside-a-beta-resets-every-players-settings.md) | new | mended |
+| S1 | [A hotfix of the old game took over a fetched release, and deleted a part](a-hotfix-takes-a-fetched-betas-parts.md) | new | mended |
 | S1 | [A kept save did not follow its folder to a new spelling](a-kept-save-does-not-follow-its-folder.md) | new | mended |
 | S1 | [A leaked origin key came back by its address](a-leaked-origin-key-comes-back-by-its-address.md) | new | mended |
 | S1 | [A link planted in a state folder made a peer overwrite any file](links-in-a-state-folder-were-written-through.md) | O1 | mended |
@@ -152,6 +153,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A pre-load lets a stale channel take a game back](a-pre-load-lets-a-stale-channel-roll-back.md) | new | mended |
 | S1 | [A pre-load replaces its own sealed fix](a-pre-load-replaces-its-own-sealed-fix.md) | new | mended |
 | S1 | [A pre-load's choice of parts deleted parts of the live game](a-pre-loads-parts-delete-the-old-games-parts.md) | new | mended |
+| S1 | [A pre-load's old choice deleted a part that was added since](a-pre-loads-old-choice-deletes-a-part-added-since.md) | new | mended |
 | S1 | [A pre-load's parts outranked the player's later choice](a-fetch-outranks-the-players-later-choice.md) | new | mended |
 | S1 | [A promotion changed the game after `playable`](a-promotion-changes-the-game-after-playable.md) | new | mended |
 | S1 | [A quick mirror installed a release whose withdrawal lay on that mirror](a-mirror-outran-the-withdrawal.md) | O10 | mended |
@@ -162,6 +164,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A release that was withdrawn between an update's download and its commit was installed](a-withdrawal-after-the-download-was-missed.md) | new | mended |
 | S1 | [A release that was withdrawn while its update was paused was installed](a-withdrawal-during-a-pause-was-missed.md) | new | mended |
 | S1 | [A removed mirror is asked without its token](a-removed-mirror-is-asked-without-its-token.md) | new | mended |
+| S1 | [A renamed part was deleted by a later release](a-renamed-part-is-deleted-later.md) | new | mended |
 | S1 | [A renewal lets a stale channel take a game back](a-stale-channel-rolls-back-after-a-renewal.md) | new | mended |
 | S1 | [A restart deleted what had been made of a later part](a-restart-deletes-a-later-parts-download.md) | new | mended |
 | S1 | [A restart deletes the live release](a-restart-deletes-the-live-release.md) | new | mended |
@@ -389,7 +392,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A deadline left no time to sync many files](a-deadline-left-no-time-for-syncs.md) | new | mended |
 | S2 | [A deadline left no time to sync many folders](a-deadline-left-no-time-to-sync-folders.md) | new | mended |
 | S2 | [A download that was deleted freed its polluter](a-deleted-download-frees-its-polluter.md) | new | mended |
+| S2 | [A dropped part stayed if the first try failed](a-second-run-keeps-a-dropped-part.md) | new | mended |
 | S2 | [A dropped release still decides who fits the port](a-dropped-release-still-decides-who-fits-the-port.md) | new | mended |
+| S2 | [A failed fix and a rollback deleted a pre-load](a-failed-fix-and-a-rollback-delete-a-pre-load.md) | new | mended |
 | S2 | [A failed listing of the site gave a new channel another renewal key](a-failed-listing-gives-a-channel-another-renewal-key.md) | new | mended |
 | S2 | [A file named `public` beside the publisher's key stopped `withdraw`](a-file-named-public-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A finished beta fills a restarted server's disk](a-finished-beta-fills-a-restarted-servers-disk.md) | new | mended |
@@ -440,6 +445,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A peer said `suspended`, lost power, and then served that culprit](suspended-was-said-before-the-sync.md) | new | mended |
 | S2 | [A peer that woke from a pause answered every call that had piled up](a-thawed-peer-answered-every-stale-call.md) | new | mended |
 | S2 | [A peer with eight stranded guests called no further contact](stranded-contacts-beyond-eight-were-never-called.md) | new | mended |
+| S2 | [A pending choice of parts counted too long, or too little](a-pending-choice-counts-too-long-or-too-little.md) | new | mended |
 | S2 | [A plan that just fitted filled the disk for good](a-plan-that-just-fits-fills-the-disk-for-good.md) | new | mended |
 | S2 | [A player never dialled a seeder's new address](a-moved-seeder-was-never-dialled.md) | new | mended |
 | S2 | [A player tried only one address of an origin's name, and could wait for ever beside a live origin](only-one-address-of-an-origin-was-tried.md) | new | mended |
@@ -483,7 +489,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A running player never looked beside its manifest again](a-running-player-never-looked-beside-its-manifest.md) | new | mended |
 | S2 | [A running server read the amendment beside its manifest, and threw it away](a-running-server-ignored-an-amendment-beside-it.md) | new | mended |
 | S2 | [A sealed live channel is called fine](a-sealed-live-channel-is-called-fine.md) | new | mended |
-| S2 | [A sealed replacement in another channel forgets a pre-load's parts](a-replaced-pre-load-in-the-live-channel-loses-its-parts.md) | new | mended |
 | S2 | [A second move destroyed a game's identity](a-second-move-destroys-a-games-identity.md) | new | mended |
 | S2 | [A second site locks players out of the first](a-second-site-locks-players-out-of-the-first.md) | new | mended |
 | S2 | [A seeder diverts a player's calls at the origin](a-seeder-diverts-a-players-calls-at-the-origin.md) | new | mended |
@@ -522,6 +527,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [After a handover, `renew` refuses the latest channel](a-handover-stops-renew-for-good.md) | new | mended |
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | mended |
 | S2 | [After a pause a rewrite in place began unchecked, and with its stage gone could never end](a-rewrite-began-on-what-was-seen-before-a-pause.md) | new | mended |
+| S2 | [After a rollback, a chosen part's name ended updates with 2](a-rollback-makes-a-parts-name-a-usage-error.md) | new | mended |
 | S2 | [After a run with read errors, a half updated game could not be finished while its URL was down](read-errors-left-a-mixed-game-without-its-manifest.md) | new | mended |
 | S2 | [After one stall, a busy origin never again made a tag page in time](origin-never-catches-up-with-tags.md) | L1 | mended |
 | S2 | [After the studio's folder has moved, `withdraw` leaves its site unwritten](a-moved-studio-withdraws-past-its-site.md) | new | mended |
@@ -608,6 +614,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Rot in a large folder freezes an origin](rot-in-a-large-folder-freezes-an-origin.md) | new | mended |
 | S2 | [Rot in a linked object ends its server](rot-in-a-linked-object-ends-its-server.md) | new | mended |
 | S2 | [Rot in a running origin's kept statement ended its yes until a restart](rot-in-a-kept-statement-ends-an-origins-yes.md) | new | mended |
+| S2 | [Saves stayed under another release's spelling](saves-stay-under-another-releases-spelling.md) | new | mended |
 | S2 | [Silent name servers use up a player's open files](silent-name-servers-use-up-a-players-open-files.md) | new | mended |
 | S2 | [Some stress launches expelled late, for causes that had not been traced](some-stress-launches-expel-late.md) | new | mended |
 | S2 | [Strangers who read slowly filled a source's memory through its relay](slow-readers-filled-a-relay.md) | T6 | mended |
@@ -641,6 +648,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [`get --repair` took a game apart for a patch that was withdrawn](a-repair-took-a-game-apart-for-a-withdrawn-patch.md) | new | mended |
 | S2 | [`get` called a release saved in an old game's folder](get-calls-a-release-saved-in-an-old-game.md) | new | mended |
 | S2 | [`get` took the player's link for rot, and deleted it](get-took-a-link-for-rot.md) | F18 | mended |
+| S2 | [`installed` ignored damage that `verify` had found](installed-ignores-damage-that-verify-found.md) | new | mended |
 | S2 | [`status` offers a release that `update` refuses](status-offers-a-release-that-update-refuses.md) | new | mended |
 | S2 | [`unlock` succeeds though the web folder was not written](unlock-succeeds-though-the-web-folder-was-not-written.md) | new | mended |
 | S2 | [`withdraw` did not call an origin that had not moved yet](withdraw-missed-an-origin-that-had-not-moved-yet.md) | new | mended |
@@ -691,6 +699,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A hotfix of the old game deleted a pre-load](a-hotfix-deletes-a-pre-load.md) | new | mended |
 | S3 | [A housemate's link has an upload limit of its own](a-housemates-link-has-an-upload-limit-of-its-own.md) | new | mended |
 | S3 | [A journal of culprits that one start could not read was never read again](unread-journal-of-culprits-was-never-read-again.md) | new | mended |
+| S3 | [A kept file that may not be read stopped every update](an-unreadable-kept-file-stops-every-update.md) | new | mended |
 | S3 | [A killed player leaves a port forwarded for good](a-killed-player-leaves-a-port-forwarded-for-good.md) | new | mended |
 | S3 | [A late reader was not told of every file that was set aside](set-aside-files-went-unreported.md) | new | mended |
 | S3 | [A later channel gets another renewal key](a-later-channel-gets-another-renewal-key.md) | new | mended |
@@ -732,6 +741,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A repair at full speed is called stalled](a-repair-at-full-speed-is-called-stalled.md) | new | mended |
 | S3 | [A repair that kept failing set the same part aside at each try](a-failing-repair-sets-the-same-part-aside-again.md) | new | mended |
 | S3 | [A replaced pre-load forgot its parts](a-replaced-pre-load-forgets-its-parts.md) | new | mended |
+| S3 | [A rerun deletes the whole build that it had turned to](a-rerun-deletes-the-whole-build-that-it-had-turned-to.md) | new | mended |
 | S3 | [A restarting origin makes a rollback a refusal](a-restarting-origin-makes-a-rollback-a-refusal.md) | new | mended |
 | S3 | [A resumed download reported less than it had](a-resumed-download-seemed-to-start-again.md) | new | mended |
 | S3 | [A resumed update passed `--max-disk`](a-resumed-update-passes-max-disk.md) | new | mended |
@@ -803,6 +813,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An update that was stopped while it asked about a withdrawal began to rewrite the game](a-stop-while-asking-began-a-rewrite.md) | new | mended |
 | S3 | [An update was silent while it waited for a ticket](an-update-is-silent-while-it-waits-for-a-ticket.md) | new | mended |
 | S3 | [An update's last look is sent on top of `--up-mbit`](a-last-look-is-sent-on-top-of-the-limit.md) | new | mended |
+| S3 | [Another install's game counted as running](another-installs-game-counts-as-running.md) | new | mended |
 | S3 | [Another release reset the budget for uploads](another-release-resets-the-upload-budget.md) | new | mended |
 | S3 | [Another release's stage made a later part fail `--max-disk`](a-leftover-stage-fails-a-later-part.md) | new | mended |
 | S3 | [Asking for the key voided a moved game's ticket](asking-for-the-key-voids-a-moved-games-ticket.md) | new | mended |
@@ -924,6 +935,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`cancel` deleted a saved patch that was being repaired](cancel-deleted-a-saved-patch.md) | F19 | mended |
 | S3 | [`cancel` of a half updated game deleted the download that it said was kept](cancel-deleted-what-it-said-was-kept.md) | new | mended |
 | S3 | [`get --repair` took the output away and then found no room](a-repair-without-room-renamed-the-output.md) | new | mended |
+| S3 | [`get` of a release refuses its own state folder](get-refuses-its-own-state-folder.md) | new | mended |
 | S3 | [`get` repairs rot without saying `damaged`](get-repairs-rot-without-saying-damaged.md) | new | mended |
 | S3 | [`installed` called a verified game changed](installed-says-changed-of-a-verified-game.md) | new | mended |
 | S3 | [`mirror_down` stays after a promotion](mirror-down-stays-after-a-promotion.md) | new | mended |
@@ -940,6 +952,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`status` beside a rewrite left the game half updated](status-beside-a-rewrite-leaves-the-game-half-updated.md) | new | mended |
 | S3 | [`status` cannot correct a clock](status-cannot-correct-a-clock.md) | new | mended |
 | S3 | [`status` offered a half updated game what `update` refused](status-still-offers-what-update-refuses.md) | new | mended |
+| S3 | [`status` overstated the download after a killed rewrite](status-overstates-after-a-killed-rewrite.md) | new | mended |
 | S3 | [`update` exited with 1 after it had said "saved", if its download could not be deleted](update-failed-after-it-had-saved.md) | new | mended |
 | S3 | [`update` failed at its last step if a folder of the game became a link](update-synced-through-a-new-link.md) | new | mended |
 | S3 | [`vouch` exits with 1 at a dead share](vouch-exits-with-1-at-a-dead-share.md) | new | mended |

@@ -8,4 +8,10 @@ Found as new. Severity S2. Open.
 
 **Cause.** An exchanged program ends the signed line of builds.
 
-**Still open.** In a game without `--product`, players of a large beta that exchanged one of its programs need `--replace` to go back. It has no expected failure yet.
+**Fix.** Two facts now come before that guess. A delta from the old build is the studio's word that this is its next version, so only the loss of the largest program then ends the line. And an install that has itself gone from one to the other notes that it may go back.
+
+**Test.** `a_player_leaves_a_large_beta_that_has_exchanged_a_helper`.
+
+**Cost.** None.
+
+**Still open.** In a game without `--product`, a player who began with a large beta that exchanged a program needs `--replace` to go to the live game, if the beta was made with neither `--base` nor `--from`. Its files and signatures are those of a game that was released on its editor's keys, which must not be replaced. The expected failure is `so_does_a_new_player_of_such_a_beta_that_has_no_delta`.

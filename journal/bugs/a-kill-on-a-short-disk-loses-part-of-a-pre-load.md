@@ -11,3 +11,4 @@ Found as new. Severity S2. Open.
 **Still open.** If an update is killed on a disk that barely fits it, the next run may download part of a pre-load again.
 
 **Test.** None yet. A unit test that killed such an update on 19 sizes of disk did not show it.
+Nor did another, with three shapes of game on disks from the least upwards. So a fix that spared staged copies could not be shown to help, and was left out.

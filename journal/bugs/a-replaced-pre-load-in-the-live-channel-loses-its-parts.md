@@ -1,6 +1,6 @@
 # A sealed replacement in another channel forgets a pre-load's parts
 
-Found as new. Severity S2. Mended.
+Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent test of installs and pre-loads.
 
@@ -12,4 +12,6 @@ Found as new. Severity S2. Mended.
 
 **Test.** `a_sealed_replacement_takes_over_from_another_channels_preload`, which was an expected failure, and `so_it_does_if_it_is_only_live_or_is_first_seen_after_its_unlock`.
 
-**Cost.** An update to a sealed release reads one more channel while another channel's pre-load is kept.
+**Cost.** An update to a sealed release reads one more channel while another channel's pre-load is kept. It waits 2 s each time, since a silent one held up the launch in an independent test.
+
+**Still open.** If a pre-load's own channel lies in another folder than the live one, or does not answer during the update, its sealed replacement does not get the pre-load's `--parts`. Name them again. It has no expected failure yet.

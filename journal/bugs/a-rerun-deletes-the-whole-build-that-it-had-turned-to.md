@@ -1,6 +1,6 @@
 # A rerun deletes the whole build that it had turned to
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent test of the fixes to the transport.
 
@@ -8,6 +8,8 @@ Found as new. Severity S3. Open.
 
 **Cause.** The turn is kept only in memory, and objects outside the plan are deleted.
 
-**What to try.** Note the turn on disk.
+**Fix.** A rerun tries the delta again, which may be back, but keeps the objects of the whole build that it has.
 
-**Still open.** If a delta is lost everywhere, an update that is stopped while it takes the whole build instead fetches that anew. The expected failure is `a_rerun_keeps_to_the_whole_build_that_it_had_begun`.
+**Test.** `a_rerun_keeps_what_it_has_of_the_whole_build`. It counts the bytes that are kept, in place of the expected failure, which asked only for another first plan.
+
+**Cost.** A rerun waits for a lost delta once more.

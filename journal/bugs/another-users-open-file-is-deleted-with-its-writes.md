@@ -12,4 +12,4 @@ Found as B66. Severity S1. Mended.
 
 **Test.** `what_another_account_writes_to_its_open_file_is_kept`.
 
-**Cost.** Such files take their disk until the launcher clears `set-aside`. The other account's game may be running while they are replaced. A file of our own on a network disk, where no lease tells anything, is still deleted.
+**Cost.** Such files take their disk until the launcher clears `set-aside`. The other account's game may be running while they are replaced. On a network disk no lease tells anything, so there a file of our own is set aside too, if its mode lets another account write to it. No test has such a disk.

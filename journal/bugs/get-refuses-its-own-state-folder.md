@@ -1,6 +1,6 @@
 # `get` of a release refuses its own state folder
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent test of the latest fixes, on the real programs.
 
@@ -8,4 +8,8 @@ Found as new. Severity S3. Open.
 
 **Cause.** The state folder that the run has just made counts as other files.
 
-**Still open.** `get` of a release refuses an output that holds its own `--state`. It has no expected failure yet.
+**Fix.** The way to the run's own state folder does not count.
+
+**Test.** `a_release_is_fetched_into_a_folder_that_holds_its_state`.
+
+**Cost.** None.

@@ -8,10 +8,10 @@ Found as new. Severity S3. Partly mended.
 
 **Cause.** `status` hashes files, and the update took it for the running game.
 
-**Fix.** `status` and `verify` hold a shared lock on the game's folder. An update that finds a file in use keeps new readers out, waits for those, and looks again. Windows cannot lock a folder, so there an update still waits only a moment.
+**Fix.** `status` and `verify` hold a shared lock on the game's folder. An update that finds a file in use keeps new readers out, waits for those, and looks again. Windows cannot lock a folder, so there an update makes two empty files, which are locked instead.
 
 **Test.** `status_is_not_taken_for_the_running_game`. No test shows what is still open, since only Windows or Wine could.
 
 **Cost.** The update may wait for as long as they read, up to ten minutes.
 
-**Still open.** On Windows, a `status` or `verify` that runs during an update can still end that update with exit code 6, as if the game were running. Run the update again once they have finished.
+**Still open.** The fix for Windows is untested, so there a `status` or `verify` that runs during an update may still end that update with exit code 6, as if the game were running. Run the update again once they have finished.

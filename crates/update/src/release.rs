@@ -1,13 +1,18 @@
 //! A manifest together with its index.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
 
 use patchswarm_runtime::{Controls, LoadedChannel, is_url, load_channel};
 use patchswarm_trust::{Manifest, PatchId, UnlockKey, Unlocking, WebUrl};
 
 use crate::format::{Build, Index, Outline, Payload, Sealed, ensure};
 use crate::{Error, Parts};
+
+/// A channel that the player has not asked for must not hold up an update.
+const OTHER_CHANNEL_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A release whose signature and index have been checked. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -100,7 +105,15 @@ impl Release {
             true => WebUrl::parse(via.location.to_str()?).ok()?.beside(name).to_string().into(),
             false => via.location.with_file_name(name),
         };
-        load_channel(&location, Some(via.channel.publisher()), controls).ok()
+        let (limited, (done, ended)) = (&Controls::default(), mpsc::channel::<()>());
+        controls.copy_all_but_a_cancel_to(limited);
+        let give_up =
+            move || ended.recv_timeout(OTHER_CHANNEL_PATIENCE).map_err(|_| limited.stop());
+        thread::scope(|scope| {
+            let _done = done;
+            thread::Builder::new().spawn_scoped(scope, give_up).ok()?;
+            load_channel(&location, Some(via.channel.publisher()), limited).ok()
+        })
     }
 
     pub(crate) fn outline(&self) -> Option<&Outline> {

@@ -389,6 +389,7 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     let mut release = Release::maybe_sealed(peer.manifest.clone(), None)?;
     release.ensure_product(options.product.as_deref())?;
     let (_lock, disk) = lock(install)?;
+    disk.make_room_for_readers();
     let peer = kept_within(&disk, install, peer);
     let (state, is_open) = (peer.place(&peer.state), peer.manifest.terms().open);
     runtime::remember_withdrawal(state.clone(), &peer.manifest);

@@ -1,6 +1,6 @@
 //! A choice of parts is kept under its own release until that release commits.
 
-use crate::channels::{LIVE, origin, promote, update, withdraw};
+use crate::channels::{LIVE, origin, promote, promotion, update, withdraw};
 use crate::harness::{Launch, Process};
 use crate::later_runs::add;
 use crate::orders::Steered;
@@ -63,4 +63,96 @@ fn the_parts_of_a_stopped_update_end_with_its_withdrawn_release() {
     let _origin = origin(&launch, "r1/public", "--state other");
     update(&launch, LIVE, "").expect_success();
     assert!(launch.has("game/hd"));
+}
+
+/// Makes a hotfix of the first release live, and serves all three.
+fn hotfix(launch: &Launch) -> Process {
+    add(launch, 3, "--keys r1 --from v1");
+    promote(launch, 3, "");
+    origin(launch, "r3/public", "--also r2/public --also r1/public --state origin")
+}
+
+#[test]
+fn a_hotfix_after_a_rollback_keeps_a_part_that_a_fetch_left_out() {
+    let launch = installed("en,hd");
+    let origin = serve(&launch);
+    update(&launch, LIVE, "--fetch-only --parts en").expect_success();
+    drop(origin);
+    let _origin = hotfix(&launch);
+    update(&launch, LIVE, "").expect_success();
+    assert!(launch.has("game/hd"));
+}
+
+#[track_caller]
+fn assert_a_hotfix_keeps_the_fetch_by(launch: &Launch, channel: &str) {
+    let _origin = hotfix(launch);
+    update(launch, LIVE, "").expect_success();
+    assert_eq!(
+        update(launch, channel, "--fetch-only --allow-older").expect("planned")["download_bytes"],
+        0
+    );
+}
+
+#[test]
+fn a_channel_of_the_same_name_in_another_folder_leaves_a_fetch_alone() {
+    let launch = installed("en,hd");
+    std::fs::create_dir(launch.path("beta")).unwrap();
+    let origin = serve(&launch);
+    launch.succeed(&promotion(2, "beta/live.channel"));
+    update(&launch, "beta/live.channel", "--fetch-only --allow-older").expect_success();
+    drop(origin);
+    assert_a_hotfix_keeps_the_fetch_by(&launch, "beta/live.channel");
+}
+
+#[test]
+fn a_preload_that_was_fetched_again_after_its_unlock_outlasts_a_hotfix() {
+    let launch = Launch::new(300_000, "");
+    add(&launch, 1, "");
+    add(&launch, 2, "--keys r1 --from v1 --sealed");
+    launch.succeed(&promotion(2, "next.channel"));
+    let origin = serve(&launch);
+    update(&launch, "next.channel", "--fetch-only").expect_success();
+    promote(&launch, 2, "");
+    launch.succeed(&format!("unlock {LIVE} --key r2/unlock.key --publisher-key r1/publisher.key"));
+    update(&launch, LIVE, "--fetch-only").expect_success();
+    drop(origin);
+    assert_a_hotfix_keeps_the_fetch_by(&launch, "next.channel");
+}
+
+/// Whether a finished fetch is still there after a fetch of its fix has ended by this order.
+fn outlasts_a_fetch_of_its_fix(order: &str) -> bool {
+    let launch = installed("en,hd");
+    let first = serve(&launch);
+    update(&launch, LIVE, "--fetch-only").expect_success();
+    drop(first);
+    launch.copy("v2", "v3");
+    launch.write("v3/fix", "fix");
+    crate::updates::release(&launch, "v3", "--open --out r3 --number 3 --keys r2 --base r2/public");
+    promote(&launch, 3, "");
+    interrupt(&launch, "--fetch-only", order);
+    update(&launch, LIVE, "--fetch-only").expect("planned")["download_bytes"].as_u64() < Some(100)
+}
+
+#[test]
+fn a_stopped_fetch_of_a_fix_keeps_the_earlier_fetch() {
+    assert!(outlasts_a_fetch_of_its_fix("stop"));
+}
+
+/// See journal/bugs/a-cancelled-fetch-of-a-fix-deletes-the-earlier-fetch.md.
+#[test]
+#[should_panic(expected = "known issue: the earlier fetch is deleted")]
+fn a_cancelled_fetch_of_a_fix_keeps_the_earlier_fetch() {
+    assert!(outlasts_a_fetch_of_its_fix("cancel"), "known issue: the earlier fetch is deleted");
+}
+
+#[test]
+fn a_preload_by_another_channel_has_a_part_that_is_still_being_added() {
+    let launch = installed("en");
+    promote(&launch, 1, "");
+    interrupt(&launch, "--parts en,hd", "stop");
+    add(&launch, 3, "--keys r1 --from v1 --sealed");
+    launch.succeed(&promotion(3, "next.channel"));
+    let cost =
+        |parts| launch.succeed(&format!("status next.channel --install game --json {parts}"));
+    assert!(cost("") == cost("--parts en,hd") && cost("") != cost("--parts en"));
 }

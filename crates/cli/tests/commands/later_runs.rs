@@ -211,3 +211,41 @@ fn a_finished_preload_hears_of_the_release_that_replaces_it() {
     assert_eq!(fetch.expect("fetched")["version"], "v2");
     fetch.expect_success();
 }
+
+#[test]
+fn a_ticket_for_a_newer_release_does_not_keep_a_game_half_updated() {
+    if !can_run("strace true") {
+        return;
+    }
+    for needs_a_peer in [false, true] {
+        let launch = Launch::new(300_000, "");
+        for (number, keys) in [(1, ""), (2, "--keys r1"), (3, "--keys r1")] {
+            fs::create_dir(launch.path(&format!("v{number}"))).unwrap();
+            for (name, bytes) in
+                [("game", &[number][..]), ("pak", &launch.bytes), ("version", &[number, 0])]
+            {
+                launch.write(&format!("v{number}/{name}"), bytes);
+            }
+            release(&launch, &format!("v{number}"), &format!("--out r{number} {keys}"));
+        }
+        let _origin = origin(&launch, "r2/public", "--also r1/public --state origin");
+        let key = launch.succeed("identity --state game/.patchswarm/state");
+        let line = |number| {
+            promote(&launch, number, "");
+            let ticket = format!("ticket {LIVE} {key} --key r1/admission.key");
+            launch.write("ticket", launch.succeed(&ticket));
+            format!("update {LIVE} --install game --ticket ticket")
+        };
+        launch.start(&line(1)).expect_success();
+        let fault = "strace -f -o trace -P version -e renameat2 -e inject=renameat2:error=EIO";
+        let second = launch.command(&(line(2) + " --listen 127.0.0.1:0"));
+        under(&Vec::from_iter(fault.split(' ')), &second).end();
+        launch.fail("installed --install game", 5, "half updated");
+        needs_a_peer.then(|| fs::remove_file(launch.path("game/pak")).unwrap());
+        let third = line(3);
+        fs::remove_file(launch.path(LIVE)).unwrap();
+        let ended = launch.start(&third).end();
+        assert!(launch.has("game/pak"), "{ended:?}");
+        assert_holds(&launch, "game", "v2");
+    }
+}

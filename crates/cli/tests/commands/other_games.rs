@@ -258,19 +258,34 @@ fn a_first_install_that_names_no_product_takes_no_other_games_channel() {
     assert!(!launch.has("game/puzzle.exe"), "known issue: the other game is installed");
 }
 
+/// Whether a player can leave a large beta that was made with these options, and has exchanged a small program.
+fn leaves_the_beta(options: &str, had_the_live_game: bool) -> bool {
+    let launch = Launch::new(1_000, "");
+    let maps = ["a.pak", "b.pak", "c.pak", "d.pak", "e.pak", "f.pak"].into_iter().zip(10..);
+    let with = |game, helper| [("sky.exe", game), ("main.pak", 2), helper];
+    let beta = |game| Vec::from_iter(maps.clone().chain(with(game, ("crashpad.exe", 5))));
+    publish(&launch, 1, &with(1, ("reporter.exe", 3)), "");
+    publish(&launch, 2, &beta(4), options);
+    publish(&launch, 3, &beta(6), "--keys r2");
+    promote(&launch, 1, "");
+    had_the_live_game.then(|| assert_gives(&launch, LIVE, "v1"));
+    for number in [2, 3] {
+        launch.succeed(&promotion(number, "beta.channel"));
+        update(&launch, "beta.channel", "--allow-older").expect_success();
+    }
+    update(&launch, LIVE, "--allow-older").end();
+    launch.has("game/reporter.exe")
+}
+
 #[test]
 fn a_player_leaves_a_large_beta_that_has_exchanged_a_helper() {
-    for live in [1, 3] {
-        let launch = Launch::new(1_000, "");
-        let maps = ["a.pak", "b.pak", "c.pak", "d.pak", "e.pak", "f.pak"].into_iter().zip(10..);
-        let with = |game, helper| [("sky.exe", game), ("main.pak", 2), helper];
-        publish(&launch, 1, &with(1, ("reporter.exe", 3)), "");
-        publish(&launch, 2, &Vec::from_iter(maps.chain(with(4, ("crashpad.exe", 5)))), "--keys r1");
-        publish(&launch, 3, &with(6, ("reporter.exe", 3)), "--keys r1");
-        promote(&launch, live, "");
-        launch.succeed(&promotion(2, "beta.channel"));
-        assert_gives(&launch, "beta.channel", "v2");
-        update(&launch, LIVE, "--allow-older").expect_success();
-        assert_holds(&launch, "game", &format!("v{live}"));
-    }
+    assert!(leaves_the_beta("--keys r1", true));
+    assert!(leaves_the_beta("--keys r1 --from v1", false));
+}
+
+/// See journal/bugs/a-beta-that-swaps-a-helper-cannot-be-left.md.
+#[test]
+#[should_panic(expected = "known issue: the live game is taken for another")]
+fn so_does_a_new_player_of_such_a_beta_that_has_no_delta() {
+    assert!(leaves_the_beta("--keys r1", false), "known issue: the live game is taken for another");
 }

@@ -108,9 +108,7 @@ fn no_mark_is_borrowed_for_a_file_that_changes_along_with_its_spelling() {
     refused(&launch, "v1 --base r1 --keys beta", "this one: Video.ini");
 }
 
-/// See journal/bugs/a-borrowed-mark-keeps-a-bad-releases-file.md.
 #[test]
-#[should_panic(expected = "known issue: the damaged file stays")]
 fn a_file_with_a_borrowed_mark_is_repaired_for_a_player_who_never_had_the_beta() {
     let launch = Launch::new(1_000, "");
     publish(&launch, 1, &SMALL, "");
@@ -120,8 +118,7 @@ fn a_file_with_a_borrowed_mark_is_repaired_for_a_player_who_never_had_the_beta()
     install(&launch, &live);
     launch.write("game/a.pak", "rot");
     install(&launch, &live);
-    let is_whole = launch.read("game/a.pak") == launch.read("v4/a.pak");
-    assert!(is_whole, "known issue: the damaged file stays");
+    assert_eq!(launch.read("game/a.pak"), launch.read("v4/a.pak"));
 }
 
 #[test]

@@ -178,16 +178,27 @@ fn an_update_waits_for_its_delta_if_the_whole_build_does_not_fit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it plans the lost delta again")]
-fn a_rerun_keeps_to_the_whole_build_that_it_had_begun() {
-    let launch = released("--open");
+fn a_rerun_keeps_what_it_has_of_the_whole_build() {
+    let launch = Launch::new(6 * MIB, "");
+    let mut relinked = launch.bytes.clone();
+    relinked.iter_mut().step_by(20_000).for_each(|byte| *byte ^= 1);
+    for (build, pak) in [("v1", &launch.bytes), ("game", &launch.bytes), ("v2", &relinked)] {
+        fs::create_dir(launch.path(build)).unwrap();
+        launch.write(&format!("{build}/pak"), pak);
+    }
+    updates::release(&launch, "v2", "--from v1 --out pub2 --open");
     let _origin = origin_with_a_rotten_delta(&launch);
-    let mut first = Process::spawn(update(&launch, "--json --fetch-only --down-mbit 1"));
-    (0..2).for_each(|_| _ = first.expect("planned"));
-    while first.expect("progress")["done_bytes"] == 0 {}
+    let to_fetch = |run: &mut Process| {
+        run.expect("planned");
+        run.expect("planned")["download_bytes"].as_u64().unwrap()
+    };
+    let mut first = Process::spawn(update(&launch, "--json --fetch-only --down-mbit 3"));
+    let whole = to_fetch(&mut first);
+    first.expect_verified(MIB);
     first.terminate().end();
-    let planned = Process::spawn(update(&launch, "--json --fetch-only")).expect("planned");
-    assert_ne!(planned["from"], "v1", "known issue: it plans the lost delta again");
+    let mut second = Process::spawn(update(&launch, "--json --fetch-only"));
+    assert!(to_fetch(&mut second) <= whole - MIB as u64);
+    second.expect_success();
 }
 
 #[test]

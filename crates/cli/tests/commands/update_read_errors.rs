@@ -118,3 +118,21 @@ fn a_rewrite_waits_out_a_passing_read_error() {
     second.expect_success();
     assert_holds(&launch, "game", "v2");
 }
+
+#[test]
+fn a_kept_file_that_may_not_be_read_stops_nothing() {
+    if !crate::update_faults::can_run("unshare --user true") {
+        return;
+    }
+    let launch = crate::updates::released("--open --keep added");
+    let _origin = crate::updates::origin(&launch, "");
+    launch.write("game/added", "my settings");
+    let closed = std::os::unix::fs::PermissionsExt::from_mode(0o000);
+    std::fs::set_permissions(launch.path("game/added"), closed).unwrap();
+    for command in ["status", "update --listen 127.0.0.1:0", "verify"] {
+        let line =
+            launch.command(&format!("{command} {} --install game", crate::updates::MANIFEST));
+        let unprivileged = ["unshare", "--map-user=1000", "--map-group=1000"];
+        crate::update_faults::under(&unprivileged, &line).expect_success();
+    }
+}

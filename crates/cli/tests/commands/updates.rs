@@ -358,3 +358,12 @@ fn another_game_takes_an_installed_ones_place_only_on_request() {
     launch.start(&format!("{line} --replace")).expect_success();
     assert!(launch.has("game/addon.pak") && launch.has("game/save") && !launch.has("game/data"));
 }
+
+#[test]
+fn a_release_is_fetched_into_a_folder_that_holds_its_state() {
+    let launch = released("--open");
+    let _origin = origin(&launch, "");
+    for _ in 0..2 {
+        launch.start(&format!("get {MANIFEST} --output data --state data/state")).expect_success();
+    }
+}

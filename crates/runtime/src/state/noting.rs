@@ -17,9 +17,14 @@ use crate::files::{self, Access, FileContext, Lock, Place, Readers};
 const OWNERSHIP: &str = "file.json";
 const PATHS: &str = "paths.json";
 
+/// Of [`Records`]. The first format has no number.
+const FORMAT: u8 = 2;
+
 /// What [`OWNERSHIP`] holds.
 #[derive(Serialize, Deserialize)]
 struct Records {
+    #[serde(default)]
+    format: u8,
     #[serde(flatten)]
     last: KeptOwnership,
     /// Downloads to other paths, for as long as their partials are there.
@@ -146,7 +151,7 @@ impl State {
         let last = KeptOwnership { path: ownership::resolve(path)?, ownership };
         let mut unfinished = read_records(&self.folder);
         unfinished.retain(|it| it.content.path != last.path && is_unfinished(&it.content));
-        Ok(self.json(&Records { last, unfinished }))
+        Ok(self.json(&Records { format: FORMAT, last, unfinished }))
     }
 }
 
@@ -166,7 +171,7 @@ fn read_records(folder: &Place) -> Vec<Labelled<KeptOwnership>> {
     let Some(Labelled { patch, content }) = read_labelled(folder, OWNERSHIP) else {
         return Vec::new();
     };
-    let Records { last, unfinished } = content;
+    let Records { format: ..=FORMAT, last, unfinished } = content else { return Vec::new() };
     [Labelled { patch, content: last }].into_iter().chain(unfinished).collect()
 }
 

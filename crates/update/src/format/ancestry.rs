@@ -27,6 +27,12 @@ impl Ancestry {
         join(&mut self.replaced, &earlier.line);
     }
 
+    /// Those builds of the other's line that this one has ended are in its line after all.
+    pub(crate) fn take_back_from(&mut self, other: &Self) {
+        let ended = self.replaced.iter().filter(|it| other.line.contains(it));
+        join(&mut self.line, &Vec::from_iter(ended.copied()));
+    }
+
     pub(crate) fn is_in_line_with(&self, other: &Self) -> bool {
         self.line.iter().any(|it| other.line.contains(it))
     }

@@ -141,12 +141,14 @@ impl Index {
     }
 
     /// Whether nothing is left of that build's own program, as when a game is released on its editor's keys. That is
-    /// its largest one, or any that gives way to a new one, since an installer that both have may be larger.
+    /// its largest one. Unless the studio has asked for a delta from that build, it is also any that gives way to a new
+    /// one, since an installer that both have may be larger.
     pub(crate) fn drops_the_program_of(&self, old: &Build) -> bool {
         let programs = Vec::from_iter(files(old).filter(|it| is_program(it)));
         let largest = programs.iter().copied().max_by_key(|it| it.size());
         let brings_one = files(&self.build).any(|it| is_program(it) && !old.has_leaf(&it.path));
-        !self.lost(if brings_one { &programs } else { largest.as_slice() }).is_empty()
+        let is_in_doubt = brings_one && !self.has_a_delta_from(old);
+        !self.lost(if is_in_doubt { &programs } else { largest.as_slice() }).is_empty()
     }
 
     /// Whether one of its old builds has all of these files, but for those that the game changes.

@@ -15,6 +15,7 @@ use super::measuring::Fitted;
 use super::pace::{Pace, Phase, Report};
 use super::reading::{children, is_present};
 use super::reserved::Reserved;
+use super::rewrite::Rewrite;
 use super::{Job, Wishes, faults};
 use crate::format::{OWN_FOLDER, Outline};
 use crate::{Error, Release};
@@ -50,7 +51,14 @@ pub(crate) fn cost(
         let Preload { bytes, changed_bytes, .. } = job.plan_preload(outline, &parts)?;
         return Ok((bytes, bytes + changed_bytes));
     }
-    let Fitted { plan, disk_bytes, .. } = job.fit_if_possible(&job.survey_for_a_plan()?)?;
+    let mut survey = job.survey_for_a_plan()?;
+    // Its journal has all that it takes, though no survey can tell where each piece now lies.
+    if job.is_committing()
+        && let Some(rewrite) = Rewrite::unfinished(&disk)?
+    {
+        rewrite.paths().for_each(|path| survey.count_as_there(path));
+    }
+    let Fitted { plan, disk_bytes, .. } = job.fit_if_possible(&survey)?;
     Ok((plan.download_bytes, disk_bytes))
 }
 

@@ -320,14 +320,17 @@ impl<'a> Job<'a> {
         Ok(has_files)
     }
 
+    pub(super) fn is_left_empty(&self, folder: &str) -> bool {
+        let (entries, inside) = (self.release.index().build.entries(), format!("{folder}/"));
+        let next = entries.get(entries.partition_point(|other| other.path < inside));
+        next.is_none_or(|next| !next.path.starts_with(&inside))
+    }
+
     /// A folder that the build leaves empty, such as one for saves, may be the player's own link
     /// to anywhere.
     fn is_moved_away(&self, folder: &Entry, survey: &Survey) -> Result<bool, Error> {
-        let (entries, path) =
-            (self.release.index().build.entries(), self.disk.listed(&folder.path));
-        let inside = format!("{}/", folder.path);
-        let next = entries.get(entries.partition_point(|other| other.path < inside));
-        Ok(next.is_none_or(|next| !next.path.starts_with(&inside))
+        let path = self.disk.listed(&folder.path);
+        Ok(self.is_left_empty(&folder.path)
             && self.fate(&folder.path, survey)? == Fate::SetAside
             && if_present(path.metadata()).to("read", &path)?.is_some_and(|it| it.is_dir()))
     }

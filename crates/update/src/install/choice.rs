@@ -35,6 +35,10 @@ pub(crate) struct Choice {
     pub(super) releases: BTreeMap<PatchId, Noted>,
     /// The oldest first.
     pub(super) pending: Vec<Pending>,
+    /// All that runs have named. They are no slips, even for a release that lacks them.
+    pub(super) names: BTreeSet<String>,
+    /// The parts that the game has kept in the place of a chosen one that a release lacked.
+    pub(super) stand_ins: BTreeSet<String>,
     /// The fetches' choices that a commit has ended since this was written.
     #[serde(skip)]
     pub(super) ended: Asked,
@@ -78,9 +82,14 @@ impl Game {
 }
 
 impl Pending {
-    fn counts_for(&self, release: &Release) -> bool {
+    /// A later release may be a hotfix of the old game, which must lose none of its `installed` parts by it.
+    fn counts_for(&self, release: &Release, installed: &Parts) -> bool {
+        let is_for_the_game = self.found.is_some_and(|it| it.0 == self.release);
+        let keeps_all = || release.numbers(&self.parts).is_superset(&release.numbers(installed));
         self.is_named
-            && (self.release == release.manifest().id() || self.place.is_resumed_by(release))
+            && (self.release == release.manifest().id()
+                || self.place.has_a_delta_to(release)
+                || self.place.is_resumed_by(release) && (is_for_the_game || keeps_all()))
     }
 }
 
@@ -123,6 +132,7 @@ impl Choice {
         let Some(last) = self.pending.drain(..count).next_back() else { return };
         self.releases.entry(last.release).and_modify(|it| it.wanted = last.wanted);
         self.ended.extend(last.outranks);
+        self.stand_ins.retain(|it| !last.parts.names().contains(it));
         self.parts = last.parts;
     }
 
@@ -131,9 +141,36 @@ impl Choice {
         Self::change_pending(disk, |choice| choice.adopt(|it| it.release == release))
     }
 
-    /// For updates that are refused or cancelled.
-    pub(super) fn give_up(disk: &Disk, ends: impl Fn(&Pending) -> bool) -> Result<(), Error> {
-        Self::change_pending(disk, |choice| choice.pending.retain(|it| !ends(it)))
+    pub(super) fn cancel(disk: &Disk) -> Result<(), Error> {
+        Self::change_pending(disk, |choice| choice.pending.clear())
+    }
+
+    /// For an update that lacks room for the parts that it has `asked` for, or has taken from a fetch.
+    pub(super) fn refuse(
+        disk: &Disk,
+        release: &Release,
+        asked: Option<&Parts>,
+    ) -> Result<(), Error> {
+        let is_refused = |it: &Pending, installed: &Parts| match it.is_named {
+            true => it.counts_for(release, installed) && Some(&it.parts) == asked,
+            false => it.release == release.manifest().id(),
+        };
+        Self::change_pending(disk, |choice| {
+            choice.pending.retain(|it| !is_refused(it, &choice.parts));
+            // An update that has waited for a key has noted them as a fetch's.
+            choice.ended.extend(asked.map(|it| (release.manifest().id(), it.clone())));
+        })
+    }
+
+    /// A fetch's choice for that release stays for its fix, unless an update has named other parts since.
+    pub(super) fn withdraw(disk: &Disk, release: PatchId) -> Result<(), Error> {
+        Self::change_pending(disk, |choice| {
+            for it in choice.pending.extract_if(.., |it| it.release == release) {
+                let is_overruled =
+                    |fetch: &(_, _)| it.is_named && fetch.0 == release && fetch.1 != it.parts;
+                choice.ended.extend(it.outranks.into_iter().filter(is_overruled));
+            }
+        })
     }
 
     /// For a fetch that names its parts, after all pending updates have named theirs.
@@ -179,9 +216,9 @@ impl Choice {
         release: &Release,
         reserved: &'r Reserved,
     ) -> Option<&'r Parts> {
-        let later = self.pending.iter().filter(|it| it.counts_for(release));
+        let later = self.pending.iter().filter(|it| it.counts_for(release, &self.parts));
         let mut outranked = later.flat_map(|it| &it.outranks).chain(&self.ended);
-        let (id, parts) = reserved.last_choice_for(release)?;
+        let (id, parts) = reserved.last_choice_for(release, &self.parts)?;
         let has_all = parts.names().iter().all(|name| release.number(name).is_some());
         (has_all && !outranked.any(|it| it.0 == id && it.1 == *parts)).then_some(parts)
     }
@@ -201,28 +238,53 @@ impl Choice {
         }
         let remembered = self.remembered_for(disk, release)?;
         let chosen = asked.unwrap_or(remembered);
-        let mut numbers = release.numbers(chosen);
-        let loses_all = numbers.is_empty() && has_parts && !is_a_step_back(disk, release)?;
-        let missing = || chosen.names().iter().filter(|name| release.number(name).is_none());
-        let is_known = |name| [remembered, &self.parts].iter().any(|it| it.names().contains(name));
-        if let Some(name) = missing().find(|name| loses_all || !is_known(name)) {
+        let numbers = release.numbers(chosen);
+        let loses_all =
+            numbers.is_empty() && has_parts && self.would_be_stripped_by(disk, release)?;
+        let is_known =
+            |name: &String| self.names.contains(name) || self.parts.names().contains(name);
+        let mut missing = chosen.names().iter().filter(|name| release.number(name).is_none());
+        if let Some(name) = missing.find(|name| loses_all || !is_known(name)) {
             let (version, parts) = (release.whole().version.clone(), release.whole().parts.clone());
             return Err(Error::NoSuchPart { version, name: name.clone(), parts });
         }
-        // This release may have that part under another name, so the game keeps all that the player has not dropped.
-        if let Some(disk) = missing().next().and(disk)
-            && let Some(record) = Record::read(disk)?
-        {
-            for build in record.state.builds() {
-                numbers.extend(&release.whole().parts_in(build) - &release.numbers(&self.parts));
-            }
+        Ok(&numbers | &self.renamed(disk, release, chosen)?)
+    }
+
+    /// For a release that has none of the chosen parts. A game whose own release has none either loses nothing.
+    fn would_be_stripped_by(&self, disk: Option<&Disk>, release: &Release) -> Result<bool, Error> {
+        Ok(installed(disk)?.is_none_or(|installed| {
+            installed.number <= release.index().number
+                && installed.release != release.manifest().id()
+                && self.releases.get(&installed.release).is_some_and(|it| !it.wanted.is_empty())
+        }))
+    }
+
+    /// A release that lacks a `chosen` part may have it under another name. So the game then keeps all others that
+    /// the player has not dropped.
+    pub(super) fn renamed(
+        &self,
+        disk: Option<&Disk>,
+        release: &Release,
+        chosen: &Parts,
+    ) -> Result<BTreeSet<u8>, Error> {
+        if chosen.names().iter().all(|name| release.number(name).is_some()) {
+            return Ok(BTreeSet::new());
         }
-        Ok(numbers)
+        let mut kept =
+            BTreeSet::from_iter(self.stand_ins.iter().filter_map(|it| release.number(it)));
+        if let Some(record) = disk.map(Record::read).transpose()?.flatten() {
+            kept.extend(record.state.builds().iter().flat_map(|it| release.whole().parts_in(it)));
+        }
+        Ok(&(&kept - &release.numbers(&self.parts)) - &release.numbers(chosen))
     }
 
     /// A stopped update's, or else the game's.
     fn last_named_for(&self, release: &Release) -> &Parts {
-        self.pending.iter().rfind(|it| it.counts_for(release)).map_or(&self.parts, |it| &it.parts)
+        self.pending
+            .iter()
+            .rfind(|it| it.counts_for(release, &self.parts))
+            .map_or(&self.parts, |it| &it.parts)
     }
 
     /// The same. But until a game is installed, a choice says nothing of a release which has none of its parts.
@@ -260,11 +322,4 @@ impl Choice {
 fn installed(disk: Option<&Disk>) -> Result<Option<Version>, Error> {
     let record = disk.map(Record::read).transpose()?.flatten();
     Ok(record.and_then(|it| it.state.version().cloned()))
-}
-
-/// Or the release to which such a step has led.
-fn is_a_step_back(disk: Option<&Disk>, release: &Release) -> Result<bool, Error> {
-    Ok(installed(disk)?.is_some_and(|installed| {
-        installed.number > release.index().number || installed.release == release.manifest().id()
-    }))
 }

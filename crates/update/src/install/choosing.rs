@@ -23,21 +23,28 @@ impl Job<'_> {
         let reserved =
             Reserved::read(disk)?.seen_from(disk, release, &choice.parts, &self.pace.controls)?;
         Reserved::change(disk, |it| *it = reserved.clone())?;
-        // With no game to lose any parts, a choice is the install's at once.
+        let names = asked.map(Parts::names).unwrap_or_default();
+        let has_new_names = names.iter().any(|it| !choice.names.contains(it));
+        choice.names.extend(names.iter().cloned());
         if !self.applies {
             return match asked.cloned() {
+                // With no game to lose any parts, a choice is the install's at once.
                 Some(parts) if self.has_no_game()? => Choice { parts, ..choice }.write(disk),
+                _ if has_new_names && !choice.is_lost => choice.write(disk),
                 _ => Ok(()),
             };
         }
-        let state = &self.record.state;
+        let (state, new) = (&self.record.state, self.new_choice(&choice, &reserved, asked)?);
         if release.key().is_some() || !release.whole().parts.is_empty() {
+            let chosen = new.as_ref().map_or(&choice.parts, |it| &it.parts);
+            let renamed = choice.renamed(Some(disk), release, chosen)?;
+            choice.stand_ins.extend(release.whole().names_of(&renamed));
             choice.releases.retain(|&id, _| is_on_record(state, id));
             let wanted = self.wanted_paths(&choice.parts);
             choice.releases.insert(id, Noted { key: release.key(), wanted });
         }
         choice.pending.retain(|it| it.is_named || state.commit().is_some());
-        if let Some(mut new) = self.new_choice(&choice, &reserved, asked)? {
+        if let Some(mut new) = new {
             if let Some(same) =
                 choice.pending.pop_if(|it| it.release == id && it.parts == new.parts)
             {
@@ -45,16 +52,17 @@ impl Job<'_> {
                 new.outranks.retain(|it| !same.outranks.contains(it));
                 new.outranks.extend(same.outranks);
             }
+            let counts_at_once = choice.is_lost || self.is_a_first_choice(&new.parts)?;
             choice.pending.push(new);
             choice.pending.drain(..choice.pending.len().saturating_sub(PENDING_MAX));
-            if choice.is_lost || self.has_no_game()? {
+            if counts_at_once {
                 choice.adopt(|_| true);
             }
         }
         if choice != Choice::default() || Choice::as_written(disk)? != choice {
             choice.write(disk)?;
         }
-        Reserved::make_way_for(disk, release)
+        Reserved::make_way_for(disk, release, |it| disk.has_a_stage_for(it).unwrap_or(false))
     }
 
     /// `None` if its commit would change no choice.
@@ -66,12 +74,12 @@ impl Job<'_> {
     ) -> Result<Option<Pending>, Error> {
         let (release, id, state) = (self.release, self.release.manifest().id(), &self.record.state);
         let remembered = choice.remembered_for(Some(self.disk), release)?;
-        let parts = asked.or(choice.fetched_for(release, reserved)).unwrap_or(remembered);
-        // To repeat the installed choice says nothing of a part that only the fetched release has.
-        let outranks = reserved.choices_ended_by(release, |earlier| {
-            asked.is_some_and(|it| {
-                *it != choice.parts || release.numbers(earlier) != release.numbers(it)
-            })
+        let fetched = choice.fetched_for(release, reserved);
+        let parts = asked.or(fetched).unwrap_or(remembered);
+        let outranks = reserved.choices_ended_by(release, |other, is_earlier| match asked {
+            // To repeat the last choice says nothing of a part that only the fetched release has.
+            Some(it) => it != remembered || release.numbers(other) != release.numbers(it),
+            None => is_earlier && fetched.is_some_and(|it| *it != choice.parts),
         });
         let ends_another = choice.pending.iter().any(|it| asked.is_some() || it.release == id);
         if *parts == choice.parts && outranks.is_empty() && !ends_another {
@@ -81,9 +89,12 @@ impl Job<'_> {
             Some(commit) => Some(Game::of(&commit.to.version, &commit.to.build)),
             None => state.playable().map(|held| Game::of(&held.version, &held.build)),
         };
+        // A choice for the installed release is about the game, whichever channel brings the next.
+        let mut place = Open::of(release);
+        place.channel.take_if(|_| state.playable().is_some_and(|it| it.version.release == id));
         Ok(Some(Pending {
             release: id,
-            place: Open::of(release),
+            place,
             parts: parts.clone(),
             wanted: self.wanted_paths(parts),
             is_named: asked.is_some(),
@@ -98,6 +109,20 @@ impl Job<'_> {
         let paths = BTreeMap::from_iter(part_of.iter().map(|(path, part)| (part, path)));
         let numbers = self.release.numbers(parts);
         numbers.iter().filter_map(|it| paths.get(it).copied().cloned()).collect()
+    }
+
+    /// Whether the folder has no record, and no file of a part that these leave out.
+    fn is_a_first_choice(&self, parts: &Parts) -> Result<bool, Error> {
+        if !matches!(self.record.state, State::Unrecorded(_)) {
+            return Ok(false);
+        }
+        let chosen = self.release.numbers(parts);
+        for (path, part) in &self.release.whole().part_of {
+            if !chosen.contains(part) && reading::is_present(&self.disk.listed(path))? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// A sealed release hides its paths, so any file may be its game's.

@@ -32,10 +32,14 @@ impl Job<'_> {
         self.fit(survey, &finds)
     }
 
-    /// If this error is for want of disk, deletes what was fetched for withdrawn releases, and is of no use to this
-    /// one. Says whether there were any.
+    /// If this error is for want of disk, deletes what was fetched for withdrawn releases or for those that this one follows,
+    /// and is of no use to it. Says whether there were any.
     pub(super) fn gives_up_withdrawn_for(&self, error: &Error) -> bool {
-        let end = || Reserved::end_withdrawn(self.disk, |it| self.is_listed_as_withdrawn(it));
+        let end = || {
+            let has_ended =
+                Reserved::end_withdrawn(self.disk, |it| self.is_listed_as_withdrawn(it))?;
+            Ok(Reserved::narrow_to(self.disk, self.release)? || has_ended)
+        };
         error.code() == Code::NoSpace
             && !matches!(error, Error::NoSpace { is_own_limit: true, .. })
             && Download::after_reserving(self.disk, self.release.manifest().objects(), end)

@@ -34,31 +34,56 @@ pub(super) enum Known {
     Open(Open),
     Sealed {
         number: u64,
-        channel: Option<String>,
+        channel: Option<Home>,
     },
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Open {
     pub(super) number: u64,
-    pub(super) channel: Option<String>,
+    pub(super) channel: Option<Home>,
     pub(super) build: Digest,
+}
+
+/// A channel's name, a slash and its id. Earlier programs noted only the name.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Home(String);
+
+impl Home {
+    pub(super) fn of(manifest: &Manifest) -> Option<Self> {
+        let channel = manifest.channel()?;
+        let id = channel.id().map(|byte| format!("{byte:02x}")).concat();
+        Some(Self(format!("{}/{id}", channel.grant().name)))
+    }
+
+    fn name(&self) -> &str {
+        self.0.rsplit_once('/').map_or(&self.0, |it| it.0)
+    }
+
+    /// `None` if the release came by no channel.
+    fn has_brought(&self, release: &Release) -> Option<bool> {
+        Self::of(release.manifest()).map(|it| *self == it || self.0 == it.name())
+    }
 }
 
 impl Open {
     pub(super) fn of(release: &Release) -> Self {
-        let (index, channel) = (release.whole(), channel_of(release.manifest()).cloned());
+        let (index, channel) = (release.whole(), Home::of(release.manifest()));
         Self { number: index.number, channel, build: Prints::of(&index.build).contents }
+    }
+
+    /// A pre-load must outlast a rollback, after which its channel goes on with hotfixes of the old game.
+    pub(super) fn of_unlocked(release: &Release) -> Self {
+        Self { channel: None, ..Self::of(release) }
     }
 
     /// Whether an update that was begun for it may go on with this later release.
     pub(super) fn is_resumed_by(&self, release: &Release) -> bool {
-        let channels = self.channel.as_ref().zip(channel_of(release.manifest()));
-        release.whole().number > self.number && channels.is_none_or(|(ours, its)| ours == its)
-            || self.has_a_delta_to(release)
+        let is_at_home = self.channel.as_ref().and_then(|it| it.has_brought(release));
+        release.whole().number > self.number && is_at_home != Some(false)
     }
 
-    fn has_a_delta_to(&self, release: &Release) -> bool {
+    pub(super) fn has_a_delta_to(&self, release: &Release) -> bool {
         let index = release.whole();
         index.number > self.number && index.builds().any(|it| Prints::of(it).contents == self.build)
     }
@@ -76,11 +101,12 @@ impl Fetched {
 
     /// An install keeps one sealed pre-load for each channel, since the old game may have a sealed event too.
     pub(super) fn is_replaced_by(&self, release: &Release) -> bool {
-        let has_its_place = match (&self.known, channel_of(release.manifest())) {
-            (Known::Open(_), _) => return false,
-            (Known::Sealed { channel: Some(channel), .. }, Some(other)) => channel == other,
-            (Known::Sealed { number, .. }, _) => *number <= release.whole().number,
-            (Known::Nothing, _) => true,
+        let has_its_place = match &self.known {
+            Known::Open(_) => return false,
+            Known::Sealed { number, channel } => (channel.as_ref())
+                .and_then(|it| it.has_brought(release))
+                .unwrap_or(*number <= release.whole().number),
+            Known::Nothing => true,
         };
         release.is_sealed()
             && (has_its_place || self.is_of(release.manifest()) || self.is_followed_by(release))
@@ -90,20 +116,25 @@ impl Fetched {
     pub(super) fn is_succeeded_by(&self, release: &Release) -> bool {
         self.open().is_some_and(|it| {
             release.whole().number > it.number
-                && it.channel.is_some()
-                && it.channel.as_ref() == channel_of(release.manifest())
+                && it.channel.as_ref().and_then(|it| it.has_brought(release)) == Some(true)
         })
     }
 
-    /// Whether this other release builds on it, or has succeeded it. A hotfix of the old game
-    /// has a higher number too, and shares the old game's objects, so neither of those tells.
     pub(super) fn is_followed_by(&self, release: &Release) -> bool {
+        self.is_succeeded_by(release) || self.is_built_on_by(release)
+    }
+
+    pub(super) fn is_merely_succeeded_by(&self, release: &Release) -> bool {
+        self.is_succeeded_by(release) && !self.is_built_on_by(release)
+    }
+
+    /// A hotfix of the old game has a higher number too, and shares the old game's objects, so neither of those tells.
+    fn is_built_on_by(&self, release: &Release) -> bool {
         let (manifest, index) = (release.manifest(), release.whole());
         let is_older = self.open().is_some_and(|it| index.number < it.number);
         !self.is_of(manifest)
             && !is_older
             && (2 * listed(&self.new_objects, manifest) > self.new_objects.len()
-                || self.is_succeeded_by(release)
                 || self.release.is_some_and(|it| index.mends.contains(&it))
                 || self.open().is_some_and(|it| it.has_a_delta_to(release)))
     }
@@ -132,8 +163,7 @@ impl Fetched {
     fn as_mended_by(&self, release: &Release, controls: &Controls) -> Option<Known> {
         let listed =
             release.listed_beside(self.release.filter(|_| !release.is_sealed())?, controls);
-        // After a rollback, the channel goes on with hotfixes of the old game.
-        let open = Open { channel: None, ..Open::of(&Release::new(listed?).ok()?) };
+        let open = Open::of_unlocked(&Release::new(listed?).ok()?);
         open.has_a_delta_to(release).then_some(Known::Open(open))
     }
 
@@ -145,11 +175,11 @@ impl Fetched {
         installed: &Parts,
         controls: &Controls,
     ) -> Option<Known> {
-        let Known::Sealed { number, channel: Some(ref name) } = self.known else { return None };
+        let Known::Sealed { number, channel: Some(ref home) } = self.known else { return None };
         if release.whole().number <= number || !release.is_sealed() && release.key().is_none() {
             return None;
         }
-        let own = release.channel_beside(name, controls)?;
+        let own = release.channel_beside(home.name(), controls)?;
         let is_withdrawn = || {
             let mut listed = own.channel.grant().releases.iter();
             let listed = listed.find(|it| Some(it.patch) == self.release);
@@ -159,7 +189,7 @@ impl Fetched {
         let keeps_all = |asked| release.numbers(asked).is_superset(&release.numbers(installed));
         let is_replaced = own.channel.live().patch == release.manifest().id()
             || self.asked.as_ref().is_none_or(keeps_all) && is_withdrawn();
-        let channel = channel_of(release.manifest()).cloned();
+        let channel = Home::of(release.manifest());
         is_replaced.then(|| match release.is_sealed() {
             true => Known::Sealed { number, channel },
             // Its build was never shown.
@@ -168,18 +198,16 @@ impl Fetched {
     }
 }
 
-/// Those that a player of the nearest old version needs.
+/// Those that a player of the nearest old version needs. With no delta, only sealing sets them apart from the old game's.
 pub(super) fn new_objects(release: &Release) -> Vec<Object> {
     let old_versions = 1..release.whole().payloads.len();
-    let nearest = old_versions.min_by_key(|&it| release.chain_size(it)).unwrap_or(0);
-    release.chain(nearest).into_iter().filter_map(|it| release.manifest().object(it)).collect()
+    let whole = (release.is_sealed() || release.key().is_some()).then_some(0);
+    let nearest = old_versions.min_by_key(|&it| release.chain_size(it)).or(whole);
+    let generations = nearest.into_iter().flat_map(|it| release.chain(it));
+    generations.filter_map(|it| release.manifest().object(it)).collect()
 }
 
 fn listed(objects: &[Object], manifest: &Manifest) -> usize {
     let listed: HashSet<_> = manifest.objects().collect();
     objects.iter().filter(|it| listed.contains(it)).count()
-}
-
-pub(super) fn channel_of(manifest: &Manifest) -> Option<&String> {
-    manifest.channel().map(|it| &it.grant().name)
 }

@@ -53,7 +53,10 @@ impl Job<'_> {
             Plan::new(self.release, (survey, finds), in_place, &(&self.failed | &self.lost), held);
         let schedule = Schedule::new(&plan, build.piece_len());
         // An earlier part's objects are still shared, and a later one's are still needed.
-        let shared = if self.release.whole().parts.is_empty() { &[] } else { held };
+        let shared = match self.release.whole().parts.is_empty() {
+            true => &self.held_of_the_whole_build(&plan, held)?,
+            false => held,
+        };
         let download = Download::for_plan(self.disk, manifest, &plan, shared)?;
         let growth =
             |path: &&str| Some(build.find(path)?.size().saturating_sub(survey.file(path)?.len));
@@ -89,6 +92,19 @@ impl Job<'_> {
             drained,
             inodes,
         })
+    }
+
+    /// What an earlier run has fetched once it had [turned from a lost delta](Self::go_round). This one tries the delta
+    /// again, and may have to turn too.
+    fn held_of_the_whole_build(&self, plan: &Plan, held: &[u32]) -> Result<Vec<u32>, Error> {
+        let waits_for_a_delta = plan.payload > 0 && plan.download_bytes > 0;
+        let begun = Download::begun(self.disk, self.release.manifest())?;
+        let Some(Download { mut generations, .. }) = begun.filter(|_| waits_for_a_delta) else {
+            return Ok(Vec::new());
+        };
+        let whole = self.release.chain(0);
+        generations.retain(|it| whole.contains(it) && held.binary_search(it).is_ok());
+        Ok(generations)
     }
 
     /// Its state folder, with a label for each block that is still to come, and the folders of those objects.

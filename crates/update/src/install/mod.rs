@@ -44,6 +44,7 @@ mod later_releases;
 mod linked;
 mod litter;
 mod mapping;
+mod marks;
 mod measuring;
 mod migration;
 mod notes;
@@ -127,6 +128,8 @@ pub(crate) struct Job<'a> {
     release: &'a Release,
     pace: &'a Pace,
     record: Record,
+    /// The release's kept paths, as far as [they hold here](marks).
+    kept: BTreeSet<String>,
     /// Read when the release is admitted.
     pin: Option<PeerId>,
     disk_max: u64,
@@ -192,6 +195,7 @@ impl<'a> Job<'a> {
             disk,
             release,
             pace,
+            kept: marks::kept(disk, release, &record.state)?,
             record,
             pin: None,
             disk_max: u64::MAX,
@@ -419,7 +423,7 @@ impl<'a> Job<'a> {
         Survey::take(
             self.disk,
             builds,
-            &self.release.index().kept,
+            &self.kept,
             |it| {
                 record.filter(|_| self.is_played).inspect(|held| it.leave_to_the_game(&held.kept));
                 known.fill_in(it, builds.0);
@@ -458,7 +462,7 @@ pub(crate) fn clear_cancelled(
 ) -> Result<bool, Error> {
     let is_cleared = clear(disk, release, true)?;
     if is_cleared && !only_fetches {
-        Choice::give_up(disk, |_| true)?;
+        Choice::cancel(disk)?;
     }
     Ok(is_cleared)
 }

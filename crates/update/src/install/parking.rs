@@ -30,6 +30,11 @@ impl Disk {
         }
     }
 
+    /// Whether staged files stand in for some of this release's objects.
+    pub(super) fn has_a_stage_for(&self, release: PatchId) -> Result<bool, Error> {
+        Ok(self.stages_owner()? == Some(release) || is_folder(&self.parked(release))?)
+    }
+
     /// For a reader, which must not move anything.
     pub(super) fn with_the_stage_of(mut self, release: PatchId) -> Result<Self, Error> {
         if is_folder(&self.parked(release))? {

@@ -10,7 +10,7 @@ use patchswarm_runtime::{Controls, unix_ms};
 use patchswarm_trust::{Manifest, Object, PatchId};
 
 use super::disk::Disk;
-use super::fetched::{Fetched, Known, Open, channel_of, new_objects};
+use super::fetched::{Fetched, Home, Known, Open, new_objects};
 use super::found::time_of;
 use super::notes::Note;
 use super::reading::{is_present, metadata};
@@ -89,21 +89,34 @@ impl Reserved {
     }
 
     /// The parts that were named for fetching this release, or one that it mends or replaces.
-    pub(super) fn last_choice_for(&self, release: &Release) -> Option<(PatchId, &Parts)> {
+    /// A release that has merely come next in the channel may be a hotfix of the old game, so it takes no choice that
+    /// lacks one of the `installed` parts.
+    pub(super) fn last_choice_for(
+        &self,
+        release: &Release,
+        installed: &Parts,
+    ) -> Option<(PatchId, &Parts)> {
         let last = self.all.iter().rfind(|it| it.leads_to(release))?;
-        last.release.zip(last.asked.as_ref())
+        let counts = |asked: &&Parts| {
+            !last.is_merely_succeeded_by(release)
+                || release.numbers(asked).is_superset(&release.numbers(installed))
+        };
+        last.release.zip(last.asked.as_ref().filter(counts))
     }
 
-    /// All such choices, and any other that `is_outranked`.
+    /// All such choices, and any other that `is_outranked`. That is also told whether it was made before the last such one.
     pub(super) fn choices_ended_by(
         &self,
         release: &Release,
-        is_outranked: impl Fn(&Parts) -> bool,
+        is_outranked: impl Fn(&Parts, bool) -> bool,
     ) -> Asked {
-        let ends = |it: &&Fetched| {
-            it.asked.as_ref().is_some_and(|parts| is_outranked(parts) || it.leads_to(release))
+        let last = self.all.iter().rposition(|it| it.leads_to(release));
+        let ended = |(place, it): (usize, &Fetched)| {
+            let ends =
+                |parts: &Parts| is_outranked(parts, Some(place) < last) || it.leads_to(release);
+            it.release.zip(it.asked.clone().filter(ends))
         };
-        self.all.iter().filter(ends).filter_map(|it| it.release.zip(it.asked.clone())).collect()
+        self.all.iter().enumerate().filter_map(ended).collect()
     }
 
     pub(super) fn forget_choices(disk: &Disk, ended: &Asked) -> Result<(), Error> {
@@ -129,10 +142,8 @@ impl Reserved {
     ) -> Result<(), Error> {
         let manifest = release.manifest();
         let known = match release.is_sealed() {
-            true => Known::Sealed {
-                number: release.whole().number,
-                channel: channel_of(manifest).cloned(),
-            },
+            true => Known::Sealed { number: release.whole().number, channel: Home::of(manifest) },
+            false if release.key().is_some() => Known::Open(Open::of_unlocked(release)),
             false => Known::Open(Open::of(release)),
         };
         Self::change(disk, |reserved| {
@@ -145,7 +156,11 @@ impl Reserved {
                 asked: asked.cloned(),
                 awaited: parts.clone(),
             };
-            reserved.all.retain(|it| match it.is_of(manifest) {
+            // The order is that of the choices, so a fetch that repeats one keeps its place.
+            let last = reserved.all.iter().rposition(|it| it.leads_to(release));
+            let place = last.filter(|&it| reserved.all[it].asked == fetched.asked);
+            let later = reserved.all.split_off(place.map_or(reserved.all.len(), |it| it + 1));
+            let stays = |it: &Fetched| match it.is_of(manifest) {
                 true => {
                     it.objects != objects
                         && !it.objects.is_empty()
@@ -156,11 +171,13 @@ impl Reserved {
                     !it.is_replaced_by(release)
                         && (it.release == installed || !it.is_succeeded_by(release))
                 }
-            });
+            };
+            reserved.all.retain(stays);
             if !objects.is_empty() || fetched.asked.is_some() {
                 reserved.all.push(fetched);
                 reserved.unknown_since_ms = None;
             }
+            reserved.all.extend(later.into_iter().filter(stays));
         })
     }
 
@@ -208,20 +225,39 @@ impl Reserved {
         Ok(self)
     }
 
-    /// For a release that is about to be installed with the parts of its index. What was fetched for one that it
-    /// follows becomes an ordinary download. The choices of parts stay until the commit.
-    pub(super) fn make_way_for(disk: &Disk, release: &Release) -> Result<(), Error> {
+    /// For a release that is about to be installed with the parts of its index. It takes over the staged files of one
+    /// that it follows, if that `is_staged`.
+    pub(super) fn make_way_for(
+        disk: &Disk,
+        release: &Release,
+        is_staged: impl Fn(PatchId) -> bool,
+    ) -> Result<(), Error> {
         Self::change(disk, |reserved| {
-            reserved.all.retain_mut(|it| {
+            for it in &mut reserved.all {
                 if it.is_of(release.manifest()) {
                     it.awaited = &it.awaited - &release.whole().parts_in(&release.index().build);
-                } else if it.is_followed_by(release) {
+                } else if it.release.is_some_and(&is_staged) && it.is_followed_by(release) {
                     it.objects.clear();
-                    return it.asked.is_some();
                 }
-                true
-            });
+            }
         })
+    }
+
+    /// For a short disk. Of what was fetched for a release that this one follows, only what this one lists stays
+    /// reserved. Says whether that is less.
+    pub(super) fn narrow_to(disk: &Disk, release: &Release) -> Result<bool, Error> {
+        let (listed, mut is_less) = (HashSet::<_>::from_iter(release.manifest().objects()), false);
+        Self::change(disk, |reserved| {
+            for it in reserved.all.iter_mut().filter(|it| it.is_followed_by(release)) {
+                is_less |= it.objects.extract_if(.., |it| !listed.contains(it)).count() > 0;
+            }
+        })?;
+        Ok(is_less)
+    }
+
+    /// For a release that is installed. What was fetched for one that it follows becomes an ordinary download.
+    pub(super) fn end_what_is_followed_by(disk: &Disk, release: &Release) -> Result<(), Error> {
+        Self::change(disk, |reserved| reserved.all.retain(|it| !it.is_followed_by(release)))
     }
 
     /// A sealed pre-load stays until the disk is short, since the fix that replaces it needs most of it.

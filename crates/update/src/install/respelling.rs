@@ -132,7 +132,12 @@ impl Job<'_> {
             return Ok(true);
         }
         let Some(old) = self.under_old_name(path, spellings, true)? else {
-            return disk.make_folder(&new);
+            // A folder that the build leaves empty may be the player's own link to anywhere.
+            let link = self.under_old_name(path, spellings, false)?.filter(|it| it.is_dir());
+            return match link.filter(|_| self.is_left_empty(path)) {
+                Some(link) => self.note_begun().and_then(|()| disk.try_rename(&link, &new)),
+                None => disk.make_folder(&new),
+            };
         };
         self.leave_folder(&old)?;
         disk.try_rename(&old, &new)

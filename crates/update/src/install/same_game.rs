@@ -131,7 +131,18 @@ impl Job<'_> {
         }
         let held = [state.version(), state.reached()].map(|it| it.map(|it| it.release));
         noted.retain(|it| held.contains(&Some(it.0)));
-        noted.push((id, self.release.whole().descent()));
+        let (index, mut descent) = (self.release.whole(), self.release.whole().descent());
+        // An exchanged program ends a line. But this install has seen one game become the other, and may go back.
+        if let Some(game) = state.playable()
+            && let Some((_, line)) = noted.iter().find(|it| it.0 == game.version.release)
+            && (descent.is_in_line_with(line)
+                || descent.has_replaced(line)
+                    && index.follows(game.build.leaves())
+                    && game.build.has_grown_into(&index.build))
+        {
+            descent.take_back_from(line);
+        }
+        noted.push((id, descent));
         match self.disk.keep(NOTE, &noted) {
             // A game that is up to date must not fail for want of it.
             Err(error) if error.is_disk_full() => Ok(()),

@@ -7,11 +7,12 @@ use std::collections::BTreeSet;
 
 use patchswarm_runtime::{self as runtime, Code};
 
-use super::choice::{Choice, Pending};
+use super::choice::Choice;
 use super::disk::Disk;
 use super::download::{Download, Supply};
 use super::pace::{Pace, Report};
 use super::reading::{is_present, metadata};
+use super::reserved::Reserved;
 use super::room::staged_bytes;
 use super::{Job, Wishes, finish_mixed};
 use crate::format::Kind;
@@ -37,13 +38,13 @@ pub(crate) fn run(
         false => stages.run(),
     };
     let id = release.manifest().id();
-    let is_this_runs = |it: &Pending| !it.is_named || Some(&it.parts) == wishes.parts.as_ref();
     let noted = match ended.as_ref().map_err(Error::code) {
-        Ok(()) => Choice::confirm(disk, id),
+        Ok(()) => Choice::confirm(disk, id)
+            .and_then(|()| Reserved::end_what_is_followed_by(disk, release)),
         // Its commit has begun, and will be finished.
         Err(_) if Job::new(disk, release, pace).is_ok_and(|it| it.is_committing()) => Ok(()),
-        Err(Code::NoSpace) => Choice::give_up(disk, |it| it.release == id && is_this_runs(it)),
-        Err(Code::Withdrawn) => Choice::give_up(disk, |it| it.release == id),
+        Err(Code::NoSpace) => Choice::refuse(disk, release, wishes.parts.as_ref()),
+        Err(Code::Withdrawn) => Choice::withdraw(disk, id),
         Err(_) => Ok(()),
     };
     noted

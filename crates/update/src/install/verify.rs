@@ -4,9 +4,9 @@ use std::path::Path;
 
 use serde::Serialize;
 
-use super::found::Found;
+use super::found::{Found, time_of};
 use super::obstacles::recall_modes;
-use super::state::State;
+use super::reading::metadata;
 use super::survey::Survey;
 use super::{Choice, Disk, Job, Pace, faults};
 use crate::{Error, Release};
@@ -75,13 +75,18 @@ impl Job<'_> {
     /// So that a launcher is no longer told to start the game. A path that only differs from another
     /// release than the installed one is no damage.
     fn note_hidden(&self, faults: &[Fault], survey: &Survey) -> Result<(), Error> {
-        let State::Holds(held) = &self.record.state else { return Ok(()) };
+        let Some(held) = self.record.state.playable() else { return Ok(()) };
         let (is_installed, mut hidden) =
             (held.version.release == self.release.manifest().id(), Vec::new());
         if is_installed && faults.is_empty() {
             return faults::forget(self.disk);
         }
         for Fault { path, problem } in faults.iter().filter(|it| !held.kept.contains(&it.path)) {
+            // `installed` looks through a link, as the game does.
+            if is_installed && matches!(survey.installed.get(path), Some(Found::Link(_))) {
+                let link = metadata(&self.disk.listed(path))?;
+                hidden.extend(link.map(|it| (path.clone(), time_of(&it))));
+            }
             let Some(file) = survey.file(path) else { continue };
             let is_hidden = match held.verified(path) {
                 Some((entry, time)) => {

@@ -7,7 +7,7 @@ use super::finding::Finding;
 use super::found::Found;
 use super::reading::is_folder;
 use super::record::Record;
-use super::state::{Held, Start, State, Was};
+use super::state::{Commit, Held, Start, State, Was};
 use super::survey::Survey;
 use super::untouched::strays;
 use crate::Error;
@@ -17,10 +17,10 @@ impl Job<'_> {
     /// Brings the state into line with the survey, and says what this release has done to the game.
     /// `None` if that has made the survey untrue.
     pub(super) fn take_stock(&mut self, survey: &Survey) -> Result<Option<Finding>, Error> {
+        if let Err(error) = self.note_times(survey) {
+            tracing::warn!(%error, "the record of the game's files is out of date");
+        }
         if !self.is_committing() {
-            if let Err(error) = self.note_times(survey) {
-                tracing::warn!(%error, "the record of the game's files is out of date");
-            }
             return Ok(Some(Finding::Untouched));
         }
         let finding = self.judge(survey)?;
@@ -54,13 +54,7 @@ impl Job<'_> {
 
     /// Of a commit's build, which may be another release's.
     pub(super) fn survey_for(&self, build: &Build) -> Result<Survey, Error> {
-        Survey::take(
-            self.disk,
-            (build, &self.known_builds()),
-            &self.release.index().kept,
-            |_| (),
-            self.pace,
-        )
+        Survey::take(self.disk, (build, &self.known_builds()), &self.kept, |_| (), self.pace)
     }
 
     /// For an untouched game. Says whether a folder was made again.
@@ -148,9 +142,15 @@ impl Job<'_> {
 
     /// So that a game in which a run has seen rot is no longer called ready, however that run ends.
     fn note_times(&mut self, survey: &Survey) -> Result<(), Error> {
-        let State::Holds(held) = &self.record.state else { return Ok(()) };
+        let Some(held) = self.record.state.playable() else { return Ok(()) };
         let surveyed = self.as_surveyed(held, survey)?;
-        if surveyed.times == held.times { Ok(()) } else { self.set_state(State::Holds(surveyed)) }
+        if surveyed.times == held.times {
+            return Ok(());
+        }
+        self.set_state(match self.record.state.commit().cloned() {
+            Some(it) => State::Committing(Box::new(Commit { from: Start::Held(surveyed), ..it })),
+            None => State::Holds(surveyed),
+        })
     }
 
     /// With the time of each file that the survey found right, and none for those that it found wrong.

@@ -17,7 +17,10 @@ pub(super) fn outline(
     last: Option<&Index>,
 ) -> Outline {
     let kept = HashSet::<_>::from_iter(index.kept.iter().map(|it| folded(it)));
-    let renamed = last.filter(|it| it.parts.iter().any(|name| !index.parts.contains(name)));
+    let sealed_base = base.and_then(outline_of).into_iter().flat_map(|it| it.preloads);
+    let follows_a_renaming = sealed_base.flat_map(|it| it.new_parts).next().is_some();
+    let renamed = last
+        .filter(|it| follows_a_renaming || it.parts.iter().any(|name| !index.parts.contains(name)));
     let new_parts = |old: &Build| {
         let Some(last) = renamed else { return BTreeSet::new() };
         // Whoever has no delta of its own is likeliest to have the last release.
@@ -68,6 +71,9 @@ fn names(old: &Build, base: Option<&Release>) -> Vec<Digest> {
 /// What a base that was sealed calls one of its own old builds, which may be sealed too.
 fn names_in(base: &Release, old: &Build) -> Option<Vec<Digest>> {
     let place = base.index().payloads.iter().position(|it| it.from == *old)?;
-    let sealed = Sealed::from_bytes(base.manifest().index()?, base.manifest().layout()).ok()??;
-    Some(sealed.outline.preloads.into_iter().nth(place)?.from)
+    Some(outline_of(base)?.preloads.into_iter().nth(place)?.from)
+}
+
+fn outline_of(base: &Release) -> Option<Outline> {
+    Some(Sealed::from_bytes(base.manifest().index()?, base.manifest().layout()).ok()??.outline)
 }

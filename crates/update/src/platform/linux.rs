@@ -83,11 +83,23 @@ pub(crate) fn find_users(paths: &BTreeSet<PathBuf>) -> Result<Users, Error> {
 /// Whether a program of another account could have this file open, unseen by [`find_users`].
 pub(crate) fn hides_its_users(path: &Path) -> io::Result<bool> {
     let found = if_present(path.symlink_metadata())?;
+    // No lease tells anything there.
+    if found.as_ref().is_some_and(is_open_to_others)
+        && NETWORK_FILE_SYSTEMS.contains(&file_system_kind(path)?)
+    {
+        return Ok(true);
+    }
     let is_anothers =
         |it: fs::Metadata| it.is_file() && it.uid() != rustix::process::geteuid().as_raw();
     Ok(found.is_some_and(is_anothers)
         && try_lease(&files::open_plain(path, File::options().read(true))?)
             .is_err_and(|error| error.kind() == ErrorKind::PermissionDenied))
+}
+
+/// Whether another account may write to this file. Most systems give each account a group of its own.
+fn is_open_to_others(file: &fs::Metadata) -> bool {
+    let is_shared = file.gid() != rustix::process::getegid().as_raw();
+    file.is_file() && file.mode() & if is_shared { 0o022 } else { 0o002 } != 0
 }
 
 /// What cannot be read is left out, as when the process has just ended.
@@ -103,13 +115,25 @@ fn used_by<'a>(process: &Path, sought: &Sought<'a>) -> BTreeSet<&'a PathBuf> {
     let ours = |theirs: PathBuf| {
         let alike = sought.get(&fold(theirs.file_name()?))?;
         let their_folder = folder(&process.join("root").join(theirs.strip_prefix("/").ok()?));
-        let is_it = |ours: &Path| {
-            fold(ours.as_os_str()) == fold(theirs.as_os_str())
-                || (their_folder.is_some() && folder(ours) == their_folder)
+        let is_it = |ours: &Path| match their_folder {
+            None => fold(ours.as_os_str()) == fold(theirs.as_os_str()),
+            Some(_) => folder(ours) == their_folder || is_another_spelling(ours, &theirs),
         };
         Some(alike.iter().copied().filter(|ours| is_it(ours)).collect::<Vec<_>>())
     };
     open.chain(mapped).filter_map(ours).flatten().collect()
+}
+
+/// Two spellings are two paths only if a folder on the way lists both.
+fn is_another_spelling(ours: &Path, theirs: &Path) -> bool {
+    let is_listed = |path: &Path| {
+        let mut children = path.parent().into_iter().flat_map(fs::read_dir).flatten().flatten();
+        children.any(|it| Some(&*it.file_name()) == path.file_name())
+    };
+    let mut steps = ours.ancestors().zip(theirs.ancestors());
+    ours != theirs
+        && fold(ours.as_os_str()) == fold(theirs.as_os_str())
+        && !steps.any(|(a, b)| a.file_name() != b.file_name() && is_listed(a) && is_listed(b))
 }
 
 fn fold(name: &OsStr) -> String {
@@ -153,6 +177,19 @@ pub(super) fn try_lease(file: &File) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_in_a_folder_whose_name_only_folds_alike_is_another() {
+        let folder = tempfile::tempdir().unwrap();
+        let [ours, theirs] = ["game", "Game"].map(|name| {
+            fs::create_dir(folder.path().join(name)).unwrap();
+            let pak = folder.path().join(name).join("pak");
+            fs::write(&pak, "pak").map(|()| pak).unwrap()
+        });
+        let _game = File::open(theirs).unwrap();
+        // Another test's child may share the descriptor that wrote it, until its exec.
+        assert!((0..100).any(|_| find_users(&[ours.clone()].into()).unwrap().is_empty()));
+    }
 
     #[test]
     fn a_user_is_found_under_any_name_for_the_folder_and_even_if_it_cannot_be_looked_into() {

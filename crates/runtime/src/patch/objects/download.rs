@@ -34,7 +34,9 @@ impl ObjectDownload {
         let root = files::create_own_folder(output.clone())?;
         let lock = Names::new(output.clone()).lock(&output)?;
         let lock = lock.ok_or_else(|| Error::OutputInUse(output.to_path_buf()))?;
-        if selected.is_none() && holds_more_than_objects(&output).to("read", &output)? {
+        if selected.is_none()
+            && holds_more_than_objects(&output, &state.folder()).to("read", &output)?
+        {
             return Err(Error::NoPlaceForObjects(output.to_path_buf()));
         }
         let all = || (0..manifest.layout().generations()).collect();
@@ -155,9 +157,14 @@ impl ObjectDownload {
 }
 
 /// As a game's folder does. Objects lie in folders whose names are two hexadecimal digits.
-fn holds_more_than_objects(folder: &Path) -> std::io::Result<bool> {
+fn holds_more_than_objects(folder: &Path, state: &Path) -> std::io::Result<bool> {
+    let (folder, state) = (folder.canonicalize()?, state.canonicalize()?);
     for entry in folder.read_dir()? {
-        let name = entry?.file_name().into_encoded_bytes();
+        let entry = entry?;
+        if state.starts_with(entry.path()) {
+            continue;
+        }
+        let name = entry.file_name().into_encoded_bytes();
         let is_the_systems = name.starts_with(b".") || name == b"lost+found";
         if !(is_the_systems || (name.len() == 2 && name.iter().all(u8::is_ascii_hexdigit))) {
             return Ok(true);

@@ -138,3 +138,34 @@ fn a_withdrawn_preload_makes_way_only_on_a_short_disk() {
         assert_eq!(player.fetch(None, &sealed.locked()).unwrap().bytes > 9 * PIECE, is_short);
     }
 }
+
+#[test]
+fn rot_that_was_found_counts_while_a_later_part_is_cut_short() {
+    for is_verified in [true, false] {
+        let (mut player, made) = new_player();
+        player.kill_at("linux/game");
+        player.update(&made).unwrap_err();
+        flip(&player.path("windows/game"), 0);
+        assert_eq!(player.condition(), Some(Condition::Playable));
+        match is_verified {
+            true => _ = verify(&made.release, player.root()).unwrap(),
+            false => {
+                player.is_offline = true;
+                player.while_asking = Some(Box::new(Controls::stop));
+                player.update(&made).unwrap_err();
+            }
+        }
+        assert_ne!(player.condition(), Some(Condition::Playable), "{is_verified}");
+    }
+}
+
+#[test]
+fn a_linked_pak_that_verify_calls_wrong_is_not_ready() {
+    let (mut player, elsewhere) = (Player::with(&Tree::new()), scratch());
+    let made = release(&tree([("pak", file(1, 9))]), &[]);
+    player.update(&made).unwrap();
+    fs::rename(player.path("pak"), elsewhere.path().join("pak")).unwrap();
+    symlink(elsewhere.path().join("pak"), player.path("pak")).unwrap();
+    assert_eq!(verify(&made.release, player.root()).unwrap().len(), 1);
+    assert_eq!(player.condition(), Some(Condition::Changed));
+}

@@ -85,3 +85,18 @@ fn changed_settings_spoil_no_part_of_a_preload() {
     player.update(&sealed.locked()).unwrap();
     assert_eq!(player.update(&sealed).unwrap().bytes, 0);
 }
+
+#[test]
+fn a_quick_update_sets_aside_an_edit_with_the_same_length_and_time_once_its_mark_is_gone() {
+    for settings in [file(2, 40), file(7, 40)] {
+        let (mut player, mut new) = (Player::with(&Tree::new()), game(5));
+        new.insert("config/video.ini".into(), settings);
+        player.update(&keeping(&game(1), &[])).unwrap();
+        super::outcomes::flip(&player.path("config/video.ini"), 0);
+        let edit = Node::File(fs::read(player.path("config/video.ini")).unwrap());
+        player.wishes.quick = true;
+        player.update(&release(&new, &[&game(1)])).unwrap();
+        player.assert_holds(&[&new]);
+        assert!(player.set_aside().into_values().eq([edit]));
+    }
+}

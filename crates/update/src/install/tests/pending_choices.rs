@@ -62,7 +62,7 @@ fn a_refusal_takes_back_one_choice_and_a_cancel_the_rest() {
     }
 }
 
-/// The bytes of a pre-load whose release drops a chosen part, and adds a large one.
+/// The bytes of a pre-load whose release drops a chosen part, and adds a large one, and then of its fix.
 fn preloaded_within(disk_max: u64) -> usize {
     let parts = |name: &str| vec![("en".into(), "en".into()), (name.into(), name.into())];
     let old = tree([("en", file(1, 9)), ("fr", file(2, 9))]);
@@ -76,7 +76,8 @@ fn preloaded_within(disk_max: u64) -> usize {
         (adjusted_on(&first, &new, |_| true, adjust), Player::with(&Tree::new()));
     player.choose("en,fr", &first).unwrap();
     player.wishes.disk_max = disk_max;
-    player.fetch(None, &next.locked()).unwrap().bytes
+    let fix = adjusted_on(&next, &new, |_| true, adjust);
+    [next, fix].iter().map(|it| player.fetch(None, &it.locked()).unwrap().bytes).sum()
 }
 
 #[test]
@@ -115,4 +116,78 @@ fn preloaded_parts_that_lack_room_count_only_for_their_release() {
     player.wishes.disk_max = u64::MAX;
     assert_eq!(player.update(&next).unwrap().bytes, 0);
     player.assert_holds(&[&only(&game(1, 20), "linux,hd")]);
+}
+
+#[test]
+fn a_part_that_lacks_room_after_a_hotfix_is_no_longer_chosen() {
+    let (mut player, first) = installed("linux");
+    choose_and_stop(&mut player, "linux,hd", &first);
+    let next = on(&first, &game(1, 20));
+    player.wishes.disk_max = 1;
+    assert!(matches!(player.choose("linux,hd", &next), Err(Error::NoSpace { .. })));
+    player.wishes.disk_max = u64::MAX;
+    player.update(&next).unwrap();
+    player.assert_holds(&[&only(&game(1, 20), "linux")]);
+}
+
+#[test]
+fn a_withdrawal_revives_no_choice_that_the_player_has_overruled() {
+    let (mut player, first) = installed("linux,hd");
+    let next = on(&first, &game(1, 20));
+    player.fetch(Some("linux"), &next).unwrap();
+    choose_and_stop(&mut player, "linux,hd", &next);
+    player.refusal(&Made { is_withdrawn: true, ..next.clone() });
+    player.update(&on(&next, &game(2, 20))).unwrap();
+    player.assert_holds(&[&only(&game(2, 20), "linux,hd")]);
+}
+
+#[test]
+fn the_first_choice_for_a_copy_outlasts_a_rollback_unless_it_takes_a_part_away() {
+    for had in ["linux", "windows,linux,hd"] {
+        let (had, (_, first)) = (only(&game(0, 20), had), installed("linux"));
+        let mut player = Player::with(&had);
+        choose_and_stop(&mut player, "linux", &on(&first, &game(1, 20)));
+        player.update(&first).unwrap();
+        player.assert_holds(&[&had]);
+    }
+}
+
+#[test]
+fn resuming_an_update_leaves_a_later_fetch_its_new_part() {
+    let (mut player, first) = installed("linux");
+    let new = game(1, 20).into_iter().chain(tree([("dlc", file(9, 9))])).collect();
+    let next = adjusted_on(
+        &first,
+        &new,
+        |_| true,
+        |recipe| {
+            super::parts::in_parts(recipe);
+            recipe.parts.push(("dlc".into(), "dlc".into()));
+        },
+    );
+    choose_and_stop(&mut player, "linux,hd", &first);
+    player.fetch(Some("linux,hd,dlc"), &next).unwrap();
+    player.choose("linux,hd", &first).unwrap();
+    player.update(&next).unwrap();
+    assert!(player.path("dlc").exists());
+}
+
+#[test]
+fn a_hotfix_of_the_old_game_loses_no_part_by_a_stopped_update() {
+    let (mut player, first) = installed("linux,hd");
+    choose_and_stop(&mut player, "windows", &on(&first, &game(1, 20)));
+    player.update(&adjusted_on(&first, &game(2, 20), |_| true, |it| it.number = 99)).unwrap();
+    player.assert_holds(&[&only(&game(2, 20), "linux,hd")]);
+}
+
+#[test]
+fn parts_that_lack_room_after_the_wait_for_a_key_are_no_longer_chosen() {
+    let (mut player, first) = installed("linux");
+    let next = adjusted_on(&first, &game(1, 20), |_| true, seal);
+    player.choose("linux,hd", &next.locked()).unwrap();
+    player.wishes.disk_max = 1;
+    player.choose("linux,hd", &next).unwrap_err();
+    player.wishes.disk_max = u64::MAX;
+    player.update(&next).unwrap();
+    player.assert_holds(&[&only(&game(1, 20), "linux")]);
 }

@@ -141,3 +141,26 @@ fn a_repair_that_cannot_fit_is_refused_before_any_download() {
     let fetched = bytes_taken(&player.path(".patchswarm/stage"));
     assert!(fetched == 0, "the refusal comes after a download");
 }
+
+#[test]
+fn status_counts_no_download_after_a_killed_rewrite() {
+    let (old, new) = paks(200, 0);
+    let (made, mut told) = (release(&new, &[&old]), Vec::new());
+    for writes in [1, 5, 20] {
+        let (mut player, count) = (Player::with(&old), AtomicUsize::new(0));
+        let journal = player.path(".patchswarm/rewrite/journal");
+        player.wishes.disk_max = 150 * PIECE as u64;
+        player.gate = Some(Box::new(move |change, _| {
+            let counts = change == crate::install::disk::Change::Write && journal.exists();
+            match counts && count.fetch_add(1, Ordering::SeqCst) >= writes * 5 {
+                true => Err(io::Error::other("killed")),
+                false => Ok(()),
+            }
+        }));
+        assert!(player.update(&made).unwrap_err().to_string().contains("killed"));
+        let (wishes, pace) = ((&[].into(), &player.wishes), Pace::unwatched());
+        told.push(crate::install::cost(&made.release, wishes, player.root(), &pace).unwrap().0);
+        assert_eq!(player.update(&made).unwrap().bytes, 0);
+    }
+    assert_eq!(told, [0; 3]);
+}

@@ -11,6 +11,7 @@ macro_rules! require {
 }
 
 mod checks;
+mod choices;
 mod live_game;
 mod versions;
 
