@@ -5,17 +5,18 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::Error;
 use patchswarm_runtime::files::{self, Readers};
-use patchswarm_trust::Manifest;
+use patchswarm_trust::{Manifest, PatchId};
 use patchswarm_update::Release;
 
-use crate::statement_files::holds;
-use crate::studio::{folders_around, note_in, real_path, unless_barred};
+use crate::studio::{folders_around, manifest_at, manifest_in, note_in, real_path, unless_barred};
 use crate::ways;
 
 /// It is this folder of `keys`, or lies beside it, or is [noted](note) in one of those.
-pub(crate) fn find(keys: &Path, release: &Manifest) -> Result<Option<PathBuf>, Error> {
+pub(crate) fn find(keys: &Path, release: PatchId) -> Result<Option<PathBuf>, Error> {
     let is_it = |out: &Path| {
-        Ok(has_keys(out)? && holds(&out.join("public").join(Release::MANIFEST), release)?)
+        Ok(has_keys(out)?
+            && manifest_at(&out.join("public").join(Release::MANIFEST))?
+                .is_some_and(|it| it.id() == release))
     };
     let folders = folders_around(keys)?;
     for out in &folders {
@@ -34,6 +35,11 @@ pub(crate) fn find(keys: &Path, release: &Manifest) -> Result<Option<PathBuf>, E
     Ok(None)
 }
 
+/// The manifest there, as it was published.
+pub(crate) fn manifest(keys: &Path, release: PatchId) -> Result<Option<Manifest>, Error> {
+    find(keys, release)?.map_or(Ok(None), |out| manifest_in(&out))
+}
+
 /// Leaves the way to this `out` among these `keys`, if they lie apart from it. Their folder may be read-only.
 pub(crate) fn note(keys: &Path, out: &Path, release: &Manifest) {
     let write = || {
@@ -43,7 +49,7 @@ pub(crate) fn note(keys: &Path, out: &Path, release: &Manifest) {
             return Ok(());
         }
         let line = ways::line(keys, out)? + "\n";
-        files::write_durably(keys.join(name(release)), line.as_bytes(), Readers::Anyone)
+        files::write_durably(keys.join(name(release.id())), line.as_bytes(), Readers::Anyone)
     };
     if let Err(error) = write() {
         tracing::warn!(%error, "the release's folder is not noted beside the key, so give `withdraw` the manifest in it");
@@ -57,6 +63,6 @@ pub(crate) fn has_keys(out: &Path) -> Result<bool, Error> {
         .try_fold(false, |has_one, it| Ok(has_one || files::exists(&out.join(it))?))
 }
 
-fn name(release: &Manifest) -> String {
-    format!("{:.16}.out", release.id())
+fn name(release: PatchId) -> String {
+    format!("{release:.16}.out")
 }

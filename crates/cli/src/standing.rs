@@ -37,8 +37,10 @@ impl Standing {
     /// The same, and what lies in the folders beside that one. They have other copies of the key, and one may
     /// be the release's own.
     pub(crate) fn around(self, keys: &Path) -> Result<Self, Error> {
-        let (own, places) =
-            (crate::own_out::find(keys, &self.manifest)?, beside_any_key(keys, &self.manifest)?);
+        let (own, places) = (
+            crate::own_out::find(keys, self.manifest.id())?,
+            beside_any_key(keys, &self.manifest)?,
+        );
         let mut folders = [keys].into_iter().chain(own.as_deref());
         folders.try_fold(self, Self::in_folder)?.at(&places)
     }

@@ -63,7 +63,7 @@ pub(crate) fn copy(
     let out = match real.ancestors().nth(2) {
         Some(out) if own_out::has_keys(out)? => Some(out.into()),
         // It may come from another site.
-        _ => own_out::find(keys, manifest)?,
+        _ => own_out::find(keys, manifest.id())?,
     };
     out.iter().for_each(|out: &PathBuf| own_out::note(keys, out, manifest));
     match out.map_or(Ok(()), |out| note_copy(&out, folder, channel)) {

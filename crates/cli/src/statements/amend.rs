@@ -1,10 +1,11 @@
 //! `patchswarm amend`.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 
 use clap::Args;
 use patchswarm_runtime::files::{self, Readers};
-use patchswarm_runtime::{Controls, Error, Exchange, without_password};
+use patchswarm_runtime::{Controls, Error, Exchange, LoadedChannel, without_password};
 use patchswarm_trust::{Change, Manifest, Origin, StatementError};
 
 use super::add_missing;
@@ -17,8 +18,9 @@ use crate::args::parse_origin;
 use crate::failure::Failure;
 use crate::payloads::{listed_mirror_urls, mirror_urls};
 use crate::screen::print;
-use crate::site;
+use crate::standing::Standing;
 use crate::studio::if_sound;
+use crate::{own_out, site};
 
 #[derive(Clone, Debug, Args)]
 pub(crate) struct AmendArgs {
@@ -154,7 +156,7 @@ fn change_servers(
     let peers = subject.peers(&running.collect::<Vec<_>>());
     *left_behind =
         args.for_earlier_releases(&subject.manifest.amended_by_any(before.manifest.statements()));
-    let replaced = announce(subject, (&before.manifest, &new), peers)?.replaced;
+    let replaced = announce(subject, (&before.manifest, &new), peers)?.exchange.replaced;
     match replaced.is_some_and(|it| it.outranks(before.manifest.statement())) {
         true => Err(Failure::ReplacedAnother),
         false => Ok(()),
@@ -173,8 +175,7 @@ fn ensure_free(subject: &Subject, added: &[Origin]) -> Result<(), Failure> {
     let sites = BTreeSet::from_iter(copies.filter_map(|it| it.ancestors().nth(3)).chain(given));
     let channels = sites.into_iter().map(site::channels_in).collect::<Result<Vec<_>, _>>()?;
     for other in channels.into_iter().flatten() {
-        let live = if_sound(other.load(other.channel.live(), &Controls::default()))?;
-        let Some(live) = live else { continue };
+        let Some(live) = live_of(&other, &subject.key_file.with_file_name(""))? else { continue };
         let clashes =
             |it: &&Origin| added.iter().any(|new| new.address == it.address && new.key != it.key);
         if let Some(taken) =
@@ -185,6 +186,22 @@ fn ensure_free(subject: &Subject, added: &[Origin]) -> Result<(), Failure> {
         }
     }
     Ok(())
+}
+
+/// Another channel's web server may be gone for good. The studio's own folders then stand in for it.
+fn live_of(other: &LoadedChannel, keys: &Path) -> Result<Option<Manifest>, Error> {
+    let live = other.channel.live();
+    match if_sound(other.load(live, &Controls::default())) {
+        Err(error @ Error::Fetch { .. }) => {
+            let Some(own) = own_out::manifest(keys, live.patch)? else {
+                let name = &other.channel.grant().name;
+                tracing::warn!(%error, "the origins of {name} are unknown; make sure that none has the new address");
+                return Ok(None);
+            };
+            Ok(Some(Standing::of(&own).around(keys)?.manifest))
+        }
+        loaded => loaded,
+    }
 }
 
 impl AmendArgs {

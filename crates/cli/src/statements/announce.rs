@@ -24,13 +24,19 @@ use crate::statement_files::{current, second_copy, write_statements};
 /// For a look at the mirrors that only chooses the words of the advice.
 const ADVICE_WAIT_MAX: Duration = Duration::from_secs(5);
 
+pub(super) struct Announced {
+    pub(super) exchange: Exchange,
+    /// The copies that were out of reach when the statement was written. One may be back by now.
+    pub(super) unwritten: Vec<PathBuf>,
+}
+
 /// The files come first: with them, the statement takes effect even if nobody answers now. The peers
 /// are told though a file cannot be written, and the command then fails.
 pub(super) fn announce(
     subject: &Subject,
     (old, manifest): (&Manifest, &Manifest),
     mut peers: Vec<Origin>,
-) -> Result<Exchange, Failure> {
+) -> Result<Announced, Failure> {
     let mut written = write_everywhere(subject, manifest);
     if let Err(withdrawn @ Error::Withdrawn(_)) = written {
         return Err(withdrawn.into());
@@ -53,7 +59,7 @@ pub(super) fn announce(
         return Err(Failure::Outranked);
     }
     tell_the_rest(&exchange, (&peers, &unmoved), &earlier)?;
-    written.map_err(Failure::Unwritten)?;
+    let unwritten = written.map_err(Failure::Unwritten)?;
     let path = statement_location(&subject.own_place());
     print_uploads(subject, &path, &urls(subject, old, latest), latest);
     if latest.index().is_some() {
@@ -64,7 +70,7 @@ pub(super) fn announce(
             Some(error) if exchange.uninformed_origins().next().is_none() => {
                 Err(Failure::FormersUnknown(error))
             }
-            _ => Ok(exchange),
+            _ => Ok(Announced { exchange, unwritten }),
         },
         (true, _) if !unmoved.is_empty() => Err(Failure::OnlyFormerTold),
         (true, false) => Err(Failure::NobodySaved),
@@ -73,7 +79,8 @@ pub(super) fn announce(
 }
 
 /// Tries every place, names each, and returns the first failure. It stops at a withdrawal in its way.
-fn write_everywhere(subject: &Subject, manifest: &Manifest) -> Result<(), Error> {
+/// Otherwise it returns the copies that are out of reach.
+fn write_everywhere(subject: &Subject, manifest: &Manifest) -> Result<Vec<PathBuf>, Error> {
     let (current, mut outcome) = (current(manifest, &subject.publisher), Ok(()));
     let mut write = |place: &PathBuf| {
         match write_statements(place, manifest, current.as_ref()) {
@@ -95,7 +102,7 @@ fn write_everywhere(subject: &Subject, manifest: &Manifest) -> Result<(), Error>
     for folder in &copies.out_of_reach {
         print(format_args!("not found  {}, where `promote --copy` once put it", folder.display()));
     }
-    outcome
+    outcome.map(|()| copies.out_of_reach)
 }
 
 /// The URLs beside which players may look for a statement, with any passwords. One that has heard of no

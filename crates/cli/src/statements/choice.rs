@@ -8,6 +8,7 @@ use patchswarm_trust::{Listed, Manifest, Via};
 use patchswarm_update::Release;
 
 use crate::failure::Failure;
+use crate::own_out;
 use crate::studio::if_sound;
 
 /// With fewer digits, a version's name could be taken for the start of an id.
@@ -19,18 +20,15 @@ pub(super) fn named(given: Manifest, name: &str) -> Result<Manifest, Failure> {
     let (read, unread): (Vec<_>, Vec<_>) = others(&given).partition(Result::is_ok);
     let all =
         Vec::from_iter([given.clone()].into_iter().chain(read.into_iter().flatten().flatten()));
-    let has_the_id = |it: &Manifest| {
-        name.len() >= ID_DIGITS_MIN && it.id().to_string().starts_with(&name.to_lowercase())
-    };
     // Two releases may have one name.
     if let Some(error) = unread.into_iter().find_map(Result::err)
-        && !all.iter().any(has_the_id)
+        && !all.iter().any(|it| has_the_id(it, name))
     {
         let choice = Vec::from_iter(all.iter().map(label)).join(", ");
         return Err(Failure::NameUnsure { error, choice });
     }
     let is_named =
-        |it: &&Manifest| version(it).is_some_and(|it| it.trim() == name) || has_the_id(it);
+        |it: &&Manifest| version(it).is_some_and(|it| it.trim() == name) || has_the_id(it, name);
     match Vec::from_iter(all.iter().filter(is_named))[..] {
         [only] => Ok(only.clone()),
         _ => {
@@ -38,6 +36,36 @@ pub(super) fn named(given: Manifest, name: &str) -> Result<Manifest, Failure> {
             Err(Failure::NoSuchRelease { name: name.into(), choice })
         }
     }
+}
+
+fn has_the_id(release: &Manifest, name: &str) -> bool {
+    name.len() >= ID_DIGITS_MIN && release.id().to_string().starts_with(&name.to_lowercase())
+}
+
+/// Fails if the channel of the `named` release lists another that is gone from its place, and may have had
+/// that name too. Its own `--out` can tell, if that is found from this folder of `keys`.
+pub(super) fn ensure_no_lost_namesake(
+    named: &Manifest,
+    name: &str,
+    keys: &Path,
+) -> Result<(), Failure> {
+    let name = name.trim();
+    let Some(channel) = named.channel().filter(|_| !has_the_id(named, name)) else { return Ok(()) };
+    for (listed, found) in channel.grant().releases[1..].iter().zip(others(named)) {
+        let other = match found? {
+            None => own_out::manifest(keys, listed.patch)?,
+            found => found,
+        };
+        if listed.patch != named.id()
+            && other.as_ref().and_then(version).is_none_or(|it| it.trim() == name)
+        {
+            let lost =
+                format!("{:.ID_DIGITS_MIN$}, which is not where the channel says", listed.patch);
+            let choice = format!("{}, {lost}; give an id", label(named));
+            return Err(Failure::NoSuchRelease { name: name.into(), choice });
+        }
+    }
+    Ok(())
 }
 
 /// Fails if the same command line could once have meant another release than the channel's `live` one:

@@ -54,6 +54,8 @@ pub(super) struct Subject {
     pub(super) location: PathBuf,
     pub(super) publisher: Identity,
     pub(super) key_file: PathBuf,
+    /// The copies that were out of reach when its statements were read. One may be back by now.
+    pub(super) unread: Vec<PathBuf>,
     key_folders: Vec<PathBuf>,
     /// Why the release's own folder may be missing from those. A withdrawal does all else before it fails for that.
     unsearched: Option<Error>,
@@ -114,7 +116,13 @@ impl StatementArgs {
         };
         let mut key_folders = vec![self.publisher_key.with_file_name("")];
         let manifest = match &self.release {
-            Some(name) => choice::named(given, name)?,
+            Some(name) => {
+                let named = choice::named(given, name)?;
+                if purpose == Purpose::Withdraw {
+                    choice::ensure_no_lost_namesake(&named, name, &key_folders[0])?;
+                }
+                named
+            }
             None => given,
         };
         let (publisher, key_file) = self.key_of(manifest.publisher(), key)?;
@@ -144,7 +152,16 @@ impl StatementArgs {
             own => key_folders.extend(own?),
         }
         let contacts = self.contacts.clone();
-        Ok(Subject { manifest, location, publisher, key_file, key_folders, unsearched, contacts })
+        Ok(Subject {
+            manifest,
+            location,
+            publisher,
+            key_file,
+            unread: Vec::new(),
+            key_folders,
+            unsearched,
+            contacts,
+        })
     }
 }
 
@@ -159,6 +176,7 @@ impl Subject {
         // A withdrawal meets that failure again, once it has written what it can.
         let copies = self.copies().or_else(|it| is_withdrawing.then(Copies::default).ok_or(it))?;
         let mut places = Vec::from_iter(copies.in_reach());
+        self.unread = copies.out_of_reach;
         for keys in &self.key_folders {
             let beside = places_in(keys, &self.manifest);
             places.extend(beside.or_else(|it| is_withdrawing.then(Vec::new).ok_or(it))?);
@@ -223,7 +241,7 @@ fn other_out(keys: &[PathBuf], release: &Manifest) -> Result<Option<PathBuf>, Er
     {
         return Ok(None);
     }
-    keys.iter().find_map(|it| own_out::find(it, release).transpose()).transpose()
+    keys.iter().find_map(|it| own_out::find(it, release.id()).transpose()).transpose()
 }
 
 /// A withdrawal builds on no earlier statement, so one that is damaged is moved out of its way, and one

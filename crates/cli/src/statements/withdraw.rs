@@ -1,5 +1,6 @@
 //! `patchswarm withdraw`.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Change, Manifest, WebUrl};
 
 use super::add_missing;
-use super::announce::{announce, ask_all, read_one, urls};
+use super::announce::{Announced, announce, ask_all, read_one, urls};
 use super::asking::other_version;
 use super::subject::{Purpose, StatementArgs, Subject};
 use crate::failure::Failure;
@@ -20,6 +21,8 @@ use crate::screen::print;
 
 /// A rollback may be waiting for this command. A mirror that takes longer counts as one that may still say yes.
 const READ_BACK_MAX: Duration = Duration::from_secs(20);
+/// For a copy on a mirror that has answered. It takes several requests, one after another.
+const SLOW_COPY_MAX: Duration = READ_BACK_MAX.saturating_mul(8);
 
 #[derive(Debug, Args)]
 pub(crate) struct WithdrawArgs {
@@ -35,13 +38,13 @@ pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
         let manifest = &subject.manifest;
         let withdrawn = subject.sign(manifest, Change::withdrawal(manifest.id(), &args.reason))?;
         let peers = subject.peers(&manifest.terms().origins);
-        let exchange = announce(subject, (manifest, &withdrawn), peers);
-        let latest = exchange.as_ref().map_or(&withdrawn, |it| &it.manifest);
+        let announced = announce(subject, (manifest, &withdrawn), peers);
+        let latest = announced.as_ref().map_or(&withdrawn, |it| &it.exchange.manifest);
         let unaware = read_back(subject, latest);
         if manifest.index().is_some() {
             print("to promote another release on each channel that lists this one, even after a rollback");
         }
-        let exchange = exchange?;
+        let Announced { exchange, mut unwritten } = announced?;
         let file = statement_location(&subject.own_place());
         let silent = Vec::from_iter(exchange.uninformed_origins().map(|it| it.address.as_str()));
         if !silent.is_empty() {
@@ -49,7 +52,7 @@ pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
             Err(mismatch.unwrap_or_else(|| Failure::NotAllTold(silent.join(", "), file)))
         } else if !unaware.is_empty() {
             Err(Failure::WebStillConfirms(unaware.join(", "), file))
-        } else if let Some(folder) = subject.copies()?.out_of_reach.pop() {
+        } else if let Some(folder) = unwritten.pop() {
             Err(Failure::CopyOutOfReach(folder))
         } else {
             Ok(())
@@ -68,12 +71,17 @@ fn read_back(subject: &Subject, withdrawn: &Manifest) -> Vec<String> {
     let mut copies = site_copies(&urls, &subject.manifest);
     copies.retain(|it| !urls.contains(it));
     let all = [urls, copies.clone()].concat();
-    let meanings =
-        ask_all(&all, READ_BACK_MAX, &|url, controls| match copies.iter().any(|it| it == url) {
-            true => read_copy(url, withdrawn, controls),
-            false => read_one(url, withdrawn, controls),
-        });
-    for (url, meaning) in all.iter().zip(meanings) {
+    let ask = |url: &str, controls: &Controls| match copies.iter().any(|it| it == url) {
+        true => read_copy(url, withdrawn, controls),
+        false => read_one(url, withdrawn, controls),
+    };
+    let mut meanings = BTreeMap::from_iter(all.iter().zip(ask_all(&all, READ_BACK_MAX, &ask)));
+    let answered =
+        Vec::from_iter(all.iter().filter(|it| meanings[it] != Meaning::Silence).cloned());
+    let mut slow = site_copies(&answered, &subject.manifest);
+    slow.retain(|it| meanings.get(it) == Some(&Meaning::Silence));
+    meanings.extend(slow.iter().zip(ask_all(&slow, SLOW_COPY_MAX, &ask)));
+    for (url, meaning) in meanings {
         let shown = statement_location(without_password(url).as_ref()).display().to_string();
         match meaning {
             Meaning::Yes | Meaning::OldYes => {

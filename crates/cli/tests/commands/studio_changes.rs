@@ -114,3 +114,19 @@ fn an_origin_is_moved_on_two_channels_that_share_a_release() {
         assert_eq!(manifest.terms().origins[0].address, format!("127.0.0.1:{port}"));
     }
 }
+
+/// See journal/bugs/release-signs-with-a-retired-key.md.
+#[test]
+#[should_panic(expected = "known issue: the retired key signs")]
+fn a_release_is_not_signed_by_a_key_that_has_been_handed_over() {
+    let launch = releases(1);
+    launch.succeed(&promotion(1));
+    let _origin = follower(&launch, 1);
+    hand_over(&launch, "new");
+    launch.command("release v1 --keys r1 --out r2 --open --origin localhost:1").output().unwrap();
+    let signer = |out: &str| {
+        let path = launch.path(out).join("public/release.manifest");
+        load_manifest(&path, None).ok().map(|it| it.publisher())
+    };
+    assert!(signer("r2") != signer("r1"), "known issue: the retired key signs");
+}
