@@ -96,6 +96,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5, B52 | partly mended |
 | S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | partly mended |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
+| S3 | [`release` signs with a key that has been handed over](release-signs-with-a-retired-key.md) | new | open |
 | S3 | [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) | new | partly mended |
 
 ## Mended
@@ -344,6 +345,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`installed` said ready after `verify` had found damage](installed-says-ready-after-verify-found-damage.md) | B73 | mended |
 | S1 | [`no-cache` kept a player from getting past a cache](no-cache-keeps-a-player-from-getting-past-a-cache.md) | new | mended |
 | S1 | [`promote` makes a release live with a damaged object](promote-keeps-a-damaged-object.md) | B71 | mended |
+| S1 | [`promote` makes a withdrawn release live on a site that was lost](promote-trusts-its-own-missing-site.md) | new | mended |
 | S1 | [`promote` misses a withdrawal beside another copy of the key](promote-misses-a-withdrawal-beside-another-key.md) | new | mended |
 | S1 | [`promote` publishes a private channel's password](promote-publishes-a-private-channels-password.md) | new | mended |
 | S1 | [`promote` takes a release from a channel of the retired key](promote-takes-a-channel-of-the-retired-key.md) | new | mended |
@@ -361,7 +363,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`update` lost a write that came between its check and its rename](update-lost-a-write-before-its-rename.md) | K4, W4 | mended |
 | S1 | [`verify` forgets a withdrawal that the install knows](verify-forgets-a-withdrawal-that-the-install-knows.md) | new | mended |
 | S1 | [`verify` trusts a key that was handed over](verify-trusts-a-key-that-was-handed-over.md) | new | mended |
+| S1 | [`vouch` and `withdraw` pass over a share that comes back while they run](a-share-that-comes-back-is-passed-over.md) | new | mended |
 | S1 | [`vouch` missed a withdrawal that was made with a later release's copy of the key](vouch-misses-a-withdrawal-made-with-the-newest-key.md) | new | mended |
+| S1 | [`withdraw --release NAME` withdraws the fix of that name once the bad release is gone](withdraw-takes-the-fix-of-the-same-name.md) | new | mended |
 | S1 | [`withdraw` misses copies that `promote` made](withdraw-misses-copies-that-promote-made.md) | new | mended |
 | S1 | [`withdraw` moved another release's withdrawal away](withdraw-moved-another-releases-withdrawal-away.md) | new | mended |
 | S1 | [`withdraw` skips a public folder that has no statement](withdraw-skips-an-earlier-formats-public-folder.md) | new | mended |
@@ -371,6 +375,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A Rust launcher gets no yes behind a redirect](rust-gets-no-yes-behind-a-redirect.md) | new | mended |
 | S2 | [A URL's token showed on the dashboard and in logs](a-urls-token-shows-on-the-dashboard-and-in-logs.md) | new | mended |
 | S2 | [A `cancel` after a `stop` said that it had deleted the download](cancel-after-stop-says-deleted.md) | new | mended |
+| S2 | [A backup of a release's folder takes the withdrawal in its place](a-backup-folder-takes-the-withdrawal.md) | new | mended |
 | S2 | [A bad sector in a shared object is never repaired](a-bad-sector-in-a-shared-object-is-never-repaired.md) | new | mended |
 | S2 | [A bad sector or a damaged identity ended every run](rot-needed-a-manual-step.md) | F14 | mended |
 | S2 | [A call back by UDP undid the turn to TCP](a-call-back-by-udp-undoes-the-turn-to-tcp.md) | new | mended |
@@ -649,6 +654,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [`get` called a release saved in an old game's folder](get-calls-a-release-saved-in-an-old-game.md) | new | mended |
 | S2 | [`get` took the player's link for rot, and deleted it](get-took-a-link-for-rot.md) | F18 | mended |
 | S2 | [`installed` ignored damage that `verify` had found](installed-ignores-damage-that-verify-found.md) | new | mended |
+| S2 | [`release` gives a new origin the key of one that was retired](release-revives-a-retired-origins-key.md) | new | mended |
 | S2 | [`status` offers a release that `update` refuses](status-offers-a-release-that-update-refuses.md) | new | mended |
 | S2 | [`unlock` succeeds though the web folder was not written](unlock-succeeds-though-the-web-folder-was-not-written.md) | new | mended |
 | S2 | [`withdraw` did not call an origin that had not moved yet](withdraw-missed-an-origin-that-had-not-moved-yet.md) | new | mended |
@@ -813,6 +819,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An update that was stopped while it asked about a withdrawal began to rewrite the game](a-stop-while-asking-began-a-rewrite.md) | new | mended |
 | S3 | [An update was silent while it waited for a ticket](an-update-is-silent-while-it-waits-for-a-ticket.md) | new | mended |
 | S3 | [An update's last look is sent on top of `--up-mbit`](a-last-look-is-sent-on-top-of-the-limit.md) | new | mended |
+| S3 | [Another channel's dead web server blocks `amend --add-origin`](a-betas-dead-web-server-blocks-a-new-origin.md) | new | mended |
 | S3 | [Another install's game counted as running](another-installs-game-counts-as-running.md) | new | mended |
 | S3 | [Another release reset the budget for uploads](another-release-resets-the-upload-budget.md) | new | mended |
 | S3 | [Another release's stage made a later part fail `--max-disk`](a-leftover-stage-fails-a-later-part.md) | new | mended |
@@ -958,5 +965,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`vouch` exits with 1 at a dead share](vouch-exits-with-1-at-a-dead-share.md) | new | mended |
 | S3 | [`withdraw URL` told nobody if an earlier upload was cut short](a-cut-upload-stopped-a-withdrawal.md) | new | mended |
 | S3 | [`withdraw` and `amend` blamed the manifest for a wrong key](a-wrong-key-was-blamed-on-the-manifest.md) | new | mended |
+| S3 | [`withdraw` never succeeds beside a slow mirror](withdraw-fails-beside-a-slow-mirror.md) | new | mended |
 | S3 | [`withdraw` waits out a broken mirror](withdraw-waits-out-a-broken-mirror.md) | new | mended |
 | S4 | [A trickle from withholders passed for a full downlink](a-trickle-passed-for-a-full-downlink.md) | new | mended |

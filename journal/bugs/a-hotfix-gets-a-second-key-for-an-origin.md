@@ -8,7 +8,7 @@ Found as new. Severity S2. Mended.
 
 **Cause.** Only the key of an origin that `amend` had added was taken from another release. `promote` compared origins with other channels only if its own had dropped a release.
 
-**Fix.** An address that would get a new key takes the one that it has in the latest release beside `--keys`. `promote` always compares.
+**Fix.** An address that would get a new key takes the one that it has in a later release beside `--keys`. `promote` always compares.
 
 **Test.** `a_hotfix_takes_the_key_of_an_origin_that_a_beta_has_added` and `promote_names_a_channel_whose_origins_have_other_keys`, which both failed before.
 

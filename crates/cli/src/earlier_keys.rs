@@ -201,7 +201,10 @@ impl<'a> EarlierKeys<'a> {
             let index = it.origin_index(&key)?;
             Some((index, Source::Added(it.spare_origin(publisher, index)?.into())))
         });
-        let latest = all.iter().zip(self.relatives()?).find(|(it, _)| has_it(it));
+        // One that only an earlier release has was retired.
+        let own = self.manifest.as_ref().map(Manifest::id);
+        let later = all.iter().take_while(|it| Some(it.id()) != own);
+        let latest = later.zip(self.relatives()?).find(|(it, _)| has_it(it));
         Ok(added.or_else(|| {
             let (release, (out, _)) = latest?;
             let index = release.origin_index(&key)?;

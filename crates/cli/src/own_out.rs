@@ -13,26 +13,31 @@ use crate::ways;
 
 /// It is this folder of `keys`, or lies beside it, or is [noted](note) in one of those.
 pub(crate) fn find(keys: &Path, release: PatchId) -> Result<Option<PathBuf>, Error> {
+    Ok(find_all(keys, release)?.into_iter().next())
+}
+
+/// With any backups of it, which cannot be told from it.
+pub(crate) fn find_all(keys: &Path, release: PatchId) -> Result<Vec<PathBuf>, Error> {
     let is_it = |out: &Path| {
         Ok(has_keys(out)?
             && manifest_at(&out.join("public").join(Release::MANIFEST))?
                 .is_some_and(|it| it.id() == release))
     };
-    let folders = folders_around(keys)?;
+    let (folders, mut outs) = (folders_around(keys)?, Vec::new());
     for out in &folders {
         if is_it(out)? {
-            return Ok(Some(out.clone()));
+            outs.push(out.clone());
         }
     }
     for folder in &folders {
         let note = note_in(&folder.join(name(release)))?;
         for out in note.lines().flat_map(|it| ways::places(folder, it)) {
             if unless_barred(is_it(&out))? {
-                return real_path(&out);
+                outs.extend(real_path(&out)?);
             }
         }
     }
-    Ok(None)
+    Ok(outs)
 }
 
 /// The manifest there, as it was published.

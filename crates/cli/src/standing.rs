@@ -38,10 +38,10 @@ impl Standing {
     /// be the release's own.
     pub(crate) fn around(self, keys: &Path) -> Result<Self, Error> {
         let (own, places) = (
-            crate::own_out::find(keys, self.manifest.id())?,
+            crate::own_out::find_all(keys, self.manifest.id())?,
             beside_any_key(keys, &self.manifest)?,
         );
-        let mut folders = [keys].into_iter().chain(own.as_deref());
+        let mut folders = [keys].into_iter().chain(own.iter().map(PathBuf::as_path));
         folders.try_fold(self, Self::in_folder)?.at(&places)
     }
 

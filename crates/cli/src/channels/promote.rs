@@ -183,10 +183,6 @@ impl PromoteArgs {
         if let Some(out) = real.as_ref().and_then(|it| it.ancestors().nth(2)) {
             known = known.in_folder(out)?;
         }
-        // This very site is in reach, though it may have been lost and be about to be made again.
-        let own = real_path(&self.channel.with_file_name("."))?;
-        let site = |copy: &PathBuf| copy.ancestors().nth(2)?.canonicalize().ok();
-        known.unread.retain(|it| own.is_none() || site(it) != own);
         ensure_stands(&known.manifest).map(|()| known)
     }
 
@@ -233,11 +229,15 @@ impl Promotion<'_> {
     /// been told too, and a dead staging share must not hold up a rollback.
     fn ensure_no_withdrawal_is_missed(&self) -> Result<(), Failure> {
         let Standing { manifest, unread } = &self.standing;
-        let Some(folder) = unread.first() else { return Ok(()) };
+        // This very site may have been lost, and be about to be made again before any origin can start.
+        let own = real_path(&self.args.channel.with_file_name("."))?;
+        let site = |copy: &PathBuf| copy.ancestors().nth(2)?.canonicalize().ok();
+        let other = unread.iter().find(|it| own.is_none() || site(it) != own);
+        let Some(folder) = other.or(unread.first()) else { return Ok(()) };
         let is_served = self.old.as_ref().is_some_and(|it| it.channel.serves(manifest.id()));
         match is_confirmed_by_an_origin(manifest)? {
             true => Ok(()),
-            false if is_served => {
+            false if is_served || other.is_none() => {
                 print(format_args!("unchecked  {}, which is out of reach", folder.display()));
                 Ok(())
             }

@@ -147,7 +147,7 @@ impl StatementArgs {
             key_folders.push(key_file.with_file_name(""));
         }
         let mut unsearched = None;
-        match other_out(&key_folders, &manifest) {
+        match other_outs(&key_folders, &manifest) {
             Err(error) if purpose == Purpose::Withdraw => unsearched = Some(error),
             own => key_folders.extend(own?),
         }
@@ -235,13 +235,14 @@ impl Subject {
     }
 }
 
-/// The release's own `--out`, if these folders of `keys` lead to it and it is not the first.
-fn other_out(keys: &[PathBuf], release: &Manifest) -> Result<Option<PathBuf>, Error> {
+/// The release's own `--out` and its backups, if these folders of `keys` lead to it and it is not the first.
+fn other_outs(keys: &[PathBuf], release: &Manifest) -> Result<Vec<PathBuf>, Error> {
     if release.index().is_none() || holds(&keys[0].join("public").join(Release::MANIFEST), release)?
     {
-        return Ok(None);
+        return Ok(Vec::new());
     }
-    keys.iter().find_map(|it| own_out::find(it, release.id()).transpose()).transpose()
+    let outs = keys.iter().map(|it| own_out::find_all(it, release.id()));
+    Ok(outs.collect::<Result<Vec<_>, _>>()?.concat())
 }
 
 /// A withdrawal builds on no earlier statement, so one that is damaged is moved out of its way, and one

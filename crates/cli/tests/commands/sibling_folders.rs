@@ -162,3 +162,11 @@ fn promote_names_a_channel_whose_origins_have_other_keys() {
     launch.succeed(&promotion(2).replace("live", "beta"));
     assert!(launch.succeed(&promotion(3)).contains("to promote it on beta.channel"));
 }
+
+#[test]
+fn the_key_of_an_origin_that_was_left_out_does_not_come_back() {
+    let launch = studio("localhost:1 localhost:2");
+    release(&launch, 2, &[1]);
+    release(&launch, 3, &[1, 2]);
+    assert_ne!(origin_keys(&launch, "r3")[1], key(&launch, "r1/origin-1.key"));
+}

@@ -18,7 +18,7 @@ fn hand_over(launch: &Launch, folder: &str) {
     launch.succeed(&format!("promote {LIVE} --channel {LIVE} {keys}"));
 }
 
-fn is_withdrawn(launch: &Launch, manifest: &str) -> bool {
+pub(crate) fn is_withdrawn(launch: &Launch, manifest: &str) -> bool {
     load_manifest(&launch.path(manifest), None).unwrap().withdrawal().is_some()
 }
 

@@ -62,7 +62,7 @@ fn withdraw_waits_for_a_slow_mirror_that_answers() {
     let launch = Launch::new(1000, "");
     let root = launch.path("r1/public");
     let url = scripted(move |path, caller| {
-        std::thread::sleep(Duration::from_secs(4));
+        std::thread::sleep(Duration::from_secs(8));
         match fs::read(root.join(path[1..].split('?').next().unwrap())) {
             Ok(bytes) => reply(caller, 200, &bytes),
             Err(_) => reply(caller, 404, b""),
@@ -84,4 +84,26 @@ fn an_origin_is_added_while_the_betas_web_server_is_down() {
     let _origin = follower(&launch, 1);
     launch.fail(&format!("amend {FIRST} --add-origin localhost:2"), 5, "beta.channel");
     launch.succeed(&format!("amend {FIRST} --add-origin localhost:3"));
+}
+
+#[test]
+fn a_lost_site_is_not_made_again_with_a_release_that_an_origin_knows_to_be_withdrawn() {
+    let launch = releases(1);
+    launch.succeed(&promotion(1));
+    launch.copy("r1/public", "far/away/public");
+    launch.copy("r1/publisher.key", "far/away/key");
+    let _origin = origin(&launch, "far/away/public", "--state far/state");
+    launch.succeed(&format!("withdraw {LIVE} --publisher-key far/away/key --reason crashes"));
+    fs::remove_dir_all(launch.path("www")).unwrap();
+    launch.fail(&promotion(1), 11, "crashes");
+}
+
+#[test]
+fn a_backup_of_a_releases_folder_does_not_keep_the_withdrawal_from_it() {
+    let launch = releases(2);
+    launch.copy("r1", "backup");
+    launch.succeed(&promotion(1));
+    let _origin = follower(&launch, 1);
+    launch.succeed(&format!("withdraw {LIVE} --release v1 --publisher-key r2/publisher.key"));
+    assert!(crate::studio_changes::is_withdrawn(&launch, "r1/public/release.manifest"));
 }
