@@ -40,6 +40,21 @@ These broke 5e or 5f in a sweep of 3,000 from seed 77000000, or after later chan
 | 77001638 | [A cut leaves a repaired origin with one liar](bugs/a-wrong-clock-alone-with-a-doubted-origin.md). Set every clock 3 s ahead, and the doubt is right | breaks 5f | holds |
 | 77000400, 77000889, 77001963, 77001965, 77002371, 77002522, 77002869 | [No way to an origin could be found](bugs/wrong-clock-with-no-origin.md). The checker follows every address that a peer was given or could have heard, and no chain of them led to an origin for as long as 5e allows | break 5e | all but 77001963 break 5e |
 
+## Fresh launches
+
+Before these changes, 21 launches of a sweep of over 5,000 from seed 90000000 broke 5e. In six, no way to an origin could be found for long enough. Of the other 15, three now hold as drawn, and 14 with `--time-service`.
+The one that does not is 90003716, whose origin is [frozen and then restarted](bugs/a-time-service-does-not-notice-a-freeze.md). The twelve that fail as drawn were sorted by their plans and by when each origin doubted itself:
+
+| cause | seeds |
+| --- | --- |
+| [The origin's neighbours lean the wrong clock's way](bugs/a-crowd-of-wrong-clocks-passes.md) | 90000680, 90003099, 90004970, 90005116, 90005783 |
+| Wrong clocks outvote right origins | 90002619, 90002816, 90003716 |
+| [One wrong neighbour raises or keeps up a doubt](bugs/a-wrong-clock-alone-with-a-doubted-origin.md) | 90001147, 90002807, 90003931 |
+| [Wrong seeders fit the span of an origin that was stepped](bugs/a-wrong-clock-fits-a-doubted-origin.md) | 90004530 |
+
+With the system's answer and the stamps' mark ignored, each of the tests in `synchronised_clocks.rs` that the bug pages name as a test of this rule failed.
+A real origin and a real player both ran under a filter that kills for `adjtimex`.
+
 ## What was not tried
 
 No test has run beside a real time service. Real processes take the answer from [a file](../docs/protocol/files.md), and a unit test covers the reading of the kernel's.

@@ -28,6 +28,7 @@ It hears the same in both, so it is served. We went through the evidence that is
   in the second history an origin was once an hour ahead, and the attackers kept a stamp. A stamp with our own nonce is different, since the origin is there to take it back.
 - *The order of keys* shows how much time has passed since a stamp of our own, and is used for that. Without one it names no time.
 - *A step forward* in our own clock may be the repair of a freeze. A step back is refused.
+- *The system's word that its clock is [synchronised](../whose-word-on-the-time.md)* can only speak for a clock. Many right clocks lack it.
 - *An earlier refusal* ends when a neighbour shares our time, because two that are wrong alike hear what two right ones hear after a wrong origin has refused them and died.
 
 **Independent check.** It kept 59 stress launches that broke a promise about clocks. [Their verdicts](../who-still-does-not-finish.md#the-kept-launches) are in one table: in 27 of them no path to a right origin
