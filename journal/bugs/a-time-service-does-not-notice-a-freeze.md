@@ -17,7 +17,7 @@ In 42 it was restarted as well, and remembered none.
 
 **Test.** `a_long_freeze_of_a_synchronised_origin_strands_nobody` in `lab/sim/tests/clocks.rs`, whose launch failed without the fix. The expected failures are there and in `crates/protocol/tests/rules/synchronised_clocks.rs`.
 
-**Cost.** About 40 KB at an origin.
+**Cost.** About 40 KB at an origin. In an independent test, 14 of 40 right newcomers were refused for a moment after an origin's freeze of 1 s. Before clocks counted as synchronised, it was one of 80.
 
-**Still open.** If an origin's time service is wrong, or has not yet noticed a freeze of its machine, the origin can refuse newcomers with right clocks until that is mended. A second, right origin that is synchronised prevents it. Liars that are an origin's only players can feign a freeze, and so get a fast clock served.
+**Still open.** If an origin's time service is wrong, or has not yet noticed a freeze of its machine, the origin can refuse newcomers with right clocks until that is mended. With a second, right origin that is synchronised, or players who saw the freeze, a newcomer is refused only for a moment. Liars that are an origin's only players can feign a freeze, and so get a fast clock served.
 The expected failures are `nor_does_it_if_the_origin_is_then_restarted`, `a_synchronised_origin_that_was_frozen_doubts_its_clock_among_newcomers` and `a_synchronised_origin_ignores_liars_that_are_its_only_players`.

@@ -159,7 +159,7 @@ impl Clock {
         let is_spared = !self.refused && error_ms > 0 && cx.now < self.spared_until;
         self.must_ask |= is_spared && self.is_accused && !was_accused;
         let refused = match self.is_accused {
-            true => !is_spared && !self.knows_better() && !self.is_borne_out(cx),
+            true => !is_spared && !self.knows_better(cx) && !self.is_borne_out(cx),
             false => self.stays_refused(cx),
         };
         let changed = std::mem::replace(&mut self.refused, refused) != refused;
@@ -181,8 +181,10 @@ impl Clock {
 
     /// A time service keeps our clock, and none keeps our origins'. But if one of them once agreed
     /// with us, we may have been frozen since, and that service takes minutes to notice.
-    fn knows_better(&self) -> bool {
+    /// If nobody at all tells our time, we may have been frozen before we started.
+    fn knows_better(&self, cx: &Context) -> bool {
         self.poll.is_synchronised
+            && !self.poll.is_alone(cx)
             && !self.origins.any_is_synchronised()
             && !self.origins.has_shared_a_time()
     }

@@ -168,6 +168,50 @@ fn a_freeze_that_ended_every_link_is_shown_by_any_neighbour_that_comes_back() {
     assert!(doubts(&mut rig));
 }
 
+#[test]
+fn a_freeze_is_not_forgotten_when_those_who_saw_it_leave() {
+    let mut rig = synchronised_among(&[0; 3]);
+    outrun(&mut rig, 10..13);
+    assert!(doubts(&mut rig));
+    (10..13).for_each(|name| rig.hang_up(name));
+    rig.wait(INTERVAL);
+    assert!(rig.link(20));
+    rig.vote(20, FAR_MS);
+    assert!(doubts(&mut rig));
+}
+
+#[test]
+fn a_synchronised_origin_that_leaps_ahead_does_not_outrank_one_that_keeps_the_agreed_time() {
+    let mut rig = player_beside(&[ORIGIN, SECOND_ORIGIN]);
+    hear(&mut rig, 0, Some([0; 2]));
+    (0..3).for_each(|_| hear(&mut rig, FAR_MS, Some([0; 2])));
+    assert!(!was_ever_refused(&rig));
+}
+
+#[test]
+fn a_synchronised_origin_counts_again_once_its_time_service_is_mended() {
+    let mut rig = player_beside(&[ORIGIN, SECOND_ORIGIN]);
+    for (ahead_ms, is_refused) in [(FAR_MS, true), (0, false)] {
+        for _ in 0..60 {
+            rig.wait(INTERVAL / 20);
+            rig.tell_time_as(ORIGIN, [FAR_MS; 2], true);
+            rig.tell_time_as(SECOND_ORIGIN, [ahead_ms; 2], true);
+        }
+        assert_eq!(rig.is_refused(), is_refused);
+    }
+}
+
+#[test]
+fn a_synchronised_newcomer_is_refused_if_no_neighbour_tells_its_time() {
+    let mut rig = player_beside(&[ORIGIN, 10, 11]);
+    rig.give(Input::Synchronised(true));
+    for _ in 0..8 {
+        [ORIGIN, 10, 11].into_iter().for_each(|name| rig.vote(name, FAR_MS));
+        rig.tell_time_for(5, &[(ORIGIN, [FAR_MS; 2])]);
+    }
+    assert!(rig.is_refused());
+}
+
 /// A true freeze gives it the same inputs. See journal/bugs/a-time-service-does-not-notice-a-freeze.md.
 #[test]
 #[should_panic(

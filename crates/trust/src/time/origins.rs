@@ -40,7 +40,7 @@ pub struct OriginTimes {
     overslept: Option<TimeBounds>,
     /// The last time that each origin and our clock both told.
     shared: BTreeMap<u8, TimeBounds>,
-    /// The latest time that each origin has told while it was synchronised.
+    /// The latest time that each origin has shared with us while it was synchronised.
     synchronised: BTreeMap<u8, TimeBounds>,
     slides: BTreeMap<u8, Slide>,
     /// When each origin was first heard.
@@ -154,7 +154,7 @@ impl OriginTimes {
     /// Notes the times that an origin is held to from now on.
     fn remember(&mut self, reading: Reading, now: i64, own: i64) {
         let Reading { chain, raw, bounds, doubted, .. } = reading;
-        if reading.is_synchronised {
+        if reading.is_synchronised && bounds.error(own).abs() <= self.skew {
             let time = self.synchronised.entry(chain.origin).or_insert(raw);
             if !raw.is_behind(*time) {
                 *time = raw.narrowed_by(*time);
@@ -248,7 +248,10 @@ impl OriginTimes {
         if let Some(by_old_time) = left.map(|time| time.error(own)).reduce(nearer) {
             return (Credit::FellBehind, nearer(error, by_old_time));
         }
+        // A time service can step a clock wrongly. Had we been frozen, every origin would have leapt.
+        let has_leapt = self.synchronised.get(&origin).is_some_and(|it| it.is_behind(reading.bounds));
         match self.agreed {
+            _ if reading.is_synchronised && has_leapt => (Credit::MovedAhead, error),
             _ if reading.is_synchronised => (Credit::Synchronised, error),
             _ if reading.doubted => (Credit::Doubted, error),
             Some(agreed) if !reading.bounds.fits(agreed) => (Credit::MovedAhead, error),
