@@ -385,6 +385,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A cancelled fetch takes back the game's choice of parts](a-cancelled-fetch-of-the-same-release-takes-back-parts.md) | new | mended |
 | S2 | [A change of release made a player forget its seeders](a-hotfix-makes-a-player-forget-its-seeders.md) | new | mended |
 | S2 | [A channel on an absent share stranded a half updated game](an-absent-share-strands-a-half-updated-game.md) | new | mended |
+| S2 | [A clock that was wrongly called synchronised outranked all evidence](a-synchronised-clock-was-trusted-too-far.md) | new | mended |
 | S2 | [A colluder could keep a witness from every holder, by giving a forwarder the case first](a-planted-case-swallowed-the-true-one.md) | J9 | mended |
 | S2 | [A copy that could not end kept a following server off the swarm](a-copy-that-cannot-end-keeps-a-follower-off-the-swarm.md) | new | mended |
 | S2 | [A crowd at an origin held up its seeders' tag pages](a-crowd-at-an-origin-held-up-its-seeders-pages.md) | new | mended |

@@ -249,7 +249,8 @@ impl OriginTimes {
             return (Credit::FellBehind, nearer(error, by_old_time));
         }
         // A time service can step a clock wrongly. Had we been frozen, every origin would have leapt.
-        let has_leapt = self.synchronised.get(&origin).is_some_and(|it| it.is_behind(reading.bounds));
+        let has_leapt =
+            self.synchronised.get(&origin).is_some_and(|it| it.is_behind(reading.bounds));
         match self.agreed {
             _ if reading.is_synchronised && has_leapt => (Credit::MovedAhead, error),
             _ if reading.is_synchronised => (Credit::Synchronised, error),
