@@ -17,7 +17,8 @@ const NOTE: &str = "faults";
 pub(super) type Faults = Vec<(String, Option<Duration>)>;
 
 pub(super) fn keep(disk: &Disk, faults: &Faults) -> Result<(), Error> {
-    disk.keep(NOTE, faults)
+    // A full disk usually has room for an empty file, and a note that cannot be read counts as damage.
+    disk.keep(NOTE, faults).or_else(|_| disk.open(&disk.own(NOTE), 0).map(drop))
 }
 
 /// Whether one of those files is still there.

@@ -169,3 +169,16 @@ fn a_linked_pak_that_verify_calls_wrong_is_not_ready() {
     assert_eq!(verify(&made.release, player.root()).unwrap().len(), 1);
     assert_eq!(player.condition(), Some(Condition::Changed));
 }
+
+#[test]
+fn rot_that_was_found_counts_though_its_note_cannot_be_written() {
+    let (mut player, made) =
+        (Player::with(&Tree::new()), release(&tree([("pak", file(1, 9))]), &[]));
+    player.update(&made).unwrap();
+    flip(&player.path("pak"), 0);
+    fs::create_dir_all(player.path(".patchswarm/faults.new/in-the-way")).unwrap();
+    assert_eq!(verify(&made.release, player.root()).unwrap().len(), 1);
+    assert_eq!(player.condition(), Some(Condition::Changed));
+    player.update(&made).unwrap();
+    assert_eq!(player.condition(), Some(Condition::Ready));
+}
