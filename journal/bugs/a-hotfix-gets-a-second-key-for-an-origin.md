@@ -1,6 +1,6 @@
 # A hotfix draws a second key for an origin that the beta has added
 
-Found as new. Severity S2. Mended.
+Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent test of the operator's commands, on real processes.
 
@@ -13,3 +13,5 @@ Found as new. Severity S2. Mended.
 **Test.** `a_hotfix_takes_the_key_of_an_origin_that_a_beta_has_added` and `promote_names_a_channel_whose_origins_have_other_keys`, which both failed before.
 
 **Cost.** If that key's file is gone, `release` needs `--new-origin-key`.
+
+**Still open.** `release` makes a second key for an origin that only a beta has, if that beta is older than `--keys`. Only `promote` then says so. The expected failure is `a_second_hotfix_takes_the_key_of_an_origin_that_a_beta_has_added`.

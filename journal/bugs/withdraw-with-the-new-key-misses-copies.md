@@ -1,6 +1,6 @@
 # `withdraw` with a key in a folder of its own misses the release's other sites
 
-Found as new. Severity S1. Mended.
+Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent test of the operator's commands, on real processes.
 
@@ -11,3 +11,5 @@ Found as new. Severity S1. Mended.
 **Fix.** It is looked for around every key that the command uses. `release` and `promote --copy` leave the way to it beside a key that lies apart. A machine that has only a copy of the key still knows only the site that it is given, and the command says to repeat it for any other.
 
 **Test.** `a_key_in_a_folder_of_its_own_withdraws_from_every_site`, which failed before.
+
+**Still open.** On a machine that has only a copy of the key, `withdraw` tells the origins but writes only into the site that it is given, and exits with 0. Run it for each site. The expected failure is `a_machine_with_only_the_key_withdraws_from_every_site`.

@@ -73,15 +73,20 @@ fn withdraw_waits_for_a_slow_mirror_that_answers() {
     launch.succeed(&format!("withdraw {FIRST}"));
 }
 
-#[test]
-fn an_origin_is_added_while_the_betas_web_server_is_down() {
+fn beside_a_beta_whose_web_server_is_down() -> (Launch, Process) {
     let (launch, dead) = (releases(1), scripted(|_, caller| reply(caller, 503, b"")));
     add_release(&launch, 2, "--open --keys r1 --origin localhost:2");
     launch.succeed(&promotion(1));
     launch.succeed(
         &promotion(2).replace("live", "beta").replace("--copy", &format!("--url {dead}/")),
     );
-    let _origin = follower(&launch, 1);
+    let origin = follower(&launch, 1);
+    (launch, origin)
+}
+
+#[test]
+fn an_origin_is_added_while_the_betas_web_server_is_down() {
+    let (launch, _origin) = beside_a_beta_whose_web_server_is_down();
     launch.fail(&format!("amend {FIRST} --add-origin localhost:2"), 5, "beta.channel");
     launch.succeed(&format!("amend {FIRST} --add-origin localhost:3"));
 }
@@ -106,4 +111,47 @@ fn a_backup_of_a_releases_folder_does_not_keep_the_withdrawal_from_it() {
     let _origin = follower(&launch, 1);
     launch.succeed(&format!("withdraw {LIVE} --release v1 --publisher-key r2/publisher.key"));
     assert!(crate::studio_changes::is_withdrawn(&launch, "r1/public/release.manifest"));
+}
+
+/// See journal/bugs/promote-trusts-its-own-missing-site.md.
+#[test]
+#[should_panic(expected = "known issue: a withdrawn release is promoted")]
+fn a_lost_site_is_not_made_again_with_a_withdrawn_release_while_the_origins_are_down() {
+    let launch = withdrawn_from_afar();
+    fs::remove_dir_all(launch.path("www")).unwrap();
+    let (code, _) = Process::spawn(launch.command(&promotion(1))).end();
+    assert!(code != Some(0), "known issue: a withdrawn release is promoted");
+}
+
+/// See journal/bugs/withdraw-with-the-new-key-misses-copies.md.
+#[test]
+#[should_panic(expected = "known issue: a second site lacks the withdrawal")]
+fn a_machine_with_only_the_key_withdraws_from_every_site() {
+    let launch = withdrawn_from_afar();
+    let copy = copy_of(&launch, 1).replace("www", "asia");
+    let is_withdrawn = crate::studio_changes::is_withdrawn(&launch, &copy);
+    assert!(is_withdrawn, "known issue: a second site lacks the withdrawal");
+}
+
+/// The release is on two sites, and a machine that has only the key has withdrawn it by the first.
+fn withdrawn_from_afar() -> Launch {
+    let launch = releases(1);
+    launch.succeed(&promotion(1));
+    launch.succeed(&promotion(1).replace("www", "asia"));
+    launch.copy("r1/public", "far/away/public");
+    launch.copy("r1/publisher.key", "far/away/key");
+    let _origin = origin(&launch, "far/away/public", "--state far/state");
+    launch.succeed(&format!("withdraw {LIVE} --publisher-key far/away/key"));
+    launch
+}
+
+/// See journal/bugs/a-betas-dead-web-server-blocks-a-new-origin.md.
+#[test]
+#[should_panic(expected = "known issue: an address gets a second key")]
+fn the_address_of_a_beta_that_cannot_be_read_is_not_added() {
+    let (launch, _origin) = beside_a_beta_whose_web_server_is_down();
+    fs::remove_dir_all(launch.path("r2")).unwrap();
+    let line = format!("amend {FIRST} --add-origin localhost:2");
+    let (code, _) = Process::spawn(launch.command(&line)).end();
+    assert!(code != Some(0), "known issue: an address gets a second key");
 }
