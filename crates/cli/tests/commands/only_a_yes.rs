@@ -402,6 +402,11 @@ fn an_origin_whose_kept_copies_are_all_damaged_says_no_yes() {
     launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
     origin.terminate().expect_success();
     fs::remove_dir_all(launch.path("server-0/state/withdrawn")).unwrap();
+    // Or the origin would learn of the withdrawal from the studio's folder, which lies beside its own.
+    let studios = fs::read_dir(launch.path("pub2/public")).unwrap().map(|it| it.unwrap().path());
+    studios
+        .filter(|it| it.extension().is_some_and(|it| it == "statement"))
+        .for_each(|it| fs::remove_file(it).unwrap());
     for folder in ["server-0", "server-0/public", "server-0/state"] {
         let files = fs::read_dir(launch.path(folder)).unwrap().map(|it| it.unwrap().path());
         let is_copy = |it: &std::ffi::OsStr| {

@@ -330,9 +330,10 @@ fn a_manifests_folder_that_hangs_does_not_hold_up_the_last_look_for_ever() {
     let launch = released("--open");
     fetch_everything(&launch, "");
     let mut player = held_before_the_commit(&launch, "--json");
+    // As it starts, the origin reads that folder too.
+    let _origin = origin_apart(&launch, 0, launch.port);
     let pipe = launch.path(&format!("{MANIFEST}.statement"));
     fs::remove_file(&pipe).unwrap();
     assert!(std::process::Command::new("mkfifo").arg(pipe).status().unwrap().success());
-    let _origin = origin_apart(&launch, 0, launch.port);
     player.kill().expect("saved");
 }
