@@ -34,7 +34,7 @@ pub struct Scenario {
     pub seeder_list: bool,
     /// Whether a time service keeps the origins' clocks. Their systems then call a clock synchronised
     /// unless it was wrong when it was last set. They do not notice a freeze.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub time_service: bool,
     /// Who takes part.
     #[serde(rename = "group")]
