@@ -21,10 +21,13 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [Renewing an old copy of a channel undoes a promotion](a-renewal-of-another-copy-undoes-a-promotion.md) | B75 | partly mended |
 | S1 | [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) | B76 | no fix is possible |
 | S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
+| S1 | [`promote` makes a withdrawn release live on a site that was lost](promote-trusts-its-own-missing-site.md) | new | partly mended |
 | S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | partly mended |
+| S1 | [`withdraw` with a key in a folder of its own misses the release's other sites](withdraw-with-the-new-key-misses-copies.md) | new | partly mended |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
 | S2 | [A dropped file that the game wrote again was set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | partly mended |
 | S2 | [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) | B9 | partly mended |
+| S2 | [A hotfix draws a second key for an origin that the beta has added](a-hotfix-gets-a-second-key-for-an-origin.md) | new | partly mended |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
 | S2 | [A large beta that exchanges a small program cannot be left](a-beta-that-swaps-a-helper-cannot-be-left.md) | new | open |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | partly mended |
@@ -89,6 +92,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | B51 | partly mended |
 | S3 | [An origin whose system wrongly calls its clock synchronised is believed](a-time-service-does-not-notice-a-freeze.md) | new | partly mended |
 | S3 | [An update gave no `progress` between two downloads](no-progress-between-an-updates-downloads.md) | new | open |
+| S3 | [Another channel's dead web server blocks `amend --add-origin`](a-betas-dead-web-server-blocks-a-new-origin.md) | new | partly mended |
 | S3 | [Attackers that make a limited line seem full leave the player almost nothing](teasers-starve-a-limited-player.md) | new | partly mended |
 | S3 | [Attackers that really download can take much more than their share of the seeders' uplink](attackers-that-download-take-a-third.md) | K19 (j) | partly mended |
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | B94 | partly mended |
@@ -345,7 +349,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`installed` said ready after `verify` had found damage](installed-says-ready-after-verify-found-damage.md) | B73 | mended |
 | S1 | [`no-cache` kept a player from getting past a cache](no-cache-keeps-a-player-from-getting-past-a-cache.md) | new | mended |
 | S1 | [`promote` makes a release live with a damaged object](promote-keeps-a-damaged-object.md) | B71 | mended |
-| S1 | [`promote` makes a withdrawn release live on a site that was lost](promote-trusts-its-own-missing-site.md) | new | mended |
 | S1 | [`promote` misses a withdrawal beside another copy of the key](promote-misses-a-withdrawal-beside-another-key.md) | new | mended |
 | S1 | [`promote` publishes a private channel's password](promote-publishes-a-private-channels-password.md) | new | mended |
 | S1 | [`promote` takes a release from a channel of the retired key](promote-takes-a-channel-of-the-retired-key.md) | new | mended |
@@ -370,7 +373,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`withdraw` moved another release's withdrawal away](withdraw-moved-another-releases-withdrawal-away.md) | new | mended |
 | S1 | [`withdraw` skips a public folder that has no statement](withdraw-skips-an-earlier-formats-public-folder.md) | new | mended |
 | S1 | [`withdraw` succeeds though the web folder was not written](withdraw-succeeds-though-the-web-folder-was-not-written.md) | new | mended |
-| S1 | [`withdraw` with a key in a folder of its own misses the release's other sites](withdraw-with-the-new-key-misses-copies.md) | new | mended |
 | S2 | [1,100 tickets could keep an isolated peer from its only way in](guest-queue-shuts-out.md) | K12 | mended |
 | S2 | [A Rust launcher gets no yes behind a redirect](rust-gets-no-yes-behind-a-redirect.md) | new | mended |
 | S2 | [A URL's token showed on the dashboard and in logs](a-urls-token-shows-on-the-dashboard-and-in-logs.md) | new | mended |
@@ -423,7 +425,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A handover keeps a serial that is used up](a-handover-keeps-a-used-up-serial.md) | new | mended |
 | S2 | [A holder's answer came just after a round of inquiries, and cost an interval](a-holders-late-answer-was-ignored.md) | new | mended |
 | S2 | [A hostile relay made a player keep memory without limit](a-relay-filled-its-client.md) | T7 | mended |
-| S2 | [A hotfix draws a second key for an origin that the beta has added](a-hotfix-gets-a-second-key-for-an-origin.md) | new | mended |
 | S2 | [A hotfix overwrote a stopped fetch's evidence](a-hotfix-overwrites-a-stopped-fetchs-evidence.md) | new | mended |
 | S2 | [A kill in the repair of a shared object is not resumed](a-kill-in-the-repair-of-a-shared-object-is-not-resumed.md) | new | mended |
 | S2 | [A large server that was killed in a repair took its other rot for an edit](unfound-rot-stopped-a-killed-server.md) | new | mended |
@@ -780,6 +781,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A switch that a variable turned off counted as given](a-switch-of-0-counts-as-given.md) | new | mended |
 | S3 | [A terminated worker left its job running](a-terminated-worker-leaves-its-job-running.md) | new | mended |
 | S3 | [A test failed if it did not kill an origin in time](a-test-had-to-kill-an-origin-in-time.md) | new | mended |
+| S3 | [A test of a relay's client waited for ever](a-relays-test-waited-for-ever.md) | new | mended |
 | S3 | [A test of fleets could miss its own start](a-fleet-test-missed-its-start.md) | new | mended |
 | S3 | [A thawed origin counted the votes of neighbours that had gone](a-thawed-origin-counts-old-votes.md) | K5 | mended |
 | S3 | [A thawed peer threw its stamps away, and asked for no new one](keys-voided-a-seal-and-none-followed.md) | new | mended |
@@ -820,7 +822,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An update that was stopped while it asked about a withdrawal began to rewrite the game](a-stop-while-asking-began-a-rewrite.md) | new | mended |
 | S3 | [An update was silent while it waited for a ticket](an-update-is-silent-while-it-waits-for-a-ticket.md) | new | mended |
 | S3 | [An update's last look is sent on top of `--up-mbit`](a-last-look-is-sent-on-top-of-the-limit.md) | new | mended |
-| S3 | [Another channel's dead web server blocks `amend --add-origin`](a-betas-dead-web-server-blocks-a-new-origin.md) | new | mended |
 | S3 | [Another install's game counted as running](another-installs-game-counts-as-running.md) | new | mended |
 | S3 | [Another release reset the budget for uploads](another-release-resets-the-upload-budget.md) | new | mended |
 | S3 | [Another release's stage made a later part fail `--max-disk`](a-leftover-stage-fails-a-later-part.md) | new | mended |
@@ -901,6 +902,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The judge of histories missed an amendment that a player had kept just before a kill](the-judge-missed-an-amendment-before-a-kill.md) | new | mended |
 | S3 | [The judge of histories took an `update` that had no peer for on line](the-judge-counted-an-update-without-a-peer.md) | new | mended |
 | S3 | [The lab blamed a player for rot that it had put into the finished output](the-lab-blamed-a-player-for-rot-after-its-save.md) | new | mended |
+| S3 | [The lab could not read a fleet's summaries](a-fleets-summary-could-not-be-read.md) | new | mended |
 | S3 | [The lab's attackers refused a release](the-labs-attackers-refused-a-release.md) | new | mended |
 | S3 | [The lab's commentary said that expulsions took minutes, when the checker said seconds](the-labs-commentary-ignored-suspensions.md) | R4 | mended |
 | S3 | [The live release's ticket is refused behind a stale cache](the-live-releases-ticket-is-refused-behind-a-stale-cache.md) | new | mended |

@@ -11,3 +11,5 @@ Found as new. Severity S2. Mended.
 **Fix.** All such folders are read and written.
 
 **Test.** `a_backup_of_a_releases_folder_does_not_keep_the_withdrawal_from_it`.
+
+**Cost.** An origin that has the publisher's key beside its own reads every such folder as it starts. A backup that hangs or cannot be read keeps it from starting.

@@ -109,7 +109,8 @@ fn a_site_that_was_lost_is_made_again_with_no_origin() {
 fn a_share_that_missed_a_withdrawal_is_no_source_for_a_promotion() {
     let launch = staged();
     unmount(&launch, SHARE);
-    let told = origin(&launch, "r1/public", "--state far/state");
+    launch.copy("r1/public", "far/away/public");
+    let told = origin(&launch, "far/away/public", "--state far/state");
     launch.fail(
         &format!("withdraw {FIRST} --publisher-key r1/publisher.key --reason crashes"),
         7,

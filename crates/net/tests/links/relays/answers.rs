@@ -1,9 +1,10 @@
 //! What a hostile relay may send to its client.
 
 use std::{
+    collections::HashMap,
     io::{Read, Write},
-    net::{Shutdown, TcpListener, UdpSocket},
-    time::Duration,
+    net::{Shutdown, TcpListener, TcpStream, UdpSocket},
+    time::{Duration, Instant},
 };
 
 use futures_util::future::join_all;
@@ -25,13 +26,29 @@ async fn player(origins: usize) -> (Peer, Vec<(UdpSocket, TcpListener)>) {
     (Peer::start(Config { relays, ..config(1) }).await, sockets)
 }
 
+/// The first request may be from an earlier player whose relay had this port, so every sender gets an offer.
+fn lure_and_accept(signals: &UdpSocket, relay: &TcpListener) -> TcpStream {
+    let (mut offered, mut request) = (HashMap::<_, Instant>::new(), [0; 256]);
+    signals.set_read_timeout(Some(Duration::from_millis(10))).unwrap();
+    std::thread::scope(|scope| {
+        let client = scope.spawn(|| raw::accept(relay));
+        while !client.is_finished() {
+            let Ok((_, from)) = signals.recv_from(&mut request) else { continue };
+            if offered.get(&from).is_none_or(|at| at.elapsed() > Duration::from_secs(5)) {
+                signals.send_to(&raw::offer(&request), from).unwrap();
+                offered.insert(from, Instant::now());
+            }
+        }
+        client.join().unwrap()
+    })
+}
+
 /// Has a new player read each of these answers, and waits until it has hung up.
 async fn serve(answers: Vec<Vec<u8>>) {
     let (before, (_player, sockets)) = (panics(), player(answers.len()).await);
     let serve_one = |((signals, relay), answer): ((UdpSocket, TcpListener), Vec<u8>)| {
         spawn_blocking(move || {
-            raw::lure(&signals);
-            let mut client = raw::accept(&relay);
+            let mut client = lure_and_accept(&signals, &relay);
             client.write_all(&answer).ok();
             client.shutdown(Shutdown::Write).ok();
             client.read_to_end(&mut Vec::new()).ok();
