@@ -32,3 +32,4 @@ Independent tests left these without a reproduction. None breaks a promise.
 | One object that cannot be opened ends a seeder. | An independent test saw it. | It exits with 1, as promise F13 says. A file that cannot be read is not taken for a damaged one. |
 | A ticket for a newer release keeps a game half updated. | `a_ticket_for_a_newer_release_does_not_keep_a_game_half_updated` | It is finished, with the ticket that the install has kept. |
 | `--quick` takes an edited kept file for the release's own once its mark is gone. | `a_quick_update_sets_aside_an_edit_with_the_same_length_and_time_once_its_mark_is_gone` | It is set aside. |
+| An origin that `amend` added gets its old key back, after a release has left it out. | By reading `earlier_keys.rs`, and `an_origin_that_was_added_keeps_its_key_after_a_beta`. | It does, as [the manual](../docs/operations.md#amending) promises, since its server still runs with that key. A leaked one is retired by a withdrawal or by `--new-origin-key`. |

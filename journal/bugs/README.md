@@ -8,7 +8,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
-| S1 | [A backup's key withdraws past the original folder](a-backups-key-withdraws-past-the-original.md) | new | open |
 | S1 | [A first install takes another game's channel](a-first-install-takes-another-games-channel.md) | new | partly mended |
 | S1 | [A first install with no pin takes any publisher](a-first-install-with-no-pin-takes-any-publisher.md) | B80 | partly mended |
 | S1 | [A folder of only the changed files deletes the rest of the game](a-folder-of-changed-files-deletes-the-rest.md) | B64 | partly mended |
@@ -22,7 +21,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [Renewing an old copy of a channel undoes a promotion](a-renewal-of-another-copy-undoes-a-promotion.md) | B75 | partly mended |
 | S1 | [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) | B76 | no fix is possible |
 | S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
-| S1 | [`promote` makes a withdrawn release live on a site that was lost](promote-trusts-its-own-missing-site.md) | new | partly mended |
 | S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | partly mended |
 | S1 | [`withdraw` with a key in a folder of its own misses the release's other sites](withdraw-with-the-new-key-misses-copies.md) | new | partly mended |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
@@ -79,7 +77,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | B44 | open |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | partly mended |
-| S3 | [A read-only backup makes `withdraw` and `amend` fail](a-read-only-backup-fails-withdraw-and-amend.md) | new | open |
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
 | S3 | [A stale channel is passed over, and not refused](a-stale-channel-is-passed-over-and-not-refused.md) | new | no fix is possible |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
@@ -95,7 +92,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | B51 | partly mended |
 | S3 | [An origin whose system wrongly calls its clock synchronised is believed](a-time-service-does-not-notice-a-freeze.md) | new | partly mended |
 | S3 | [An update gave no `progress` between two downloads](no-progress-between-an-updates-downloads.md) | new | open |
-| S3 | [Another channel's dead web server blocks `amend --add-origin`](a-betas-dead-web-server-blocks-a-new-origin.md) | new | partly mended |
 | S3 | [Attackers that make a limited line seem full leave the player almost nothing](teasers-starve-a-limited-player.md) | new | partly mended |
 | S3 | [Attackers that really download can take much more than their share of the seeders' uplink](attackers-that-download-take-a-third.md) | K19 (j) | partly mended |
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | B94 | partly mended |
@@ -103,7 +99,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5, B52 | partly mended |
 | S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | partly mended |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
-| S3 | [`release` signs with a key that has been handed over](release-signs-with-a-retired-key.md) | new | open |
 | S3 | [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) | new | partly mended |
 
 ## Mended
@@ -112,6 +107,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | --- | --- | --- | --- |
 | S1 | [A Rust launcher misses a withdrawal behind a redirect](rust-misses-a-withdrawal-behind-a-redirect.md) | new | mended |
 | S1 | [A `promote` that waits its turn undoes the one before it](a-waiting-promote-undoes-a-promotion.md) | new | mended |
+| S1 | [A backup's key withdraws past the original folder](a-backups-key-withdraws-past-the-original.md) | new | mended |
 | S1 | [A borrowed mark keeps a bad release's file](a-borrowed-mark-keeps-a-bad-releases-file.md) | new | mended |
 | S1 | [A build without its data passes by an old ancestor](a-build-without-its-data-passes-by-an-old-ancestor.md) | new | mended |
 | S1 | [A cache that ignores both `no-cache` and queries says yes to a withdrawn release](a-cache-that-ignores-queries-says-yes.md) | new | mended |
@@ -247,6 +243,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [An edit that came while a repair was setting the old bytes aside was lost](an-edit-during-a-copy-was-lost.md) | new | mended |
 | S1 | [An edit that kept the file's time was overwritten unasked](an-edit-that-kept-the-time-was-lost.md) | K3 | mended |
 | S1 | [An editor's release that has a base deletes the game](an-editor-with-a-base-deletes-the-game.md) | new | mended |
+| S1 | [An empty note counts as a vouch](an-empty-note-counts-as-a-vouch.md) | new | mended |
 | S1 | [An install mixes up two channels of one name](an-install-mixes-up-two-channels-of-one-name.md) | new | mended |
 | S1 | [An install undoes a rollback that it has seen](an-install-undoes-a-rollback-that-it-has-seen.md) | new | mended |
 | S1 | [An old pak that was copied back was called right](an-old-pak-that-is-copied-back-is-called-right.md) | B72 | mended |
@@ -352,6 +349,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`installed` said ready after `verify` had found damage](installed-says-ready-after-verify-found-damage.md) | B73 | mended |
 | S1 | [`no-cache` kept a player from getting past a cache](no-cache-keeps-a-player-from-getting-past-a-cache.md) | new | mended |
 | S1 | [`promote` makes a release live with a damaged object](promote-keeps-a-damaged-object.md) | B71 | mended |
+| S1 | [`promote` makes a withdrawn release live on a site that was lost](promote-trusts-its-own-missing-site.md) | new | mended |
 | S1 | [`promote` misses a withdrawal beside another copy of the key](promote-misses-a-withdrawal-beside-another-key.md) | new | mended |
 | S1 | [`promote` publishes a private channel's password](promote-publishes-a-private-channels-password.md) | new | mended |
 | S1 | [`promote` takes a release from a channel of the retired key](promote-takes-a-channel-of-the-retired-key.md) | new | mended |
@@ -665,6 +663,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [`withdraw` did not call an origin that had not moved yet](withdraw-missed-an-origin-that-had-not-moved-yet.md) | new | mended |
 | S3 | [A Node worker that was terminated left its job running](a-terminated-worker-kept-its-job.md) | new | mended |
 | S3 | [A SOCKS5 login failed where none was needed](a-socks5-login-fails-where-none-is-needed.md) | new | mended |
+| S3 | [A backup that hangs or cannot be read keeps an origin from starting](a-dead-backup-keeps-an-origin-from-starting.md) | new | mended |
+| S3 | [A backup's note keeps `withdraw` waiting for a site that is gone](a-backups-note-waits-for-a-site-that-is-gone.md) | new | mended |
 | S3 | [A cancel freed nothing on a full disk](cancel-frees-nothing-on-a-full-disk.md) | new | mended |
 | S3 | [A cancel while the manifest was still being fetched deleted nothing](cancel-during-the-manifests-fetch.md) | new | mended |
 | S3 | [A changed setting spoiled a pre-load](a-changed-setting-spoils-a-pre-load.md) | new | mended |
@@ -745,6 +745,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A proof that rotted was not fetched again until a restart](a-rotten-proof-was-not-fetched-again.md) | J11 | mended |
 | S3 | [A proxy of an unknown kind was silently gone past](an-unknown-proxy-was-gone-past.md) | new | mended |
 | S3 | [A public player whose UDP was blocked later took a minute to try TCP](udp-lost-later-went-unnoticed.md) | H7 | mended |
+| S3 | [A read-only backup makes `withdraw` and `amend` fail](a-read-only-backup-fails-withdraw-and-amend.md) | new | mended |
 | S3 | [A read-only old release keeps the live one from starting](a-read-only-old-release-keeps-the-live-one-from-starting.md) | new | mended |
 | S3 | [A refusal waited for an origin that might have thawed, beyond the time allowed](a-refusal-waited-for-a-thaw-too-often.md) | new | mended |
 | S3 | [A release that was cut short cannot be run again](a-release-that-was-cut-short-cannot-be-run-again.md) | new | mended |
@@ -825,6 +826,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An update that was stopped while it asked about a withdrawal began to rewrite the game](a-stop-while-asking-began-a-rewrite.md) | new | mended |
 | S3 | [An update was silent while it waited for a ticket](an-update-is-silent-while-it-waits-for-a-ticket.md) | new | mended |
 | S3 | [An update's last look is sent on top of `--up-mbit`](a-last-look-is-sent-on-top-of-the-limit.md) | new | mended |
+| S3 | [Another channel's dead web server blocks `amend --add-origin`](a-betas-dead-web-server-blocks-a-new-origin.md) | new | mended |
 | S3 | [Another install's game counted as running](another-installs-game-counts-as-running.md) | new | mended |
 | S3 | [Another release reset the budget for uploads](another-release-resets-the-upload-budget.md) | new | mended |
 | S3 | [Another release's stage made a later part fail `--max-disk`](a-leftover-stage-fails-a-later-part.md) | new | mended |
@@ -960,6 +962,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`publish` could write its keys inside the patch by way of a link that led nowhere yet](keys-got-into-the-patch-by-a-dangling-link.md) | new | mended |
 | S3 | [`release` made the withdrawn release again](releasing-again-gave-the-withdrawn-release.md) | new | mended |
 | S3 | [`release` signs a product with a stray space, and an address that nobody can call](release-signs-two-slips.md) | new | mended |
+| S3 | [`release` signs with a key that has been handed over](release-signs-with-a-retired-key.md) | new | mended |
 | S3 | [`renew` signs an old copy after the folder has moved](renew-signs-an-old-copy-after-the-folder-moved.md) | new | mended |
 | S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 | mended |
 | S3 | [`status` beside a rewrite left the game half updated](status-beside-a-rewrite-leaves-the-game-half-updated.md) | new | mended |

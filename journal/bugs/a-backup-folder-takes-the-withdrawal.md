@@ -12,4 +12,4 @@ Found as new. Severity S2. Mended.
 
 **Test.** `a_backup_of_a_releases_folder_does_not_keep_the_withdrawal_from_it`.
 
-**Cost.** An origin that has the publisher's key beside its own reads every such folder as it starts. A backup that hangs or cannot be read keeps it from starting.
+**Cost.** An origin that has the publisher's key beside its own reads every such folder as it starts. That once [kept it from starting](a-dead-backup-keeps-an-origin-from-starting.md).

@@ -1,6 +1,6 @@
 # Another channel's dead web server blocks `amend --add-origin`
 
-Found as new. Severity S3. Partly mended.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent test of the operator's commands, on real processes.
 
@@ -8,8 +8,6 @@ Found as new. Severity S3. Partly mended.
 
 **Cause.** The check that no other channel has that address needed the beta's manifest from the web.
 
-**Fix.** The beta's own `--out` stands in for it. Without that, `amend` names the channel in a warning and goes on.
+**Fix.** The beta's own `--out` stands in for it. Without that, `amend` names the channel and writes nothing, unless it is given `--address-is-free`.
 
-**Test.** `an_origin_is_added_while_the_betas_web_server_is_down`.
-
-**Still open.** If neither a beta's web server nor its folder can be read, `amend --add-origin` only warns, and may give one of the beta's origins a second key. The expected failure is `the_address_of_a_beta_that_cannot_be_read_is_not_added`.
+**Test.** `an_origin_is_added_while_the_betas_web_server_is_down` and `the_address_of_a_beta_that_cannot_be_read_is_not_added`, which failed before.

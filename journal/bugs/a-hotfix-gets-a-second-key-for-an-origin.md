@@ -8,10 +8,10 @@ Found as new. Severity S2. Partly mended.
 
 **Cause.** Only the key of an origin that `amend` had added was taken from another release. `promote` compared origins with other channels only if its own had dropped a release.
 
-**Fix.** An address that would get a new key takes the one that it has in a later release beside `--keys`. `promote` always compares.
+**Fix.** An address that would get a new key takes the one that it has in a release beside `--keys` that is later, or is live on a channel. `promote` always compares.
 
-**Test.** `a_hotfix_takes_the_key_of_an_origin_that_a_beta_has_added` and `promote_names_a_channel_whose_origins_have_other_keys`, which both failed before.
+**Test.** `a_hotfix_takes_the_key_of_an_origin_that_a_beta_has_added` and `promote_names_a_channel_whose_origins_have_other_keys`, and `a_second_hotfix_takes_the_key_of_an_origin_that_a_live_beta_has_added`, which all failed before.
 
 **Cost.** If that key's file is gone, `release` needs `--new-origin-key`.
 
-**Still open.** `release` makes a second key for an origin that only a beta has, if that beta is older than `--keys`. Only `promote` then says so. The expected failure is `a_second_hotfix_takes_the_key_of_an_origin_that_a_beta_has_added`.
+**Still open.** `release` makes a second key for an origin that only a beta has, if that beta is older than `--keys` and `promote --copy` has not made it live on a site that is in reach. Such an origin looks just like [a retired one](release-revives-a-retired-origins-key.md), whose key must not come back. Only `promote` then says so. The expected failure is `a_second_hotfix_takes_the_key_of_an_origin_that_a_beta_has_added`.

@@ -1,6 +1,6 @@
 # `promote` makes a withdrawn release live on a site that was lost
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent test of the operator's commands, on real processes.
 
@@ -8,10 +8,8 @@ Found as new. Severity S1. Partly mended.
 
 **Cause.** The channel's own site never counted as out of reach, so no origin was asked.
 
-**Fix.** The origins are asked. If none answers it goes on and prints `unchecked`, since those that follow the site cannot start without it.
+**Fix.** The origins are asked. If none confirms the release, `promote` exits with 7. Those that follow the site cannot start without it, so `--origins-down` lets it go on.
 
-**Test.** `a_lost_site_is_not_made_again_with_a_release_that_an_origin_knows_to_be_withdrawn`.
+**Test.** `a_lost_site_is_not_made_again_with_a_release_that_an_origin_knows_to_be_withdrawn` and `a_lost_site_is_not_made_again_with_a_withdrawn_release_while_the_origins_are_down`, which failed before.
 
-**Cost.** Such a promotion waits some seconds for origins that are down.
-
-**Still open.** If a site is lost and no origin answers, `promote` can make a release live that another machine has withdrawn. It prints `unchecked`, and origins that know of the withdrawal still stop players. The expected failure is `a_lost_site_is_not_made_again_with_a_withdrawn_release_while_the_origins_are_down`.
+**Cost.** Such a promotion waits some seconds for origins that are down, and then needs that option.

@@ -176,7 +176,7 @@ impl OriginArgs {
         let part = Part::Origin { key: key.into(), path: path.into(), repair: *repair };
         let first = peer.options(manifest, part, &self.key, ".state", controls)?;
         let mut all = self.source.with_others(Options { relay_limit, ..first })?;
-        all.iter_mut().try_for_each(|it| crate::new_origin::catch_up_or_wait(it, &self.key))?;
+        crate::new_origin::catch_up_or_wait(&mut all, &self.key)?;
         Ok(all)
     }
 

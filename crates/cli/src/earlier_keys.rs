@@ -8,7 +8,7 @@ use patchswarm_trust::{Identity, Manifest, Origin, PeerId};
 use patchswarm_update::Release;
 
 use crate::failure::Failure;
-use crate::standing::amended_in;
+use crate::standing::{amended_in, is_live};
 use crate::studio::{folders_around, if_sound, manifest_in};
 
 /// The folder of `--keys`.
@@ -201,18 +201,24 @@ impl<'a> EarlierKeys<'a> {
             let index = it.origin_index(&key)?;
             Some((index, Source::Added(it.spare_origin(publisher, index)?.into())))
         });
-        // One that only an earlier release has was retired.
+        if added.is_some() {
+            return Ok(added);
+        }
         let own = self.manifest.as_ref().map(Manifest::id);
-        let later = all.iter().take_while(|it| Some(it.id()) != own);
-        let latest = later.zip(self.relatives()?).find(|(it, _)| has_it(it));
-        Ok(added.or_else(|| {
-            let (release, (out, _)) = latest?;
-            let index = release.origin_index(&key)?;
-            // The key may have moved on to another address.
-            let is_there = index_of(&release.terms().origins, address) == Some(index.into());
-            (is_there && usize::from(index) < release.published_origins().len())
-                .then(|| (index, Source::Published(out.clone())))
-        }))
+        let later = all.iter().take_while(|it| Some(it.id()) != own).count();
+        for (place, (release, (out, _))) in all.iter().zip(self.relatives()?).enumerate() {
+            // One that only an earlier release has was retired, unless a channel still needs it.
+            if has_it(&release) && (place < later || is_live(out, release)?) {
+                // The key may have moved on to another address.
+                let is_there = |index: &u8| {
+                    index_of(&release.terms().origins, address) == Some((*index).into())
+                        && usize::from(*index) < release.published_origins().len()
+                };
+                let index = release.origin_index(&key).filter(is_there);
+                return Ok(index.map(|it| (it, Source::Published(out.clone()))));
+            }
+        }
+        Ok(None)
     }
 
     /// An earlier program's key has no check, and any may have been replaced. So it is compared with the key that a manifest has `listed`.

@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use patchswarm_runtime::{Code, Error};
 use patchswarm_trust::{ChannelError, ManifestError, PeerId, ProofError, StatementError};
 
+use crate::statement_files::OutOfReach;
+
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Failure {
     #[error(transparent)]
@@ -182,6 +184,11 @@ pub(crate) enum Failure {
     )]
     RetiredSource(String),
     #[error(
+        "{path} has been handed over to {new}, and whoever has the old key could withdraw or amend this \
+         release; give the new key with --publisher-key"
+    )]
+    RetiredSigner { path: PathBuf, new: PeerId },
+    #[error(
         "{0} cannot hand this channel over, since it does not sign it, or is the new key itself; give a \
          channel that has its handover with --handovers-from, or delete this one and promote a manifest"
     )]
@@ -211,21 +218,32 @@ pub(crate) enum Failure {
     )]
     KeyHasChanged(PathBuf),
     #[error(
-        "every origin has the withdrawal, but the copy in {0} is out of reach, and may still confirm the \
-         release; mount it and run this again or, if that site has moved or is gone, correct or delete its line in \
-         the release's copies.txt"
+        "every origin has the withdrawal, but the copy in {} is out of reach, and may still confirm the \
+         release; mount it and run this again or, if that site has moved or is gone, correct or delete its line in {}",
+        .0.folder.display(), .0.note.display()
     )]
-    CopyOutOfReach(PathBuf),
+    CopyOutOfReach(OutOfReach),
     #[error(
-        "the copy in {0} is out of reach, and may hold a withdrawal; mount it and run this again or, if that \
-         site is gone, delete its line in the release's copies.txt"
+        "the copy in {} is out of reach, and may hold a withdrawal; mount it and run this again or, if that \
+         site is gone, delete its line in {}",
+        .0.folder.display(), .0.note.display()
     )]
-    CopyUnread(PathBuf),
+    CopyUnread(OutOfReach),
+    #[error(
+        "the copy in {0} is gone, and may have held a withdrawal, and no origin confirms the release; mount \
+         the site and run this again or, to make it anew, add --origins-down if nobody can have withdrawn the release"
+    )]
+    SiteLost(PathBuf),
     #[error(
         "the live release of {channel} has an origin at {address} under another key, and a server has only \
          one; give this release another port, or make it again with that --origin, which gives it the same key"
     )]
     AddressTaken { address: String, channel: String },
+    #[error(
+        "{error}; the live release of {channel} may have an origin at that address under another key, so \
+         nothing was written: run this again once it can be read, or add --address-is-free if it has none"
+    )]
+    AddressUnsure { error: Error, channel: String },
     #[error(
         "no origin can tell yet whether the release is withdrawn, so the key was told to nobody; run this \
          again once one serves it and has no `no_yes` in its /health, for which a new origin needs `vouch` \
@@ -345,6 +363,7 @@ impl Failure {
             Self::LiveIsWithdrawn(_) => Code::Withdrawn,
             Self::LiveIsUnread(error) | Self::Unwritten(error) => error.code(),
             Self::NameUnsure { error, .. }
+            | Self::AddressUnsure { error, .. }
             | Self::NotMovedForAll(error)
             | Self::FormersUnknown(error) => error.code(),
             Self::ByChannel { failure, .. } => failure.code(),
@@ -358,10 +377,13 @@ impl Failure {
             Self::AddressTaken { .. } => Code::Conflict,
             Self::CopyOutOfReach(_)
             | Self::CopyUnread(_)
+            | Self::SiteLost(_)
             | Self::NoOriginCanTell
             | Self::MaybeOldCopy(_) => Code::Network,
             Self::WhichRelease(_) | Self::NoSuchRelease { .. } => Code::Usage,
-            Self::RetiredSource(_) | Self::NoHandover(_) => Code::Credentials,
+            Self::RetiredSource(_) | Self::RetiredSigner { .. } | Self::NoHandover(_) => {
+                Code::Credentials
+            }
             Self::WebStillConfirms(..) | Self::KeyHeldBack(_) => Code::Network,
             Self::Proof { .. } => Code::BadProof,
         }

@@ -11,6 +11,7 @@ mod earlier_keys;
 mod environment;
 mod failure;
 mod follow;
+mod handovers;
 mod http;
 mod log;
 mod new_origin;

@@ -1,43 +1,92 @@
 //! Finding a release's own `--out` from the folder of a key. Its note of copies lies there, and `vouch` and a
 //! new origin go by its statements.
+//!
+//! A backup of that folder cannot be told from it. So each that is found counts as the release's own, whichever
+//! of them has the key that was given. Only [one that is read-only](read_only_backups) counts for less.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::Error;
-use patchswarm_runtime::files::{self, Readers};
+use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_trust::{Manifest, PatchId};
 use patchswarm_update::Release;
 
 use crate::studio::{folders_around, manifest_at, manifest_in, note_in, real_path, unless_barred};
 use crate::ways;
 
+/// A file in a release's `--out`, with the whole path at which that was made.
+const MADE_IN: &str = "made-in.txt";
+
 /// It is this folder of `keys`, or lies beside it, or is [noted](note) in one of those.
 pub(crate) fn find(keys: &Path, release: PatchId) -> Result<Option<PathBuf>, Error> {
     Ok(find_all(keys, release)?.into_iter().next())
 }
 
-/// With any backups of it, which cannot be told from it.
+/// With any backups of it.
 pub(crate) fn find_all(keys: &Path, release: PatchId) -> Result<Vec<PathBuf>, Error> {
-    let is_it = |out: &Path| {
-        Ok(has_keys(out)?
-            && manifest_at(&out.join("public").join(Release::MANIFEST))?
-                .is_some_and(|it| it.id() == release))
-    };
     let (folders, mut outs) = (folders_around(keys)?, Vec::new());
     for out in &folders {
-        if is_it(out)? {
+        if is_of(out, release)? {
             outs.push(out.clone());
         }
     }
     for folder in &folders {
         let note = note_in(&folder.join(name(release)))?;
         for out in note.lines().flat_map(|it| ways::places(folder, it)) {
-            if unless_barred(is_it(&out))? {
+            if unless_barred(is_of(&out, release))? {
                 outs.extend(real_path(&out)?);
             }
         }
     }
     Ok(outs)
+}
+
+/// The folder of which this `out` is a backup, if that is still where `release` made it.
+pub(crate) fn original_of(out: &Path, release: PatchId) -> Result<Option<PathBuf>, Error> {
+    let note = note_in(&out.join(MADE_IN))?;
+    let Some(original) = note.lines().next().map(Path::new) else { return Ok(None) };
+    match unless_barred(is_of(original, release))? {
+        true => real_path(original),
+        false => Ok(None),
+    }
+}
+
+/// Notes in a new `out` where it lies, for the sake of its backups.
+pub(crate) fn note_its_place(out: &Path) -> Result<(), Error> {
+    let line = format!("{}\n", out.canonicalize().to("read", out)?.display());
+    files::write_durably(out.join(MADE_IN), line.as_bytes(), Readers::Anyone)
+}
+
+/// Those of these `folders` that hold the release and may not be written, if another holds it and may. They are
+/// read like any other, but no statement is written there, and no site is waited for on their word alone.
+pub(crate) fn read_only_backups(folders: &BTreeSet<PathBuf>, release: PatchId) -> Vec<PathBuf> {
+    let outs = folders.iter().filter(|it| is_of(it, release).unwrap_or(false)).cloned();
+    let (read_only, others): (Vec<_>, Vec<_>) =
+        outs.partition(|it| is_read_only(&it.join("public")));
+    if others.is_empty() { Vec::new() } else { read_only }
+}
+
+#[cfg(unix)]
+fn is_read_only(folder: &Path) -> bool {
+    use rustix::fs::{Access, access};
+    use rustix::io::Errno;
+    matches!(access(folder, Access::WRITE_OK), Err(Errno::ROFS | Errno::ACCESS | Errno::PERM))
+}
+
+/// A folder's attributes do not tell here, so this tries.
+#[cfg(not(unix))]
+fn is_read_only(folder: &Path) -> bool {
+    use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
+    let trial = folder.join(format!("{:016x}.trial", rand::random::<u64>()));
+    let made = std::fs::File::create_new(&trial).map(drop);
+    std::fs::remove_file(&trial).ok();
+    made.is_err_and(|it| matches!(it.kind(), PermissionDenied | ReadOnlyFilesystem))
+}
+
+fn is_of(out: &Path, release: PatchId) -> Result<bool, Error> {
+    let manifest = out.join("public").join(Release::MANIFEST);
+    Ok(has_keys(out)? && manifest_at(&manifest)?.is_some_and(|it| it.id() == release))
 }
 
 /// The manifest there, as it was published.

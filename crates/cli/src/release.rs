@@ -6,7 +6,7 @@ mod summary;
 
 use std::fs;
 use std::io::{IsTerminal, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use clap::Args;
@@ -16,6 +16,7 @@ use patchswarm_trust::UnlockKey;
 use patchswarm_update::{Recipe, Release};
 
 use crate::failure::Failure;
+use crate::handovers;
 use crate::out_folder::ensure_absent;
 use crate::publish::{Launch, LaunchArgs};
 use crate::screen::bar_style;
@@ -82,6 +83,7 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
     let public = args.launch.out.join("public");
     let builds: Vec<_> = args.from.iter().chain([&args.build]).map(PathBuf::as_path).collect();
     let mut launch = Launch::prepare(&args.launch, public.join(Release::MANIFEST), &builds)?;
+    ensure_key_is_current(args, &launch)?;
     // A server or a mirror may still be reading an earlier release's.
     let objects = public.join(Release::OBJECTS);
     ensure_absent(&objects)?;
@@ -131,6 +133,7 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
         launch.write(release.manifest(), || {
             files::patiently(|| fs::rename(&draft, &objects)).to("rename", &draft)?;
             crate::statement_files::write_current(&public, release.manifest(), &launch.publisher)?;
+            crate::own_out::note_its_place(&args.launch.out)?;
             bases::note(&args.launch.out, recipe.base.as_ref())?;
             inherited::note(&args.launch.out, &release, &recipe)
         })?;
@@ -150,6 +153,25 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
     } else {
         summary.print().and_then(|()| launch.print_files())
     }
+}
+
+/// A key that has been handed over may have been stolen, so it signs only if it is asked for by name.
+fn ensure_key_is_current(args: &ReleaseArgs, launch: &Launch) -> Result<(), Failure> {
+    let successor =
+        |file: &Path| handovers::successor(&args.product, (launch.publisher.id(), file));
+    if let Some(named) = &args.launch.publisher_key {
+        if let Ok(Some(new)) = successor(named) {
+            tracing::warn!(
+                "{} has been handed over to {new}, and signs this release all the same",
+                named.display()
+            );
+        }
+    } else if let Some(path) = args.launch.keys.as_ref().map(|it| it.join("publisher.key"))
+        && let Some(new) = successor(&path)?
+    {
+        return Err(Failure::RetiredSigner { path, new });
+    }
+    Ok(())
 }
 
 fn parse_part(text: &str) -> Result<(String, String), &'static str> {

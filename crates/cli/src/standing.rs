@@ -6,14 +6,16 @@ use patchswarm_runtime::{Error, ask_the_origins};
 use patchswarm_trust::Manifest;
 use patchswarm_update::Release;
 
-use crate::statement_files::{copies, ensure_stands, holds, places_in, signed_at};
-use crate::studio::folders_around;
+use crate::statement_files::{
+    OutOfReach, copies, ensure_stands, holds, noted_copies, places_in, signed_at,
+};
+use crate::studio::{channels_in, folders_around};
 
 pub(crate) struct Standing {
     /// Under every statement that was found.
     pub(crate) manifest: Manifest,
     /// Its copies on sites that are out of reach. Any of them may be alone in holding a withdrawal.
-    pub(crate) unread: Vec<PathBuf>,
+    pub(crate) unread: Vec<OutOfReach>,
 }
 
 impl Standing {
@@ -23,26 +25,33 @@ impl Standing {
 
     /// Adds what a command has left in this folder of keys, whether it was given the manifest's path or its
     /// URL, or in a copy that has been made from there.
-    pub(crate) fn in_folder(mut self, keys: &Path) -> Result<Self, Error> {
-        let own = keys.join("public").join(Release::MANIFEST);
-        let mut places = places_in(keys, &self.manifest)?;
-        if holds(&own, &self.manifest)? {
-            let copies = copies(&own, &[keys.into()], None, &self.manifest)?;
+    pub(crate) fn in_folder(self, keys: &Path) -> Result<Self, Error> {
+        self.in_folders(&[keys.into()])
+    }
+
+    /// The same, and what lies in that `out` and in the folders beside the `keys`. They have other copies of the
+    /// key, and one may be the release's own.
+    pub(crate) fn around(self, keys: &Path, out: Option<&Path>) -> Result<Self, Error> {
+        let mut folders = Vec::from_iter([keys].into_iter().chain(out).map(PathBuf::from));
+        folders.extend(crate::own_out::find_all(keys, self.manifest.id())?);
+        let places = beside_any_key(keys, &self.manifest)?;
+        self.in_folders(&folders)?.at(&places)
+    }
+
+    /// They are taken together, since that tells which are read-only backups.
+    fn in_folders(mut self, folders: &[PathBuf]) -> Result<Self, Error> {
+        let manifest_in = |out: &PathBuf| out.join("public").join(Release::MANIFEST);
+        let (mut places, mut outs) = (Vec::new(), Vec::new());
+        for folder in folders {
+            places.extend(places_in(folder, &self.manifest)?);
+            outs.extend(holds(&manifest_in(folder), &self.manifest)?.then(|| folder.clone()));
+        }
+        if let Some(first) = outs.first() {
+            let copies = copies(&manifest_in(first), &outs, None, &self.manifest)?;
             places.extend(copies.in_reach());
             self.unread.extend(copies.out_of_reach);
         }
         self.at(&places)
-    }
-
-    /// The same, and what lies in the folders beside that one. They have other copies of the key, and one may
-    /// be the release's own.
-    pub(crate) fn around(self, keys: &Path) -> Result<Self, Error> {
-        let (own, places) = (
-            crate::own_out::find_all(keys, self.manifest.id())?,
-            beside_any_key(keys, &self.manifest)?,
-        );
-        let mut folders = [keys].into_iter().chain(own.iter().map(PathBuf::as_path));
-        folders.try_fold(self, Self::in_folder)?.at(&places)
     }
 
     pub(crate) fn at(mut self, places: &[PathBuf]) -> Result<Self, Error> {
@@ -62,6 +71,17 @@ pub(crate) fn beside_any_key(keys: &Path, manifest: &Manifest) -> Result<Vec<Pat
 /// For a command that makes no release live, and so need not be held up by a site that is out of reach.
 pub(crate) fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, Error> {
     Ok(Standing::of(manifest).in_folder(keys)?.manifest)
+}
+
+/// Whether the release in this `out` is live on a channel of a site that it was copied to, and that is in reach.
+pub(crate) fn is_live(out: &Path, release: &Manifest) -> Result<bool, Error> {
+    for copy in noted_copies(out)?.iter().filter(|it| it.is_dir()) {
+        let channels = copy.ancestors().nth(2).map_or(Ok(Vec::new()), channels_in)?;
+        if channels.iter().any(|it| it.channel.live().patch == release.id()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether one says yes, as it would to a player. Fails if one knows of a withdrawal.

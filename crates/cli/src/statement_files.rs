@@ -16,7 +16,7 @@ use patchswarm_trust::{Change, Digest, Identity, Manifest, Statement, StatementE
 use patchswarm_update::Release;
 
 use crate::studio::{manifest_at, real_path, unless_barred};
-use crate::ways;
+use crate::{own_out, ways};
 
 /// A file in a release's `--out`, with [a line](ways) for each folder that `promote --copy` has made of it.
 pub(crate) const COPIES_NOTE: &str = "copies.txt";
@@ -123,15 +123,24 @@ fn is_confirmed_by_a_file(manifest: &Manifest) -> bool {
 #[derive(Default)]
 pub(crate) struct Copies {
     pub(crate) places: Vec<PathBuf>,
-    /// Folders that are noted, but of whose whole site there is no sign, as on a share that is not mounted.
-    pub(crate) out_of_reach: Vec<PathBuf>,
+    pub(crate) out_of_reach: Vec<OutOfReach>,
+    /// Those of the places that lie in [read-only backups](own_out::read_only_backups).
+    pub(crate) read_only: Vec<PathBuf>,
+}
+
+/// A folder that is noted, but of whose whole site there is no sign, as on a share that is not mounted.
+#[derive(Clone, Debug)]
+pub(crate) struct OutOfReach {
+    pub(crate) folder: PathBuf,
+    /// The [note](COPIES_NOTE) that names it. It may be a backup's.
+    pub(crate) note: PathBuf,
 }
 
 impl Copies {
     /// The places that can be read. A dead mount and one that is not mounted are alike in this.
     pub(crate) fn in_reach(&self) -> impl Iterator<Item = PathBuf> {
         let is_in_reach =
-            |place: &&PathBuf| !self.out_of_reach.iter().any(|it| place.starts_with(it));
+            |place: &&PathBuf| !self.out_of_reach.iter().any(|it| place.starts_with(&it.folder));
         self.places.iter().filter(is_in_reach).cloned()
     }
 }
@@ -158,10 +167,16 @@ pub(crate) fn copies(
         let real = unless_barred(public.canonicalize().map(Some).to("read", public))?;
         outs.insert(real.map_or_else(|| public.join(".."), |it| it.with_file_name("")));
     }
-    for out in outs {
-        let noted = noted_copies(&out)?;
-        out_of_reach.extend(noted.iter().filter(|it| !is_in_reach(it)).cloned());
-        folders.extend(noted);
+    let backups = own_out::read_only_backups(&outs, release.id());
+    for out in &outs {
+        let (found, mut missing): (Vec<_>, _) =
+            noted_copies(out)?.into_iter().partition(|it| is_in_reach(it));
+        // Nobody can take a site that is gone out of such a note.
+        missing.retain(|_| !backups.contains(out));
+        folders.extend(found.into_iter().chain(missing.clone()));
+        let note = out.join(COPIES_NOTE);
+        out_of_reach
+            .extend(missing.into_iter().map(|folder| OutOfReach { folder, note: note.clone() }));
     }
     let mut folders = Vec::from_iter(folders.into_iter().map(|it| it.canonicalize().unwrap_or(it)));
     folders.sort();
@@ -180,7 +195,10 @@ pub(crate) fn copies(
             places.push(place);
         }
     }
-    Ok(Copies { places, out_of_reach })
+    let is_in_a_backup =
+        |place: &&PathBuf| backups.iter().any(|it| place.parent() == Some(&it.join("public")));
+    let read_only = places.iter().filter(is_in_a_backup).cloned().collect();
+    Ok(Copies { places, out_of_reach, read_only })
 }
 
 /// The folders in the [note](COPIES_NOTE) of this `--out`.

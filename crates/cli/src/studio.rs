@@ -10,8 +10,10 @@ use std::io::ErrorKind::{
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, FileContext};
-use patchswarm_runtime::{Error, Miss, is_url};
-use patchswarm_trust::Manifest;
+use patchswarm_runtime::{
+    Controls, Error, LoadedChannel, Miss, file_name_of, is_url, load_channel,
+};
+use patchswarm_trust::{Channel, Manifest};
 
 const MANIFESTS: [&str; 2] = ["public/release.manifest", "patch.manifest"];
 
@@ -102,6 +104,20 @@ pub(crate) fn is_unread(error: &Error) -> bool {
 pub(crate) fn note_in(path: &Path) -> Result<String, Error> {
     let bytes = files::is_file(path)?.then(|| files::read_small(path)).transpose()?;
     Ok(files::text(&bytes.unwrap_or_default()))
+}
+
+/// A site's channels. Those that are damaged are left out.
+pub(crate) fn channels_in(site: &Path) -> Result<Vec<LoadedChannel>, Error> {
+    let mut channels = Vec::new();
+    for path in files::children(&site.join("."))? {
+        if file_name_of(&path).ends_with(Channel::SUFFIX) && files::is_file(&path)? {
+            match load_channel(&path, None, &Controls::default()) {
+                Err(error @ Error::File { .. }) => return Err(error),
+                loaded => channels.extend(loaded),
+            }
+        }
+    }
+    Ok(channels)
 }
 
 /// That of the launch in this `--out`, as it was published.

@@ -9,14 +9,12 @@ use patchswarm_runtime::{Controls, Error, file_name_of, load_channel, seeder_lis
 use patchswarm_trust::{Channel, Identity, Lineage, PeerId};
 
 use super::file::folder_of;
-use super::handovers;
 use super::record::Record;
 use crate::failure::Failure;
-use crate::retired_keys;
 use crate::screen::print;
-use crate::site::channels_in;
 use crate::statement_files::take_turn_beside;
-use crate::studio::{folders_around, if_sound, unless_barred};
+use crate::studio::{channels_in, folders_around, if_sound, unless_barred};
+use crate::{handovers, retired_keys};
 
 #[derive(Debug, Args)]
 pub(super) struct KeyArgs {

@@ -8,8 +8,8 @@ use patchswarm_trust::{Listed, Manifest, Object, PatchId};
 use patchswarm_update::Release;
 
 use crate::screen::print;
-use crate::site::channels_in;
 use crate::standing::amended_in;
+use crate::studio::channels_in;
 
 /// How many releases stay listed whose manifests cannot be read.
 const UNREAD_MAX: usize = 64;

@@ -1,7 +1,6 @@
 //! `patchswarm promote` and `patchswarm renew`: writing a channel.
 
 mod file;
-mod handovers;
 mod keys;
 mod listing;
 mod promote;

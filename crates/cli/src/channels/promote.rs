@@ -22,7 +22,7 @@ use crate::failure::Failure;
 use crate::screen::print;
 use crate::site;
 use crate::standing::{Standing, is_confirmed_by_an_origin};
-use crate::statement_files::{ensure_stands, signed_at};
+use crate::statement_files::{OutOfReach, ensure_stands, signed_at};
 use crate::studio::real_path;
 
 /// An expiry bounds a withdrawal only if it comes.
@@ -59,6 +59,11 @@ pub(crate) struct PromoteArgs {
     /// This file is a copy that is to take the original's place, and is not meant as a second channel
     #[arg(long)]
     same_channel: bool,
+    // Gains a site that is made again before its origins can start. Off because the lost site may have been alone
+    // in holding a withdrawal. See journal/bugs/promote-trusts-its-own-missing-site.md.
+    /// Make a lost site again though no origin confirms the release; nobody must have withdrawn it elsewhere
+    #[arg(long)]
+    origins_down: bool,
 }
 
 /// What a promotion has read, once it has its turn.
@@ -178,11 +183,9 @@ impl PromoteArgs {
     /// site's copy.
     fn standing(&self, manifest: &Manifest) -> Result<Standing, Error> {
         let copy = site::copy_of(manifest, &self.channel);
-        let mut known = Standing::of(manifest).at(&[copy])?.around(&self.key_folder())?;
         let real = if manifest.via().is_none() { real_path(&self.manifest)? } else { None };
-        if let Some(out) = real.as_ref().and_then(|it| it.ancestors().nth(2)) {
-            known = known.in_folder(out)?;
-        }
+        let out = real.as_ref().and_then(|it| it.ancestors().nth(2));
+        let known = Standing::of(manifest).at(&[copy])?.around(&self.key_folder(), out)?;
         ensure_stands(&known.manifest).map(|()| known)
     }
 
@@ -231,17 +234,18 @@ impl Promotion<'_> {
         let Standing { manifest, unread } = &self.standing;
         // This very site may have been lost, and be about to be made again before any origin can start.
         let own = real_path(&self.args.channel.with_file_name("."))?;
-        let site = |copy: &PathBuf| copy.ancestors().nth(2)?.canonicalize().ok();
+        let site = |copy: &OutOfReach| copy.folder.ancestors().nth(2)?.canonicalize().ok();
         let other = unread.iter().find(|it| own.is_none() || site(it) != own);
-        let Some(folder) = other.or(unread.first()) else { return Ok(()) };
+        let Some(copy) = other.or(unread.first()) else { return Ok(()) };
         let is_served = self.old.as_ref().is_some_and(|it| it.channel.serves(manifest.id()));
         match is_confirmed_by_an_origin(manifest)? {
             true => Ok(()),
-            false if is_served || other.is_none() => {
-                print(format_args!("unchecked  {}, which is out of reach", folder.display()));
+            false if is_served || other.is_none() && self.args.origins_down => {
+                print(format_args!("unchecked  {}, which is out of reach", copy.folder.display()));
                 Ok(())
             }
-            false => Err(Failure::CopyUnread(folder.clone())),
+            false if other.is_none() => Err(Failure::SiteLost(copy.folder.clone())),
+            false => Err(Failure::CopyUnread(copy.clone())),
         }
     }
 

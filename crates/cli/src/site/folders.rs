@@ -1,24 +1,8 @@
-//! A site's folders: their channels, and who may read them.
+//! A site's folders: making them, and who may read them.
 
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::files;
-use patchswarm_runtime::{Controls, Error, LoadedChannel, file_name_of, load_channel};
-use patchswarm_trust::Channel;
-
-/// Those that are damaged are left out.
-pub(crate) fn channels_in(site: &Path) -> Result<Vec<LoadedChannel>, Error> {
-    let mut channels = Vec::new();
-    for path in files::children(&site.join("."))? {
-        if file_name_of(&path).ends_with(Channel::SUFFIX) && files::is_file(&path)? {
-            match load_channel(&path, None, &Controls::default()) {
-                Err(error @ Error::File { .. }) => return Err(error),
-                loaded => channels.extend(loaded),
-            }
-        }
-    }
-    Ok(channels)
-}
+use patchswarm_runtime::{Error, files};
 
 /// Makes a folder and any missing parents, so that everyone may read those.
 pub(crate) fn create(folder: &Path) -> Result<(), Error> {

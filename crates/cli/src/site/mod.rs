@@ -7,5 +7,5 @@ mod folders;
 mod objects;
 
 pub(crate) use copy::{copy, copy_of, place_of};
-pub(crate) use folders::{channels_in, create};
+pub(crate) use folders::create;
 pub(crate) use objects::{check_objects, has};

@@ -19,7 +19,7 @@ use crate::failure::Failure;
 use crate::payloads::{listed_mirror_urls, mirror_urls};
 use crate::screen::print;
 use crate::standing::Standing;
-use crate::studio::if_sound;
+use crate::studio::{channels_in, if_sound};
 use crate::{own_out, site};
 
 #[derive(Clone, Debug, Args)]
@@ -48,6 +48,11 @@ pub(crate) struct AmendArgs {
     /// Go on though an origin does not answer; it must then hold no later statement than this command finds
     #[arg(long)]
     origins_down: bool,
+    // Gains a new origin while another channel's release cannot be read. Off because a server has only one key.
+    // See journal/bugs/a-betas-dead-web-server-blocks-a-new-origin.md.
+    /// Add an origin though another channel's live release cannot be read; it must have none at that address
+    #[arg(long, requires = "add_origin")]
+    address_is_free: bool,
 }
 
 pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
@@ -121,7 +126,7 @@ fn change_servers(
             == (&old.terms().origins, &old.terms().mirrors)
         && old.terms().origins.iter().all(has_answered);
     new.check_family().map_err(StatementError::from)?;
-    ensure_free(subject, &new.terms().origins[old.terms().origins.len()..])?;
+    ensure_free(subject, &new.terms().origins[old.terms().origins.len()..], args.address_is_free)?;
     if is_a_repeat {
         new = old.clone();
     } else if !args.origins_down {
@@ -165,7 +170,7 @@ fn change_servers(
 
 /// Fails if another channel beside this release's has an origin where one is to be `added`. Each release
 /// has its own keys for those, and the server there could run with only one of the two.
-fn ensure_free(subject: &Subject, added: &[Origin]) -> Result<(), Failure> {
+fn ensure_free(subject: &Subject, added: &[Origin], is_sure: bool) -> Result<(), Failure> {
     if added.is_empty() {
         return Ok(());
     }
@@ -173,16 +178,23 @@ fn ensure_free(subject: &Subject, added: &[Origin]) -> Result<(), Failure> {
     let copies = places.iter().filter(|it| it.ends_with(site::place_of(&subject.manifest)));
     let given = subject.manifest.via().and_then(|it| it.location.parent());
     let sites = BTreeSet::from_iter(copies.filter_map(|it| it.ancestors().nth(3)).chain(given));
-    let channels = sites.into_iter().map(site::channels_in).collect::<Result<Vec<_>, _>>()?;
+    let channels = sites.into_iter().map(channels_in).collect::<Result<Vec<_>, _>>()?;
     for other in channels.into_iter().flatten() {
-        let Some(live) = live_of(&other, &subject.key_file.with_file_name(""))? else { continue };
+        let channel = other.channel.grant().name.clone();
+        let live = match live_of(&other, &subject.key_file.with_file_name("")) {
+            Ok(Some(live)) => live,
+            Err(error @ Error::Fetch { .. }) if !is_sure => {
+                return Err(Failure::AddressUnsure { error, channel });
+            }
+            Ok(None) | Err(Error::Fetch { .. }) => continue,
+            Err(error) => return Err(error.into()),
+        };
         let clashes =
             |it: &&Origin| added.iter().any(|new| new.address == it.address && new.key != it.key);
         if let Some(taken) =
             live.terms().origins.iter().find(clashes).filter(|_| live.withdrawal().is_none())
         {
-            let (address, channel) = (taken.address.clone(), other.channel.grant().name.clone());
-            return Err(Failure::AddressTaken { address, channel });
+            return Err(Failure::AddressTaken { address: taken.address.clone(), channel });
         }
     }
     Ok(())
@@ -193,12 +205,8 @@ fn live_of(other: &LoadedChannel, keys: &Path) -> Result<Option<Manifest>, Error
     let live = other.channel.live();
     match if_sound(other.load(live, &Controls::default())) {
         Err(error @ Error::Fetch { .. }) => {
-            let Some(own) = own_out::manifest(keys, live.patch)? else {
-                let name = &other.channel.grant().name;
-                tracing::warn!(%error, "the origins of {name} are unknown; make sure that none has the new address");
-                return Ok(None);
-            };
-            Ok(Some(Standing::of(&own).around(keys)?.manifest))
+            let own = own_out::manifest(keys, live.patch)?.ok_or(error)?;
+            Ok(Some(Standing::of(&own).around(keys, None)?.manifest))
         }
         loaded => loaded,
     }

@@ -19,7 +19,7 @@ use super::earlier::Earlier;
 use super::subject::Subject;
 use crate::failure::Failure;
 use crate::screen::print;
-use crate::statement_files::{current, second_copy, write_statements};
+use crate::statement_files::{OutOfReach, current, second_copy, write_statements};
 
 /// For a look at the mirrors that only chooses the words of the advice.
 const ADVICE_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -27,7 +27,7 @@ const ADVICE_WAIT_MAX: Duration = Duration::from_secs(5);
 pub(super) struct Announced {
     pub(super) exchange: Exchange,
     /// The copies that were out of reach when the statement was written. One may be back by now.
-    pub(super) unwritten: Vec<PathBuf>,
+    pub(super) unwritten: Vec<OutOfReach>,
 }
 
 /// The files come first: with them, the statement takes effect even if nobody answers now. The peers
@@ -80,7 +80,7 @@ pub(super) fn announce(
 
 /// Tries every place, names each, and returns the first failure. It stops at a withdrawal in its way.
 /// Otherwise it returns the copies that are out of reach.
-fn write_everywhere(subject: &Subject, manifest: &Manifest) -> Result<Vec<PathBuf>, Error> {
+fn write_everywhere(subject: &Subject, manifest: &Manifest) -> Result<Vec<OutOfReach>, Error> {
     let (current, mut outcome) = (current(manifest, &subject.publisher), Ok(()));
     let mut write = |place: &PathBuf| {
         match write_statements(place, manifest, current.as_ref()) {
@@ -98,8 +98,14 @@ fn write_everywhere(subject: &Subject, manifest: &Manifest) -> Result<Vec<PathBu
     write(&subject.own_place())?;
     // Looked for only now, so that a `promote --copy` beside us has either noted its copy, or sees ours.
     let copies = subject.copies()?;
-    copies.places.iter().try_for_each(write)?;
-    for folder in &copies.out_of_reach {
+    copies.places.iter().filter(|it| !copies.read_only.contains(it)).try_for_each(write)?;
+    for place in &copies.read_only {
+        print(format_args!(
+            "read-only  {}, taken for a backup",
+            statement_location(place).display()
+        ));
+    }
+    for OutOfReach { folder, .. } in &copies.out_of_reach {
         print(format_args!("not found  {}, where `promote --copy` once put it", folder.display()));
     }
     outcome.map(|()| copies.out_of_reach)

@@ -10,14 +10,16 @@ use patchswarm_runtime::{
     Code, Error, is_url, load_manifest, load_manifest_as_published, without_password,
 };
 use patchswarm_trust::{Change, ChannelError, Identity, Manifest, Origin, PeerId, Statement};
-use patchswarm_update::Release;
 
 use super::choice;
 use crate::args::parse_contact;
 use crate::failure::Failure;
 use crate::screen::print;
 use crate::standing::beside_any_key;
-use crate::statement_files::{Copies, copies, holds, places_in, signed_at, take_turns};
+use crate::statement_files::{
+    Copies, OutOfReach, copies, noted_copies, places_in, signed_at, take_turns,
+};
+use crate::studio::real_path;
 use crate::{own_out, retired_keys};
 
 #[derive(Clone, Debug, Args)]
@@ -55,7 +57,7 @@ pub(super) struct Subject {
     pub(super) publisher: Identity,
     pub(super) key_file: PathBuf,
     /// The copies that were out of reach when its statements were read. One may be back by now.
-    pub(super) unread: Vec<PathBuf>,
+    pub(super) unread: Vec<OutOfReach>,
     key_folders: Vec<PathBuf>,
     /// Why the release's own folder may be missing from those. A withdrawal does all else before it fails for that.
     unsearched: Option<Error>,
@@ -147,7 +149,7 @@ impl StatementArgs {
             key_folders.push(key_file.with_file_name(""));
         }
         let mut unsearched = None;
-        match other_outs(&key_folders, &manifest) {
+        match outs(&key_folders, &manifest, &location) {
             Err(error) if purpose == Purpose::Withdraw => unsearched = Some(error),
             own => key_folders.extend(own?),
         }
@@ -235,14 +237,28 @@ impl Subject {
     }
 }
 
-/// The release's own `--out` and its backups, if these folders of `keys` lead to it and it is not the first.
-fn other_outs(keys: &[PathBuf], release: &Manifest) -> Result<Vec<PathBuf>, Error> {
-    if release.index().is_none() || holds(&keys[0].join("public").join(Release::MANIFEST), release)?
-    {
+/// The release's own `--out` and its backups, as far as these folders of `keys` lead to them.
+///
+/// A backup that lies apart leads to its original only if the manifest's `location` is one of that folder's.
+/// So a rehearsal in a copy of the studio's whole tree stays within itself.
+fn outs(keys: &[PathBuf], release: &Manifest, location: &Path) -> Result<Vec<PathBuf>, Error> {
+    if release.index().is_none() {
         return Ok(Vec::new());
     }
-    let outs = keys.iter().map(|it| own_out::find_all(it, release.id()));
-    Ok(outs.collect::<Result<Vec<_>, _>>()?.concat())
+    let found = keys.iter().map(|it| own_out::find_all(it, release.id()));
+    let mut outs = found.collect::<Result<Vec<_>, _>>()?.concat();
+    let Some(given) = real_path(location)? else { return Ok(outs) };
+    for out in outs.clone() {
+        if let Some(original) = own_out::original_of(&out, release.id())?
+            && !outs.contains(&original)
+        {
+            let mut folders = noted_copies(&original)?.into_iter().chain([original.join("public")]);
+            if folders.any(|it| it.canonicalize().is_ok_and(|it| given.parent() == Some(&it))) {
+                outs.push(original);
+            }
+        }
+    }
+    Ok(outs)
 }
 
 /// A withdrawal builds on no earlier statement, so one that is damaged is moved out of its way, and one

@@ -25,9 +25,9 @@ pub(crate) fn vouch(args: &VouchArgs) -> Result<(), Failure> {
         let known = &subject.manifest;
         let manifest = exchange_statements(known, &known.terms().origins)?.manifest;
         if manifest.withdrawal().is_none()
-            && let Some(folder) = subject.unread.last()
+            && let Some(copy) = subject.unread.last()
         {
-            return Err(Failure::CopyUnread(folder.clone()));
+            return Err(Failure::CopyUnread(copy.clone()));
         }
         let exchange = vouch_for(&manifest, &subject.publisher)?;
         ensure_stands(&exchange.manifest)?;

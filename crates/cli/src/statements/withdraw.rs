@@ -52,8 +52,8 @@ pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
             Err(mismatch.unwrap_or_else(|| Failure::NotAllTold(silent.join(", "), file)))
         } else if !unaware.is_empty() {
             Err(Failure::WebStillConfirms(unaware.join(", "), file))
-        } else if let Some(folder) = unwritten.pop() {
-            Err(Failure::CopyOutOfReach(folder))
+        } else if let Some(copy) = unwritten.pop() {
+            Err(Failure::CopyOutOfReach(copy))
         } else {
             Ok(())
         }

@@ -101,7 +101,9 @@ fn a_site_that_was_lost_is_made_again_with_no_origin() {
     let launch = releases(2);
     launch.succeed(&promotion(1));
     fs::remove_dir_all(launch.path("www")).unwrap();
-    let said = launch.succeed(&promotion(1).replace("r1/publisher", "r2/publisher"));
+    let line = promotion(1).replace("r1/publisher", "r2/publisher");
+    launch.fail(&line, 7, "--origins-down");
+    let said = launch.succeed(&format!("{line} --origins-down"));
     assert!(said.contains("that renewal key to the job"), "{said}");
 }
 

@@ -171,6 +171,16 @@ fn the_key_of_an_origin_that_was_left_out_does_not_come_back() {
     assert_ne!(origin_keys(&launch, "r3")[1], key(&launch, "r1/origin-1.key"));
 }
 
+#[test]
+fn a_second_hotfix_takes_the_key_of_an_origin_that_a_live_beta_has_added() {
+    let launch = studio("localhost:1");
+    release(&launch, 2, &[1, 2]);
+    launch.succeed(&promotion(2).replace("live", "beta"));
+    launch.succeed("release v1 --keys r1 --origin localhost:1 --out r3");
+    release(&launch, 4, &[1, 2]);
+    assert_eq!(origin_keys(&launch, "r4"), origin_keys(&launch, "r2"));
+}
+
 /// See journal/bugs/a-hotfix-gets-a-second-key-for-an-origin.md.
 #[test]
 #[should_panic(expected = "known issue: an origin gets a second key")]

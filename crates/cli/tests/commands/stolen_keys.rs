@@ -20,7 +20,7 @@ fn a_first_install_refuses_a_strangers_manifest_though_it_pins_no_key() {
 fn an_origins_key_that_has_been_replaced_confirms_no_earlier_release() {
     let launch = releases(1);
     launch.copy("r1/public", "stolen");
-    launch.copy("r1", "before");
+    launch.copy("r1", "far/before");
     let true_origin = origin(&launch, "r1/public", "");
     add_release(&launch, 2, "--open --keys r1 --new-origin-key 0");
     launch.succeed("withdraw r1/public/release.manifest --publisher-key r1/publisher.key");
@@ -28,7 +28,7 @@ fn an_origins_key_that_has_been_replaced_confirms_no_earlier_release() {
 
     // The thief has the key, and the release as it was published.
     std::fs::remove_dir_all(launch.path("r1")).unwrap();
-    launch.copy("before", "r1");
+    launch.copy("far/before", "r1");
     let _thief = origin(&launch, "r1/public", "--state thief");
     let line =
         format!("update stolen/release.manifest --install game --ask-for 60s {}", pin(&launch));

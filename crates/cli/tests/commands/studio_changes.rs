@@ -115,18 +115,20 @@ fn an_origin_is_moved_on_two_channels_that_share_a_release() {
     }
 }
 
-/// See journal/bugs/release-signs-with-a-retired-key.md.
 #[test]
-#[should_panic(expected = "known issue: the retired key signs")]
 fn a_release_is_not_signed_by_a_key_that_has_been_handed_over() {
-    let launch = releases(1);
+    let launch = releases(2);
     launch.succeed(&promotion(1));
     let _origin = follower(&launch, 1);
     hand_over(&launch, "new");
-    launch.command("release v1 --keys r1 --out r2 --open --origin localhost:1").output().unwrap();
-    let signer = |out: &str| {
-        let path = launch.path(out).join("public/release.manifest");
-        load_manifest(&path, None).ok().map(|it| it.publisher())
-    };
-    assert!(signer("r2") != signer("r1"), "known issue: the retired key signs");
+    let release = |more: &str| format!("release v1 --open --origin localhost:1 {more}");
+    for keys in ["r1", "r2"] {
+        launch.fail(&release(&format!("--keys {keys} --out r3")), 4, "has been handed over");
+        assert!(!launch.has("r3"));
+    }
+    launch.succeed(&release(&format!("--keys r2 --out r3 {NEW_KEY}")));
+    launch.succeed(&release("--keys r3 --out r4"));
+    // A handover holds for one game.
+    launch.succeed(&release("--keys r1 --out other --product other"));
+    launch.succeed(&release("--keys r1 --out old --publisher-key r1/publisher.key"));
 }

@@ -113,14 +113,12 @@ fn a_backup_of_a_releases_folder_does_not_keep_the_withdrawal_from_it() {
     assert!(crate::studio_changes::is_withdrawn(&launch, "r1/public/release.manifest"));
 }
 
-/// See journal/bugs/promote-trusts-its-own-missing-site.md.
 #[test]
-#[should_panic(expected = "known issue: a withdrawn release is promoted")]
 fn a_lost_site_is_not_made_again_with_a_withdrawn_release_while_the_origins_are_down() {
     let launch = withdrawn_from_afar();
     fs::remove_dir_all(launch.path("www")).unwrap();
-    let (code, _) = Process::spawn(launch.command(&promotion(1))).end();
-    assert!(code != Some(0), "known issue: a withdrawn release is promoted");
+    launch.fail(&promotion(1), 7, "--origins-down");
+    assert!(!launch.has(LIVE));
 }
 
 /// See journal/bugs/withdraw-with-the-new-key-misses-copies.md.
@@ -145,13 +143,12 @@ fn withdrawn_from_afar() -> Launch {
     launch
 }
 
-/// See journal/bugs/a-betas-dead-web-server-blocks-a-new-origin.md.
 #[test]
-#[should_panic(expected = "known issue: an address gets a second key")]
 fn the_address_of_a_beta_that_cannot_be_read_is_not_added() {
     let (launch, _origin) = beside_a_beta_whose_web_server_is_down();
     fs::remove_dir_all(launch.path("r2")).unwrap();
     let line = format!("amend {FIRST} --add-origin localhost:2");
-    let (code, _) = Process::spawn(launch.command(&line)).end();
-    assert!(code != Some(0), "known issue: an address gets a second key");
+    launch.fail(&line, 7, "--address-is-free");
+    assert!(!launch.has("r1/origin-1.key"));
+    launch.succeed(&format!("amend {FIRST} --add-origin localhost:3 --address-is-free"));
 }

@@ -165,15 +165,18 @@ fn nor_does_one_that_goes_back_to_the_state_folder_that_it_had_before_it_followe
     assert_eq!(waits(update(&launch, "game", "--ask-for 1s")), "origin_unsure");
 }
 
+/// A crash leaves one, and a copy of it would be as good as the original.
 #[test]
-fn an_earlier_programs_note_of_a_vouch_counts() {
+fn an_empty_note_of_a_vouch_counts_for_nothing() {
     let launch = imaged("");
     drop(on_machine(&launch, "first", 0, launch.port));
     fs::write(vouch_note(&launch, "first"), []).unwrap();
-    for game in ["one", "two"] {
-        let _origin = on_machine(&launch, "first", 0, launch.port);
-        update(&launch, game, "").expect_success();
-    }
+    let origin = on_machine(&launch, "first", 0, launch.port);
+    assert_eq!(waits(update(&launch, "game", "--ask-for 1s")), "origin_unsure");
+    launch.succeed(&format!("vouch {AS_PUBLISHER}"));
+    drop(origin);
+    let _origin = on_machine(&launch, "first", 0, launch.port);
+    update(&launch, "game", "").expect_success();
 }
 
 /// See journal/bugs/a-lone-origin-with-an-empty-disk-says-yes.md.

@@ -60,11 +60,6 @@ impl State {
     pub(crate) fn is_vouched(&self) -> bool {
         let note = self.vouch_note();
         match files::read_own(&note) {
-            // An earlier program wrote it, or a crash came between the two writes.
-            Ok(Some(told)) if told.is_empty() => {
-                self.keep_vouch().ok();
-                true
-            }
             Ok(Some(told)) => note.metadata().is_ok_and(|it| birth(&it) == told),
             _ => false,
         }
@@ -72,6 +67,10 @@ impl State {
 
     pub(crate) fn keep_vouch(&self) -> Result<(), Error> {
         let note = self.vouch_note();
+        // It is empty between the two writes, and then counts for nothing.
+        if self.is_vouched() {
+            return Ok(());
+        }
         files::write_durably(&note, &[], Readers::Anyone)?;
         let fill = || {
             let mut file = File::options().write(true).open(&*note)?;

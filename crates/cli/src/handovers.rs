@@ -11,7 +11,7 @@ use patchswarm_trust::{Channel, Digest, PeerId};
 use crate::studio::folders_around;
 
 /// The noted channels of this game that the key in `file` has signed, or has handed over.
-pub(super) fn noted(product: &str, (key, file): (PeerId, &Path)) -> Result<Vec<Channel>, Error> {
+pub(crate) fn noted(product: &str, (key, file): (PeerId, &Path)) -> Result<Vec<Channel>, Error> {
     let (mut channels, mut damage) = (Vec::new(), None);
     for folder in folders_around(&file.with_file_name(""))? {
         match read(&folder.join(name(product, key))) {
@@ -23,11 +23,23 @@ pub(super) fn noted(product: &str, (key, file): (PeerId, &Path)) -> Result<Vec<C
     damage.filter(|_| channels.is_empty()).map_or(Ok(channels), Err)
 }
 
+/// The key that signs this game now, if the notes say that the one in `file` has been handed over.
+pub(crate) fn successor(
+    product: &str,
+    (key, file): (PeerId, &Path),
+) -> Result<Option<PeerId>, Error> {
+    let latest = noted(product, (key, file))?.into_iter().max_by_key(|it| it.handovers().count());
+    Ok(latest.map(|it| it.publisher()).filter(|it| *it != key))
+}
+
 /// Notes those of this `channel` beside a key's `file`.
-pub(super) fn note(channel: &Channel, file: &Path) -> Result<(), Error> {
+pub(crate) fn note(channel: &Channel, file: &Path) -> Result<(), Error> {
     for key in channel.lineage().keys().filter(|_| channel.handovers().next().is_some()) {
         let path = file.with_file_name(name(&channel.grant().product, key));
-        if !read(&path).ok().flatten().is_some_and(|it| it.has_key(channel.publisher())) {
+        let has_them = |it: Channel| {
+            it.has_key(channel.publisher()) && it.handovers().count() >= channel.handovers().count()
+        };
+        if !read(&path).ok().flatten().is_some_and(has_them) {
             files::write_durably(path, &channel.to_bytes(), Readers::Anyone)?;
         }
     }
