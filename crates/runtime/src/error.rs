@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_net::BindError;
 use patchswarm_trust::{
-    ChannelError, ManifestError, ParseError, PeerId, StatementError, VerifyError,
+    ChannelError, ManifestError, ParseError, PatchId, PeerId, StatementError, VerifyError,
 };
 
 use crate::Code;
@@ -55,6 +55,16 @@ pub enum Error {
          the game is unchanged, so run this again later, or add --unconfirmed to take the risk"
     )]
     Unconfirmed,
+    #[error(
+        "the channel has expired, so it may no longer name the right release; any download is kept; \
+         check this computer's clock, and try again once the publisher has renewed the channel"
+    )]
+    ChannelExpired,
+    #[error(
+        "the channel has gone on to the release {0}; the download is kept, so run this again, and \
+         later once more if a cache still gives the earlier channel"
+    )]
+    Superseded(PatchId),
     #[error(
         "the manifest gives this origin no address; put the MANIFEST.statement that `amend` \
          wrote beside the manifest, or give --listen"
@@ -208,7 +218,7 @@ impl Error {
             Self::Network(_) | Self::Fetch { .. } => Code::Network,
             Self::Statement { .. } | Self::Channel { .. } | Self::NoAddress => Code::Manifest,
             Self::Stopped | Self::Cancelled | Self::CancelledButKept(_) => Code::Stopped,
-            Self::Unconfirmed => Code::Unconfirmed,
+            Self::Unconfirmed | Self::ChannelExpired | Self::Superseded(_) => Code::Unconfirmed,
             Self::Withdrawn(_) => Code::Withdrawn,
             Self::NoSpace { .. } | Self::DiskFull { .. } => Code::NoSpace,
         }

@@ -194,6 +194,12 @@ impl Options {
         self.mirrors.iter().try_for_each(|url| check_mirror(url))
     }
 
+    /// Whether it is a player whose save is the result, as in `get`. An owner with questions of its own judges
+    /// the channel itself, and knows better whether the player has failed.
+    pub(crate) fn is_a_lone_player(&self) -> bool {
+        matches!(self.part, Part::Player { .. }) && self.asker.is_none()
+    }
+
     /// Where statements may lie, besides on the publisher's mirrors.
     pub(crate) fn places(&self) -> Vec<patchswarm_protocol::statements::Place> {
         let via = self.manifest.via();

@@ -43,9 +43,7 @@ impl Peer {
         let run = move || {
             let _timers = crate::platform::FineTimers::start();
             let ((watcher, let_go), is_exiting) = (channel(), options.stop_on_signals);
-            // An owner with questions of its own knows better whether the player has failed.
-            let is_alone = matches!(options.part, Part::Player { .. }) && options.asker.is_none();
-            let player = is_alone.then(|| options.clone());
+            let player = options.is_a_lone_player().then(|| options.clone());
             let run = |options| start::run(options, build, own_controls, sender, watcher);
             let ending = match options.host.clone() {
                 Some(host) => host.runtime().block_on(run(options)),

@@ -103,8 +103,9 @@ fn open(
         }
         return Err(withdrawn);
     }
-    let (identity, ticket) = credentials(options, &state)?;
     let mut clock = Clock::new(options.clock_shift.as_deref())?;
+    ensure_unexpired(options, clock.read().now.wall_ms)?;
+    let (identity, ticket) = credentials(options, &state)?;
     let record = Record::open(options.record.as_deref())?;
     let evidence = state.evidence()?;
     let floods = evidence.recover()?;
@@ -173,6 +174,15 @@ fn ensure_usable(options: &Options) -> Result<(), Error> {
         return Err(Error::ReservedName(output.clone()));
     }
     Ok(())
+}
+
+/// A clock that is to be corrected leaves this to the question before the save, which has an origin's time.
+fn ensure_unexpired(options: &Options, wall_ms: u64) -> Result<(), Error> {
+    let has_expired = options.manifest.channel().is_some_and(|it| it.has_expired(wall_ms));
+    match has_expired && options.is_a_lone_player() && !options.correct_clock {
+        true => Err(Error::ChannelExpired),
+        false => Ok(()),
+    }
 }
 
 /// A withdrawal is kept, since it may have come from where the next run does not find it.

@@ -84,6 +84,8 @@ pub(crate) struct Driver {
     controls: Controls,
     wishes: watch::Receiver<Wishes>,
     role: Role,
+    /// See [`Options::is_a_lone_player`].
+    is_a_lone_player: bool,
     budget: Budget,
     lookups: Lookups,
     /// Those that have yet to [start](Self::start_looks). The machine has one at most for each place.
@@ -169,6 +171,7 @@ impl Driver {
             controls: controls.clone(),
             wishes: controls.watch(),
             role,
+            is_a_lone_player: options.is_a_lone_player(),
             budget,
             stage: Stage::default(),
             own_address: Default::default(),
@@ -203,9 +206,13 @@ impl Driver {
         };
         driver.tell_of_the_system();
         driver.brief_statements(options, is_vouched);
-        driver.totals.generations_damaged = rotten.len() as u64;
-        driver.news.extend(rotten.into_iter().map(|generation| Report::Damaged { generation }));
+        driver.tell_of_rot(rotten);
         Ok(driver)
+    }
+
+    fn tell_of_rot(&mut self, rotten: Vec<u32>) {
+        self.totals.generations_damaged = rotten.len() as u64;
+        self.news.extend(rotten.into_iter().map(|generation| Report::Damaged { generation }));
     }
 
     fn tell_of_the_system(&mut self) {

@@ -49,17 +49,33 @@ impl Driver {
                 self.stage = Stage::Withdrawn;
             }
             Order::Leave => self.stage = Stage::Leaving,
+            Order::Cleared(cleared) if cleared.has_expired() && self.needs_a_live_release() => {
+                return Err(Error::ChannelExpired);
+            }
             Order::Cleared(cleared) => {
                 if let Stage::Asked(answer) = std::mem::take(&mut self.stage) {
                     answer.send(cleared).ok();
                 }
             }
             Order::Unconfirmed(why) => self.news.push(unconfirmed(why)),
+            Order::Superseded(channel) if self.needs_a_live_release() => {
+                let live = channel.live().patch;
+                self.news
+                    .drain(..)
+                    .chain([superseded(channel)])
+                    .for_each(|it| self.reports.send(it));
+                return Err(Error::Superseded(live));
+            }
             Order::Superseded(channel) => self.news.push(superseded(channel)),
             Order::Halt(place) => return Err(damage_at(&place)),
             Order::Exchanged(_) => {}
         }
         Ok(())
+    }
+
+    /// Whoever gave a channel wants what that names, and the servers may soon drop any other release.
+    fn needs_a_live_release(&self) -> bool {
+        self.is_a_lone_player && self.saved_at.is_none() && !self.machine.node().is_withdrawn()
     }
 
     /// Under a low limit, a player's routine looks at the web take turns. A question's never wait.

@@ -22,6 +22,7 @@ pub struct Cleared {
     origins_time_ms: Option<u64>,
     is_replaced: bool,
     is_latest: bool,
+    has_expired: bool,
     followed: Vec<GrantMark>,
     wall_ms: u64,
 }
@@ -47,6 +48,11 @@ impl Cleared {
         self.is_latest
     }
 
+    /// Whether the channel by which the release came has expired. Only a save is cleared in spite of that.
+    pub fn has_expired(&self) -> bool {
+        self.has_expired
+    }
+
     /// Whether an origin follows a channel with this name, on which another release than this is live.
     pub fn knows_a_channel_without(&self, name: &str, live: PatchId) -> bool {
         self.followed.iter().any(|it| it.is_named(name) && !it.has_live(live))
@@ -65,6 +71,7 @@ impl Cleared {
             origins_time_ms: None,
             is_replaced: false,
             is_latest: false,
+            has_expired: false,
             followed: Vec::new(),
             wall_ms: u64::MAX,
         }
@@ -113,6 +120,7 @@ impl Statements {
                     origins_time_ms: is_by_an_origin.then(|| self.says.latest_wall_ms(cx)),
                     is_replaced,
                     is_latest,
+                    has_expired: forbidden == Some(Why::Expired),
                     followed: self.says.marks(hearing.since).copied().collect(),
                     wall_ms: cx.wall_ms,
                 }));
