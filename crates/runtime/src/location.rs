@@ -149,24 +149,26 @@ impl LoadedChannel {
         Ok(Self { channel, location: location.into(), found_at: found_at.filter(|it| is_url(it)) })
     }
 
-    /// A redirect that adds a query may lead to a link that is signed for one file. If the live manifest
-    /// is refused beside that, the releases are looked for beside the URL that was given.
+    /// A redirect may lead to a link that holds for one file. The releases are then looked for beside the URL that
+    /// was given, but only if the live manifest's leads to such a link too. A site that serves it itself may be one
+    /// that the studio has left, and that misses withdrawals.
     fn past_a_signed_link(self, controls: &Controls, tell: Tell) -> Result<Self, Error> {
-        let query = |it| as_url(it).and_then(|it| it.split_once('?')).map(|it| it.1);
-        let added = self.found_at.as_deref().and_then(query);
         let live = self.channel.live();
-        if added.is_none() || added == query(&self.location) || is_url(live.place.as_ref()) {
+        let Some(link) = self.found_at.as_deref().filter(|_| !is_url(live.place.as_ref())) else {
             return Ok(self);
+        };
+        let unredirected = Self { found_at: None, ..self.clone() };
+        let own = unredirected.place_of(live);
+        let is_for_one_file = || {
+            Ok(locate(&self.place_of(live), controls, tell)?.is_none()
+                && locate(&own, controls, tell)?.is_some_and(|it| is_such_a_link(&own, &it, link)))
+        };
+        match is_for_one_file() {
+            Ok(true) => Ok(unredirected),
+            // Most redirects are no such links, and a manifest that is out of reach must not hide their channel.
+            Err(Error::Fetch { .. }) if !adds_a_query(&self.location, link) => Ok(self),
+            other => other.map(|_| self),
         }
-        let url = self.place_of(live).to_string_lossy().into_owned();
-        let only_the_start = Wanted { len_max: 0, ..MANIFEST_OR_CHANNEL };
-        let is_refused = on_the_web(&url, controls, tell, async |client, throttle| {
-            match client.get_fresh(&url, &only_the_start, throttle).await {
-                Err(error) if error.miss() == Miss::NoAnswer => Err(failure_at(&url)(error)),
-                answer => Ok(answer.is_err_and(|it| it.miss() == Miss::Refused)),
-            }
-        })?;
-        Ok(Self { found_at: self.found_at.filter(|_| !is_refused), ..self })
     }
 
     /// The path or URL of one of its releases' manifests.
@@ -226,6 +228,32 @@ fn load_alone(
         Some(pinned) => Err(Error::WrongPublisher { signer: manifest.publisher(), pinned }),
         None => Ok(Loaded { manifest, found_at }),
     }
+}
+
+/// Where this URL leads. `None` if the file is refused or absent there.
+fn locate(location: &Path, controls: &Controls, tell: Tell) -> Result<Option<PathBuf>, Error> {
+    let url = &location.to_string_lossy();
+    let nothing = Wanted { len_max: 0, ..MANIFEST_OR_CHANNEL };
+    on_the_web(url, controls, tell, async |client, throttle| {
+        match client.get_fresh(url, &nothing, throttle).await {
+            Ok(file) => Ok(Some(file.moved_to.map_or_else(|| location.into(), PathBuf::from))),
+            Err(error) if error.miss() == Miss::NoAnswer => Err(failure_at(url)(error)),
+            Err(_) => Ok(None),
+        }
+    })
+}
+
+fn adds_a_query(from: &Path, to: &Path) -> bool {
+    let query = |it| as_url(it).and_then(|it| it.split_once('?')).map(|it| it.1);
+    query(to).is_some_and(|added| Some(added) != query(from))
+}
+
+/// Whether a redirect gives a token, in a query or in a path on the site of the channel's `link`. One that only
+/// changes the scheme or the host does not.
+fn is_such_a_link(from: &Path, to: &Path, link: &Path) -> bool {
+    let site_and_path = |it| as_url(it).and_then(|it| it.split_once("://")?.1.split_once('/'));
+    let [from_at, to_at, link_at] = [from, to, link].map(|it| site_and_path(it).unzip());
+    adds_a_query(from, to) || (to_at.0 == link_at.0 && to_at.1 != from_at.1)
 }
 
 fn parse(bytes: &[u8], location: &Path) -> Result<Manifest, Error> {

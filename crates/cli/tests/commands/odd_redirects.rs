@@ -8,6 +8,8 @@ use crate::channels::{LIVE, promote, studio, update};
 use crate::following::origin;
 use crate::web::scripted;
 
+const REFUSED: &str = "/refused";
+
 /// The date shows that a cache may have kept it.
 fn answer(caller: &mut TcpStream, status: u16, header: &str, body: &[u8]) {
     let date = "Date: Sun, 06 Nov 1994 08:49:00 GMT";
@@ -26,23 +28,33 @@ fn installs_through(route: fn(&str) -> Result<String, String>) -> bool {
     let site =
         scripted(move |asked, caller| match route(asked).map(|it| fs::read(root.join(&it[1..]))) {
             Ok(Ok(bytes)) => answer(caller, 200, "", &bytes),
+            _ if route(asked).is_ok_and(|it| it == REFUSED) => answer(caller, 403, "", b""),
             Ok(Err(_)) => answer(caller, 404, "", b""),
             Err(to) => answer(caller, 302, &format!("Location: {to}\r\n"), b""),
         });
     update(&launch, &format!("{site}/{LIVE}"), "").end().0 == Some(0)
 }
 
-/// See journal/bugs/a-channel-behind-opaque-links-installs-nothing.md.
 #[test]
-#[should_panic(expected = "known issue: the manifest is sought beside the channel's link")]
 fn each_file_may_lead_to_a_link_whose_path_is_its_token() {
-    let installs = installs_through(|asked| {
+    assert!(installs_through(|asked| {
         let path = asked.split('?').next().unwrap();
         let file =
             path.strip_prefix("/blob/").map(|token| token.replace('/', "-").replace('~', "/"));
         file.ok_or_else(|| format!("/blob/{}", path.replace('/', "~")))
-    });
-    assert!(installs, "known issue: the manifest is sought beside the channel's link");
+    }));
+}
+
+#[test]
+fn or_to_a_store_that_has_no_file_for_a_wrong_token() {
+    assert!(installs_through(|asked| {
+        let (path, query) = asked.split_once('?').unwrap_or((asked, ""));
+        match path.strip_prefix("/store") {
+            Some(file) if query.split('&').any(|it| it == format!("for={file}")) => Ok(file.into()),
+            Some(_) => Ok("/absent".into()),
+            None => Err(format!("/store{path}?for={path}")),
+        }
+    }));
 }
 
 /// The site has moved, and the studio has deleted the release there. What is left at the old one misses withdrawals.
@@ -54,6 +66,20 @@ fn a_manifest_that_is_gone_behind_a_redirect_is_not_taken_from_the_old_site() {
             (true, None) => Err(format!("/new{path}")),
             (true, Some(channel)) => Ok(channel.into()),
             (false, _) => Ok(path.into()),
+        }
+    }));
+}
+
+/// A bucket refuses a file that it lacks.
+#[test]
+fn nor_is_a_manifest_that_a_signed_link_refuses_taken_from_the_old_site() {
+    assert!(!installs_through(|asked| {
+        let path = asked.split('?').next().unwrap();
+        match (path.ends_with(LIVE), path.strip_prefix("/new")) {
+            (true, None) => Err(format!("/new{path}?token=1")),
+            (true, Some(channel)) => Ok(channel.into()),
+            (false, Some(_)) => Ok(REFUSED.into()),
+            (false, None) => Ok(path.into()),
         }
     }));
 }

@@ -30,7 +30,7 @@ const REFETCHED_LEN_MAX: usize = 32 << 10;
 /// How to know a file, and how long to try for it.
 #[derive(Clone, Copy, Debug)]
 pub struct Wanted {
-    /// The most that such a file holds.
+    /// The most that such a file holds. With 0 none of it is read, and the answer only shows where it lies.
     pub len_max: usize,
     /// Whether its first 64 bytes, or all if it has fewer, are those of such a file. If they are not,
     /// the answer is somebody's page.
@@ -170,6 +170,10 @@ impl Download<'_> {
     }
 
     async fn complete(&mut self, client: &Client, url: &Url) -> Result<(), FetchError> {
+        if self.wanted.len_max == 0 {
+            self.request.url = client.send(&self.request, self.throttle.buffer()).await?.url;
+            return Ok(());
+        }
         let is_sliced = self.throttle.has_limit() || !self.bytes.is_empty();
         if !(is_sliced && self.complete_by_ranges(client).await?) {
             (self.request.url, self.request.range) = (url.clone(), None);
