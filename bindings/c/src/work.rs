@@ -84,13 +84,14 @@ fn status(request: Request, owner: &Owner) -> Result<(), Failure> {
     let controls = owner.controls();
     let manifest = update::load_manifest_for_status(manifest, *publisher, path, &controls)?;
     let defaults = update::Options::new(manifest, path.clone());
-    let Request { allow_older, replace, .. } = request;
+    let Request { allow_older, replace, disk_max, .. } = request;
     let options = update::Options {
         peer: request.over(defaults.peer),
         parts: request.parts,
         product: request.product,
         allow_older,
         replace,
+        disk_max,
         ..defaults
     };
     owner.tell(Told::of_status(&update::status(&options, &controls)?));

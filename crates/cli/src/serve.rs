@@ -97,6 +97,7 @@ fn is_of_its_copy(error: &Error) -> bool {
 /// Makes the choices that the library leaves to a program, since they hold for its whole process.
 pub(crate) fn tune_process(role: Role) {
     patchswarm_runtime::reuse_freed_blocks();
+    patchswarm_runtime::allow_a_child();
     match role {
         Role::Player => patchswarm_runtime::share_one_heap(),
         Role::Seeder => patchswarm_runtime::map_served_files(),

@@ -133,6 +133,9 @@ pub(crate) struct StatusArgs {
     /// Ask about an update that would be given --correct-clock
     #[arg(long)]
     correct_clock: bool,
+    /// Ask about an update that would be given this --max-disk
+    #[arg(long, value_name = "BYTES", value_parser = |text: &str| parse_size::parse_size(text))]
+    max_disk: Option<u64>,
 }
 
 #[derive(Debug, Args)]
@@ -152,8 +155,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
         ref install, linger, allow_older, replace, quick, max_disk: disk_max, ..
     } = args;
     args.peer.log.install();
-    runtime::share_one_heap();
-    runtime::reuse_freed_blocks();
+    crate::serve::tune_process(patchswarm_protocol::Role::Player);
     let steering = Steering::start(&args.peer)?;
     let told = |error| match error {
         Error::Stopped if steering.controls().is_cancelled() => {
@@ -251,7 +253,7 @@ fn watch_ticket(path: PathBuf, controls: runtime::Controls) -> Result<(), runtim
 }
 
 pub(crate) fn status(args: &StatusArgs) -> Result<(), Failure> {
-    let StatusArgs { common: args, parts, allow_older, replace, correct_clock } = args;
+    let StatusArgs { common: args, parts, allow_older, replace, correct_clock, max_disk } = args;
     let controls = runtime::Controls::default();
     let manifest =
         load_manifest_for_status(&args.manifest, args.publisher, &args.install, &controls)?;
@@ -261,7 +263,7 @@ pub(crate) fn status(args: &StatusArgs) -> Result<(), Failure> {
     options.parts.clone_from(parts);
     options.product.clone_from(&args.product);
     (options.allow_older, options.replace) = (*allow_older, *replace);
-    options.peer.correct_clock = *correct_clock;
+    (options.peer.correct_clock, options.disk_max) = (*correct_clock, *max_disk);
     let status = patchswarm_update::status(&options, &controls)?;
     if args.json {
         return answer(json!(status));

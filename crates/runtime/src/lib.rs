@@ -139,6 +139,14 @@ pub fn return_freed_memory() {
     platform::return_freed_memory();
 }
 
+/// Lets peers under a filter of system calls learn whether a time service keeps the clock. The filter may kill
+/// whoever asks, so a forked child tries that first. Without this, such a clock counts as not synchronised.
+///
+/// The process gets a `SIGCHLD`, so it is the program's choice; call it before starting any peer.
+pub fn allow_a_child() {
+    platform::allow_a_child();
+}
+
 /// Saves a busy seeder on Linux a fifth or more of its processor time, by letting it read its patch in the page
 /// cache with no copy. That part of the cache then shows as the process's shared memory.
 ///

@@ -9,7 +9,8 @@ use std::{env, io};
 
 use patchswarm_runtime::{Controls, Ticket, peer_key};
 use patchswarm_update::{
-    Condition, Options, Parts, Report, Updater, installed, load_manifest, status,
+    Condition, Options, Parts, Report, Updater, installed, load_manifest, load_manifest_for_status,
+    status,
 };
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -19,7 +20,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     // A real launcher has this key built in. It stays the same when the studio changes its own.
     let publisher = Some(publisher.parse()?);
-    let manifest = load_manifest(channel.as_ref(), publisher, game.as_ref())?;
+    let (location, controls) = (channel.as_ref(), Controls::default());
+    let manifest = match verb.as_str() {
+        "status" => load_manifest_for_status(location, publisher, game.as_ref(), &controls)?,
+        _ => load_manifest(location, publisher, game.as_ref())?,
+    };
     let mut options = Options::new(manifest, game.into());
     (options.peer.publisher, options.peer.location) = (publisher, Some(channel.into()));
     options.fetch_only = verb == "fetch";
@@ -32,7 +37,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Ok(());
     }
 
-    let status = status(&options, &Controls::default())?;
+    let status = status(&options, &controls)?;
     println!("version {} needs {} more bytes", status.latest.version, status.download_bytes);
     if verb == "status" || status.up_to_date {
         return Ok(());

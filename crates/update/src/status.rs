@@ -55,6 +55,7 @@ pub struct Named {
 
 /// What an update with these options would take. It writes nothing, so it may run beside an update, and it calls
 /// the origins only about a step back. A channel or a release that the update would refuse is an error.
+/// Read the manifest with [`load_manifest_for_status`](crate::load_manifest_for_status), which writes nothing either.
 /// `controls` can stop it while it hashes a game.
 pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
     options.peer.check()?;

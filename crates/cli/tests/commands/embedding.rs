@@ -282,6 +282,17 @@ fn the_node_launcher_works_from_the_archive() {
 
 #[test]
 #[ignore = "needs scripts/test-embedding"]
+fn the_rust_example_asks_for_the_status_and_writes_nothing() {
+    let launch = channels::studio("--open");
+    channels::promote(&launch, 1, "");
+    let mut run = Command::new(Path::new(BINARY).with_file_name("examples/live_game"));
+    run.args(["status", LIVE, &publisher(&launch, "r1/public/release.manifest"), "game"]);
+    succeed(run.current_dir(launch.path("")));
+    assert!(!launch.has("game"));
+}
+
+#[test]
+#[ignore = "needs scripts/test-embedding"]
 fn a_new_rust_project_needs_only_the_guide() {
     if !can("cargo fetch --locked", Path::new(ROOT)) {
         return;

@@ -40,6 +40,20 @@ fn a_game_is_installed_on_a_disk_that_is_a_tenth_larger() {
     assert_fits_after(&launch, "true");
 }
 
+#[test]
+fn status_gives_the_plan_of_an_update_with_the_same_limit() {
+    let launch = released();
+    let status = |options| {
+        let line = format!("status {} --install game --json {options}", updates::MANIFEST);
+        serde_json::from_str::<serde_json::Value>(&launch.succeed(&line)).unwrap()
+    };
+    let (free, limited) = (status(""), status("--max-disk 23MiB"));
+    let mut update = Process::spawn(update(&launch, "--max-disk 23MiB --json"));
+    let planned = update.expect("planned");
+    assert_ne!(free["disk_bytes"], planned["disk_bytes"]);
+    assert_eq!(limited["disk_bytes"], planned["disk_bytes"]);
+}
+
 /// `first` is a shell's command that is run once the small disk is mounted.
 fn assert_fits_after(launch: &Launch, first: &str) {
     if can_run("unshare --map-root-user --mount mount -t tmpfs none /tmp") {

@@ -1,6 +1,7 @@
 //! Whether a time service, such as chrony, keeps the system's clock. The kernel knows, so nothing is sent.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rustix::process::{Pid, WaitOptions, waitpid};
@@ -8,10 +9,21 @@ use rustix::process::{Pid, WaitOptions, waitpid};
 /// The kernel's bound grows by 0.5 ms a second, and a service may check only every 2,048 s.
 const ERROR_MAX: Duration = Duration::from_millis(1250);
 
+/// A child would run a launcher's handlers of `fork`, and send it a signal.
+static MAY_FORK: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn allow_a_child() {
+    MAY_FORK.store(true, Ordering::Relaxed);
+}
+
 /// The kernel's Unix time, if it calls its clock synchronised. A step ends that.
 pub(crate) fn synchronised_time() -> Option<Duration> {
-    static MAY_ASK: LazyLock<bool> = LazyLock::new(|| !is_filtered() || a_child_survives(ask));
+    static MAY_ASK: LazyLock<bool> = LazyLock::new(may_ask);
     MAY_ASK.then(ask)?
+}
+
+fn may_ask() -> bool {
+    !is_filtered() || (MAY_FORK.load(Ordering::Relaxed) && a_child_survives(ask))
 }
 
 #[allow(unsafe_code, reason = "neither the standard library nor rustix wraps this call")]
@@ -76,6 +88,31 @@ mod tests {
         assert_eq!([-1, libc::TIME_ERROR].map(|state| vouched_time(state, &clock)), [None; 2]);
         clock.maxerror = 3_000_000;
         assert_eq!(vouched_time(libc::TIME_OK, &clock), None);
+    }
+
+    #[test]
+    fn under_a_filter_only_a_program_that_allows_a_child_has_one() {
+        thread_local!(static FORKS: std::cell::Cell<u32> = const { std::cell::Cell::new(0) });
+        extern "C" fn count() {
+            FORKS.set(FORKS.get() + 1);
+        }
+        let filtered = || {
+            let (code, k) = ((libc::BPF_RET | libc::BPF_K) as u16, libc::SECCOMP_RET_ALLOW);
+            let mut allow_all = libc::sock_filter { code, jt: 0, jf: 0, k };
+            let program = libc::sock_fprog { len: 1, filter: &raw mut allow_all };
+            // SAFETY: the program outlives its call, and binds only this thread.
+            unsafe {
+                libc::pthread_atfork(Some(count), None, None);
+                libc::prctl(libc::PR_SET_NO_NEW_PRIVS, 1_usize, 0_usize, 0_usize, 0_usize);
+                let mode = libc::SECCOMP_MODE_FILTER as usize;
+                assert_eq!(libc::prctl(libc::PR_SET_SECCOMP, mode, &raw const program), 0);
+            }
+            assert_eq!((may_ask(), FORKS.get()), (false, 0));
+            allow_a_child();
+            may_ask();
+            assert_eq!(FORKS.get(), 1);
+        };
+        std::thread::spawn(filtered).join().unwrap();
     }
 
     #[test]

@@ -43,7 +43,8 @@ pub(crate) fn cost(
     };
     let disk = Disk::existing(install)?.map_or_else(absent, Ok)?;
     let disk = disk.with_the_stage_of(release.manifest().id())?;
-    let job = Job { applies: !release.is_sealed(), ..Job::new(&disk, release, pace)? };
+    let (applies, disk_max) = (!release.is_sealed(), wishes.disk_max);
+    let job = Job { applies, disk_max, ..Job::new(&disk, release, pace)? };
     let _looking = disk.look_on(pace);
     job.would_admit_once_finished(wishes)?;
     if let Some(outline) = release.outline() {
