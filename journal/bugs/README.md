@@ -67,7 +67,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [With no origin in reach, an update never installs](an-update-waits-for-an-origin.md) | B107 | no fix is possible |
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16, B43 | partly mended |
 | S3 | [A cancelled fetch of a fix deletes the earlier fetch](a-cancelled-fetch-of-a-fix-deletes-the-earlier-fetch.md) | new | open |
-| S3 | [A channel behind links with a token in the path installed nothing](a-channel-behind-opaque-links-installs-nothing.md) | new | open |
 | S3 | [A channel called `release.manifest` bars every manifest](a-channel-called-release-manifest-bans-every-manifest.md) | new | partly mended |
 | S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
 | S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
@@ -164,6 +163,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A quick update called an edited file ready](quick-calls-an-edited-file-ready.md) | new | mended |
 | S1 | [A read error made a half updated game ready as the old version](a-read-error-made-a-mixed-game-ready.md) | new | mended |
 | S1 | [A record that could not be read, or had rotted, left the old version's files in the game](an-unread-record-left-a-mixed-game.md) | new | mended |
+| S1 | [A refusal behind a signed link sent players back to the old site](a-refusal-sends-players-back-to-the-old-site.md) | new | mended |
 | S1 | [A release that came first and under `--also` too lost the withdrawal in its folder](a-release-listed-twice-lost-its-withdrawal.md) | new | mended |
 | S1 | [A release that was withdrawn between an update's download and its commit was installed](a-withdrawal-after-the-download-was-missed.md) | new | mended |
 | S1 | [A release that was withdrawn while its update was paused was installed](a-withdrawal-during-a-pause-was-missed.md) | new | mended |
@@ -345,6 +345,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`get` and `update` said "saved" of a folder of many files that a FUSE disk had not synced](many-files-were-not-synced-on-fuse.md) | new | mended |
 | S1 | [`get` overwrote a file through a link that took a folder's place during the download](get-followed-a-link-that-came-mid-run.md) | new | mended |
 | S1 | [`get` said `saved`, and a power cut then took an executable bit](an-executable-bit-was-set-after-the-sync.md) | new | mended |
+| S1 | [`get` saved a release that its channel no longer named](get-saves-what-its-channel-no-longer-names.md) | new | mended |
 | S1 | [`installed` called a game ready that an update had found to be gone](a-game-that-was-gone-was-called-ready.md) | new | mended |
 | S1 | [`installed` said ready after `verify` had found damage](installed-says-ready-after-verify-found-damage.md) | B73 | mended |
 | S1 | [`no-cache` kept a player from getting past a cache](no-cache-keeps-a-player-from-getting-past-a-cache.md) | new | mended |
@@ -668,6 +669,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A cancel freed nothing on a full disk](cancel-frees-nothing-on-a-full-disk.md) | new | mended |
 | S3 | [A cancel while the manifest was still being fetched deleted nothing](cancel-during-the-manifests-fetch.md) | new | mended |
 | S3 | [A changed setting spoiled a pre-load](a-changed-setting-spoils-a-pre-load.md) | new | mended |
+| S3 | [A channel behind links with a token in the path installed nothing](a-channel-behind-opaque-links-installs-nothing.md) | new | mended |
 | S3 | [A channel behind signed links installed nothing](a-channel-behind-signed-links-installs-nothing.md) | new | mended |
 | S3 | [A channel cannot be a base](a-channel-cannot-be-a-base.md) | new | mended |
 | S3 | [A channel that was never read stops all deleting](a-channel-that-was-never-read-stops-all-deleting.md) | new | mended |
@@ -850,6 +852,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [If the disk was still full when `get` ended, later rot needed `--repair`](disk-that-stayed-full-left-the-save-unnoted.md) | new | mended |
 | S3 | [In Node, an undefined `publisher` meant no pin](node-took-undefined-for-no-pin.md) | O16 | mended |
 | S3 | [In a flood of throwaway proofs, honest peers banned each other](honest-peers-banned-each-other-in-a-flood-of-proofs.md) | new | mended |
+| S3 | [In a sandbox, the library forked its launcher](the-library-forked-its-launcher.md) | new | mended |
 | S3 | [Links that hold just under the memory mark may slow a seeder](links-just-under-the-memory-mark-may-slow-a-seeder.md) | B84 | mended |
 | S3 | [Looks for statements passed `--down-mbit`](looks-for-statements-pass-the-limit.md) | new | mended |
 | S3 | [Moving an origin fails on the second channel](moving-an-origin-fails-on-the-second-channel.md) | new | mended |
@@ -889,6 +892,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The C library clamps rates that the command refuses](the-library-clamps-rates-that-the-command-refuses.md) | new | mended |
 | S3 | [The README and the tests had been narrowed around known failures](documents-and-tests-were-narrowed.md) | K18 | mended |
 | S3 | [The Rust example launcher ignored a statement beside its manifest](the-example-launcher-ignored-statements.md) | new | mended |
+| S3 | [The Rust example's `status` wrote a pin](the-example-launchers-status-wrote-a-pin.md) | new | mended |
 | S3 | [The advice on `--exclude` ships the symbols](the-advice-on-exclude-ships-the-symbols.md) | new | mended |
 | S3 | [The answer to a late command followed the `error`](an-answer-followed-the-error.md) | new | mended |
 | S3 | [The check before a release passed seeders that were empty or had a player's ticket](the-check-before-release-missed-bad-seeders.md) | O16 | mended |
@@ -967,6 +971,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 | mended |
 | S3 | [`status` beside a rewrite left the game half updated](status-beside-a-rewrite-leaves-the-game-half-updated.md) | new | mended |
 | S3 | [`status` cannot correct a clock](status-cannot-correct-a-clock.md) | new | mended |
+| S3 | [`status` ignored the limit on disk](status-ignored-the-limit-on-disk.md) | new | mended |
 | S3 | [`status` offered a half updated game what `update` refused](status-still-offers-what-update-refuses.md) | new | mended |
 | S3 | [`status` overstated the download after a killed rewrite](status-overstates-after-a-killed-rewrite.md) | new | mended |
 | S3 | [`update` exited with 1 after it had said "saved", if its download could not be deleted](update-failed-after-it-had-saved.md) | new | mended |

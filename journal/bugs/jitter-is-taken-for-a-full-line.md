@@ -14,7 +14,7 @@ Found as new. Severity S3. Partly mended.
 
 **Cost.** On such a line, a survey of its speed builds a queue as long as the jitter.
 
-**What was tried.** Taking the jitter off outside playing mode too. The model's line is full with that and without, and its queue grew from 8 to 21 ms, so the change was dropped. It was not tried on a real line.
+**What was tried.** Taking the jitter off outside playing mode too. With even jitter the model's line is full with that and without, and its queue grew from 8 to 21 ms, so the change was dropped. It was not tried on a real line.
 Without it, five real downloads over 20 Mbit/s with 100 ms of jitter averaged 5.7, 11.5, 12.6, 16.6 and 19.7. The slowest had one source, and a buffer of 50 ms.
 
-**Still open.** Outside playing mode, a line with about 100 ms of jitter may carry only a quarter of its speed or less, though the download finishes. It has no expected failure, since no promise names that speed.
+**Still open.** Outside playing mode, a line with about 100 ms of jitter may carry only a quarter of its speed or less, though the download finishes. The expected failure is `nor_does_a_plain_download`, whose model line is about two thirds full.

@@ -8,7 +8,7 @@ use crate::channels::{
     withdraw,
 };
 use crate::following;
-use crate::harness::{Launch, Process};
+use crate::harness::Launch;
 use crate::updates::assert_holds;
 
 const BETA: &str = "beta.channel";
@@ -217,35 +217,29 @@ fn a_stale_hotfix_with_no_delta_leaves_such_a_game_too() {
     assert_eq!(code, Some(3), "known issue: a stale hotfix replaces what a manifest installed");
 }
 
-/// Starts an update to a rollback, of a game that came by a manifest. No origin runs.
-fn roll_back_unheard(launch: &Launch) -> Process {
+/// The game came by a manifest, and no origin runs when its update begins.
+fn assert_a_rollback_waits_for_an_origin(launch: &Launch) {
     promote(launch, 2, "");
     let mut first = following::origin(launch, LIVE, "");
     following::expect(&mut first, "progress", launch, 2);
     assert_gives(launch, "r2/public/release.manifest", "v2");
     first.terminate().expect_success();
     promote(launch, 1, "");
-    update(launch, LIVE, "")
+    let mut player = update(launch, LIVE, "");
+    player.expect("unconfirmed");
+    let _origin = following::origin(launch, LIVE, "");
+    player.expect_success();
+    assert_holds(launch, "game", "v1");
 }
 
 #[test]
 fn a_rollback_that_needs_an_origins_word_waits_for_one() {
-    let launch = studio("--open");
-    let mut player = roll_back_unheard(&launch);
-    player.expect("unconfirmed");
-    let _origin = following::origin(&launch, LIVE, "");
-    player.expect_success();
-    assert_holds(&launch, "game", "v1");
+    assert_a_rollback_waits_for_an_origin(&studio("--open"));
 }
 
 #[test]
 fn a_rollback_waits_for_an_origin_where_the_web_confirms() {
-    let (launch, _) = mirrored_studio();
-    let mut player = roll_back_unheard(&launch);
-    player.expect("unconfirmed");
-    let _origin = following::origin(&launch, LIVE, "");
-    player.expect_success();
-    assert_holds(&launch, "game", "v1");
+    assert_a_rollback_waits_for_an_origin(&mirrored_studio().0);
 }
 
 #[test]

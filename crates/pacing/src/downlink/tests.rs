@@ -257,6 +257,24 @@ fn playing_mode_takes_no_jitter_for_a_queue() {
     assert!(used > 0.25, "jitter leaves only {used} of the line in use");
 }
 
+/// See journal/bugs/jitter-is-taken-for-a-full-line.md.
+#[test]
+#[should_panic(expected = "known issue: jitter is taken for a queue")]
+fn nor_does_a_plain_download() {
+    thread_local!(static HELD: std::cell::Cell<(u32, f64)> = const { std::cell::Cell::new((1, 0.0)) });
+    let mut model = Model { buffer: 0.05, ..Model::new(20.0, &[(1000.0, 0.04)]) };
+    // Up to 100 ms, and at random: even draws give a steady delay, which is soon learnt.
+    model.shown = |_, queue| {
+        let (draw, last) = HELD.get();
+        let next = draw.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+        HELD.set((next, (0.1 * f64::from(next) / f64::from(u32::MAX)).max(last - STEP)));
+        queue + last
+    };
+    model.run(8.0);
+    let (used, _) = model.run(30.0);
+    assert!(used > 0.9, "known issue: jitter is taken for a queue, and {used} of the line is used");
+}
+
 #[test]
 fn playing_mode_does_not_fill_a_short_buffer_after_a_moment_of_jitter() {
     thread_local!(static DRAW: std::cell::Cell<f64> = const { std::cell::Cell::new(0.0) });
