@@ -258,8 +258,9 @@ fn a_first_install_that_names_no_product_takes_no_other_games_channel() {
     assert!(!launch.has("game/puzzle.exe"), "known issue: the other game is installed");
 }
 
-/// Whether a player can leave a large beta that was made with these options, and has exchanged a small program.
-fn leaves_the_beta(options: &str, had_the_live_game: bool) -> bool {
+/// The exit code for a player who leaves a large beta that was made with these options, and has exchanged a small
+/// program. The live game may meanwhile get a `fix`, which is made with those options.
+fn leave_the_beta(options: &str, had_the_live_game: bool, fix: Option<&str>) -> Option<i32> {
     let launch = Launch::new(1_000, "");
     let maps = ["a.pak", "b.pak", "c.pak", "d.pak", "e.pak", "f.pak"].into_iter().zip(10..);
     let with = |game, helper| [("sky.exe", game), ("main.pak", 2), helper];
@@ -273,19 +274,44 @@ fn leaves_the_beta(options: &str, had_the_live_game: bool) -> bool {
         launch.succeed(&promotion(number, "beta.channel"));
         update(&launch, "beta.channel", "--allow-older").expect_success();
     }
-    update(&launch, LIVE, "--allow-older").end();
-    launch.has("game/reporter.exe")
+    if let Some(options) = fix {
+        publish(&launch, 4, &with(7, ("reporter.exe", 3)), options);
+        promote(&launch, 4, "");
+    }
+    let code = update(&launch, LIVE, "--allow-older").end().0;
+    let live = if fix.is_some() { "v4" } else { "v1" };
+    assert_holds(&launch, "game", if code == Some(0) { live } else { "v3" });
+    code
 }
 
 #[test]
 fn a_player_leaves_a_large_beta_that_has_exchanged_a_helper() {
-    assert!(leaves_the_beta("--keys r1", true));
-    assert!(leaves_the_beta("--keys r1 --from v1", false));
+    assert_eq!(leave_the_beta("--keys r1", true, None), Some(0));
+    assert_eq!(leave_the_beta("--keys r1 --from v1", false, None), Some(0));
+}
+
+#[test]
+fn such_a_beta_is_left_for_a_later_fix_of_the_live_game() {
+    let with_a_delta = "--keys r1 --from v1";
+    assert_eq!(leave_the_beta("--keys r1", true, Some(with_a_delta)), Some(0));
+    assert_eq!(leave_the_beta(with_a_delta, false, Some(with_a_delta)), Some(0));
+}
+
+#[track_caller]
+fn assert_is_not_refused(code: Option<i32>) {
+    assert_ne!(code, Some(3), "known issue: the live game is taken for another");
+    assert_eq!(code, Some(0));
 }
 
 /// See journal/bugs/a-beta-that-swaps-a-helper-cannot-be-left.md.
 #[test]
 #[should_panic(expected = "known issue: the live game is taken for another")]
 fn so_does_a_new_player_of_such_a_beta_that_has_no_delta() {
-    assert!(leaves_the_beta("--keys r1", false), "known issue: the live game is taken for another");
+    assert_is_not_refused(leave_the_beta("--keys r1", false, None));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the live game is taken for another")]
+fn such_a_beta_is_left_for_a_later_fix_that_has_no_delta() {
+    assert_is_not_refused(leave_the_beta("--keys r1 --from v1", true, Some("--keys r1")));
 }

@@ -70,8 +70,9 @@ impl History {
 
     fn judge_an_update(&mut self, channel: usize, copy: usize, option: &str) {
         let before = self.installed();
+        // Some steps wait for an origin, and there is none. They are given time to ask again.
         let code =
-            update(&self.launch, CHANNELS[channel], &format!("{option} --ask-for 0s")).end().0;
+            update(&self.launch, CHANNELS[channel], &format!("{option} --ask-for 4s")).end().0;
         let (after, copies) = (self.installed(), &self.copies[channel]);
         self.log.push(format!("copy {copy} of {channel} {option}: {code:?}, has {after:?}"));
         let (named, log) =
