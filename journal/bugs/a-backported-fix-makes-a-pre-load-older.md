@@ -4,6 +4,8 @@ Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent test of installs and pre-loads.
 
+**Promises.** P2.
+
 **How it showed.** A hotfix gave the old game one small file of a sealed release. At the unlock, the update by that release's manifest ended with 3.
 
 **Cause.** One new file was enough to take the game for a later one.

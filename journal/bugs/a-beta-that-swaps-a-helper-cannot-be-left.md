@@ -4,6 +4,8 @@ Found as new. Severity S2. Open.
 
 **Found by.** An independent test of the latest fixes, on the real programs.
 
+**Promises.** Z19.
+
 **How it showed.** A beta tripled a game that had no `--product`, and exchanged its crash reporter. Its players were refused the live channel with 3, as another game.
 
 **Cause.** An exchanged program ends the signed line of builds.

@@ -4,6 +4,8 @@ Found as new. Severity S2. Partly mended.
 
 **Found by.** Developers, when the simulator was given the real handshake's two round trips.
 
+**Promises.** 4a.
+
 **How it showed.** `patchswarm-lab sim --random 1 --seed 5102415` broke 4a and 4c. That launch was late in 21 of 24 random streams, and in 4 of 24 with the old model of one round trip.
 
 **Cause.** Only one peer, `relay3`, can reach both the origins and the seeders at the start, and it dies for good at 0.473 s. The seeders' links to it open at their end at 0.21 s. But the origins' first blocks

@@ -4,6 +4,8 @@ Found as new. Severity S2. Partly mended.
 
 **Found by.** A developer, in the trace of stress launch 77002227 and others.
 
+**Promises.** 4a.
+
 **How it showed.** A player with 0.9 Mbit/s queued 136 proofs against fourteen culprits in five seconds, and was sent 62 back. Expulsions and proofs took over two key intervals. A newcomer in 44011744 sent its colluding parents two copies of each proof that it fetched.
 
 **Cause.** An unlisted proof was offered to all neighbours at once, and each then pushed it to its own parents. On a line with room, all but four askers were still put off for half an interval.

@@ -4,6 +4,8 @@ Found as new. Severity S3. Open.
 
 **Found by.** A lead of an independent test of installs.
 
+**Promises.** L5.
+
 **How it showed.** Release 2 was fetched. A fetch of its fix by the same channel was cancelled, and the next one began from nothing.
 
 **Cause.** A fetch takes over its predecessor's objects when it begins, and a cancel deletes all that it has.

@@ -4,6 +4,8 @@ Found as new. Severity S3. Mended.
 
 **Found by.** An independent test of the clients.
 
+**Promises.** Z112.
+
 **How it showed.** Each file's URL led to `/blob/TOKEN`, and every update ended with 7.
 
 **Cause.** The manifest was looked for only beside the channel's link, unless that had a new query and refused it.

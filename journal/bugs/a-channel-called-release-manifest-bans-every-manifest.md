@@ -4,6 +4,8 @@ Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent test of the fixes to channels.
 
+**Promises.** U1.
+
 **How it showed.** Earlier programs let a studio name a channel `release.manifest`. Once an origin followed it, an update by the live release's own manifest exited with 3.
 
 **Cause.** `update` [refuses a manifest](a-manifest-passes-for-a-channel-with-no-suffix.md) under a followed channel's name, and every release's manifest has this one.

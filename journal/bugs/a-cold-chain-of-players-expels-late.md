@@ -4,6 +4,8 @@ Found as new. Severity S2. Open.
 
 **Found by.** Sweeps of stress launches.
 
+**Promises.** 4a.
+
 **How it showed.** In 90001339 and 90004571, expulsions took 3.4 key intervals of under 0.6 s.
 
 **Cause.** The clock starts when a newcomer completes a path to an origin. Its dial, its hello, its first stamp and its first tag page then each wait for the last, on lines of a few Mbit/s that crowds of callers fill.

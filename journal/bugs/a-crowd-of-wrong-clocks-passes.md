@@ -4,6 +4,8 @@ Found as B47. Severity S3. Partly mended.
 
 **Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
 
+**Promises.** 5e.
+
 **How it showed.** In a simulation, four players were 0.4 s behind a right origin, with 0.5 s allowed. A fifth, 0.8 s behind, was served, and the
 checker reports 5e. It excuses a crowd that is further off, since the origin then doubts itself.
 In an independent test, six players who were all eight days slow, and had `--correct-clock --unconfirmed`, installed by an expired channel. One alone did not. That is probably this fault too, but it was not traced.

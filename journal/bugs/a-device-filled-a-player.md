@@ -10,7 +10,7 @@ Found as A4. Severity S2. Mended.
 
 **Fix.** Patch 21 looks at the bytes before any parser does. It refuses more than 32 namespaces, long ones, and more than 4,096 elements or attributes.
 
-**Test.** `a_description_that_would_take_long_or_much_memory_is_refused` in `crates/net/tests/links/mapping.rs`, and the mutation test beside it.
+**Test.** `a_description_that_would_take_long_or_much_memory_costs_little` in `crates/net/tests/links/mapping.rs`, and the mutation test beside it.
 
 **Cost.** A router whose description is beyond those limits, or in UTF-16, gives no port by UPnP.
 

@@ -10,6 +10,6 @@ Found as A5. Severity S2. Mended.
 
 **Fix.** Patch 21 refuses a `DOCTYPE`. Port mapping also has a thread of its own.
 
-**Test.** `a_description_that_would_take_long_or_much_memory_is_refused` in `crates/net/tests/links/mapping.rs`.
+**Test.** `a_description_that_would_take_long_or_much_memory_costs_little` in `crates/net/tests/links/mapping.rs`.
 
 **Cost.** A router whose description has a `DOCTYPE` gives no port by UPnP. One more thread with `--map-port`.

@@ -4,6 +4,8 @@ Found as B118. Severity S3. Open.
 
 **Found by.** A review of the project's own caveats.
 
+**Promises.** B2, Z118.
+
 **How it showed.** It follows from [the way that the time for syncs is set aside](a-deadline-left-no-time-for-syncs.md).
 
 **Cause.** The disk is timed once, before the download, and each sync is given half as long again.

@@ -10,6 +10,6 @@ Found as new. Severity S3. Mended.
 
 **Fix.** Patch 19 ends the connection instead.
 
-**Test.** `a_connection_that_drains_with_no_reason_only_ends` in `crates/net/tests/links/quic/drained.rs`. It lowers the limit from eight million packets to one.
+**Test.** None is left: the fault was in QUIC, which [links no longer use](../links-without-iroh.md).
 
 **Cost.** None.

@@ -4,6 +4,8 @@ Found as B4. Severity S2. Partly mended.
 
 **Found by.** An independent tester of the core.
 
+**Promises.** 5e.
+
 **How it showed.** A player's wall clock and monotonic clock both ran fast, as they do while a time service slews them. It got 3 s ahead, beside right
 origins and neighbours, and went on trading.
 

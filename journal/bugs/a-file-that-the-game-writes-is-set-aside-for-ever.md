@@ -4,6 +4,8 @@ Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent test of the fixes to installs.
 
+**Promises.** Z29, Z46.
+
 **How it showed.** A release stopped shipping `settings.ini`, since the game writes the same defaults itself. Every check set that file aside. With no origin, `update` ended with 13 and `verify` with 5.
 
 **Cause.** [The fix for an old pak that is copied back](an-old-pak-that-is-copied-back-is-called-right.md) brought this. Both leave an old release's very bytes at a dropped path, and the install cannot see who wrote them.

@@ -4,6 +4,8 @@ Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent test of the known bugs.
 
+**Promises.** H2.
+
 **How it showed.** One key signed two games, each with a `live.channel`. A web server gave one game's folder for the other's URL, and the wrong game was installed with exit 0.
 
 **Cause.** A launcher had no way to say which game it meant.

@@ -4,6 +4,8 @@ Found as B80. Severity S1. Partly mended.
 
 **Found by.** An independent review of the manual's caveats.
 
+**Promises.** 1e.
+
 **How it showed.** The README's commands pinned no key. Without `--publisher`, whoever supplies the manifest decides what a new player installs.
 
 **Cause.** A manifest carries its own key. A first install that is given only a manifest has nothing to compare that key with.

@@ -4,6 +4,8 @@ Found as B64. Severity S1. Partly mended.
 
 **Found by.** An independent test of the known bugs, on real processes.
 
+**Promises.** U20, Z19.
+
 **How it showed.** A hotfix changed the program and the largest pak, and the studio released a folder of those two. `update` deleted the other pak. Both ended with 0.
 
 **Cause.** The guard went by shares of the game, and the changed files were most of it.

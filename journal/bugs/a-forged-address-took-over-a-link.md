@@ -10,6 +10,6 @@ Found as T3. Severity S2. Mended.
 
 **Fix.** A link starts at the address of its handshake, which is also the one that is reported and shunned. It moves only when another address answers a challenge. Patch 20 also stops the end that is dialled from moving during the handshake.
 
-**Test.** `a_forged_source_address_cannot_aim_a_new_link_at_a_third_party` in `crates/net/tests/links/forged.rs` requires a link at the true address and no byte at the forged one. `a_path_that_quic_has_chosen_is_challenged_like_any_other` in `crates/net/src/route.rs`.
+**Test.** `a_forged_source_address_cannot_aim_a_new_link_at_a_third_party` in `crates/net/tests/links/forged.rs` requires a link at the true address and no byte at the forged one.
 
 **Cost.** A neighbour whose address changes is followed a round trip later.

@@ -4,6 +4,8 @@ Found as B9. Severity S2. Partly mended.
 
 **Found by.** A simulation of `kestrel-25k` at a sixteenth of its size, and a review of the design.
 
+**Promises.** 4a, N12.
+
 **How it showed.** A player with 0.2 Mbit/s gained no link for 18 s, and expelled a polluter after 2.08 key intervals. In stress launch 77001178, a newcomer needed 5.6 s to reach the origin.
 
 **Cause.** Control messages could put the uplink further in debt than a handshake was allowed to find it.

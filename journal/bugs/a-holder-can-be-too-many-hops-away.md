@@ -4,6 +4,8 @@ Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent tester of the core, as a lead. A developer traced it.
 
+**Promises.** 4a, Z128.
+
 **How it showed.** An origin and 24 players stood in a line, and each could reach only its two neighbours. A polluter beside the last was not expelled in 45 to 60 s, in two runs. One beside the twelfth was expelled at once.
 We ran it again and waited. The block was bad, and the last two players got no key. The polluter was expelled everywhere after 12.3 to 12.8 intervals, when the players that had saved were eleven links from the witness. All 24 saved the right file.
 

@@ -4,6 +4,8 @@ Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent test of the operator's commands, on real processes.
 
+**Promises.** Z21.
+
 **How it showed.** The beta had a third origin. A hotfix with the live release's `--keys` listed it too, and no origin would serve the hotfix. Neither `release` nor `promote` said anything.
 
 **Cause.** Only the key of an origin that `amend` had added was taken from another release. `promote` compared origins with other channels only if its own had dropped a release.

@@ -4,6 +4,8 @@ Found as B113. Severity S3. Partly mended.
 
 **Found by.** A review of the project's own caveats.
 
+**Promises.** P2.
+
 **How it showed.** A player pre-loaded a sealed release, and installed a hotfix of the old game. At the unlock, an update by the sealed release's manifest ended with 3.
 
 **Cause.** The default number is the time at which a release is made, so the hotfix has the higher one.

@@ -4,6 +4,8 @@ Found as new. Severity S3. Open.
 
 **Found by.** An independent test of the fixes to expulsion.
 
+**Promises.** 4a.
+
 **How it showed.** An update convicted a polluter while the origin was down. By its next run a hotfix was live, and the origin, which still served both releases, never got the proof.
 The same test saw that a run with no `--ticket` hands over nothing either, and warns that it needs one.
 

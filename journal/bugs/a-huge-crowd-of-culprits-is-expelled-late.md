@@ -4,6 +4,8 @@ Found as B99. Severity S2. Open.
 
 **Found by.** A developer, in `mass-conviction` with more tickets.
 
+**Promises.** 4a, 4d.
+
 **How it showed.** 245,000 culprits in 5 s took 2.28 key intervals to reach the slowest players, even by [short ids](../short-ids.md). In a small launch, 3,337 culprits take 6.8 intervals of 1 s at 0.3 Mbit/s.
 
 **Cause.** Each culprit takes 32 bytes on every line. 250,000 are 8 MB, which take 17 s at 3.75 Mbit/s.

@@ -4,6 +4,8 @@ Found as new. Severity S2. Open.
 
 **Found by.** An independent test of installs and pre-loads.
 
+**Promises.** P3.
+
 **How it showed.** With 0.8 MB free, the update at the unlock copied a pak, and deleted each object once it was applied. It was killed. The next run rewrote that pak in place, and downloaded 1.2 MB again.
 
 **Cause.** Not traced. By the two plans, `fit_beside` chooses anew what to rewrite in place, and so gives up a staged copy that stood in for deleted objects.

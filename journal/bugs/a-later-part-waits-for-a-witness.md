@@ -4,6 +4,8 @@ Found as new. Severity S3. Open.
 
 **Found by.** A review of the fix that lets an update stay as a witness.
 
+**Promises.** None.
+
 **How it showed.** A player convicted a polluter while no origin was in reach. After `playable`, the next part did not begin for two key intervals.
 
 **Cause.** Each part has a peer of its own, with the same identity and state folder. So the next cannot start until the last has ended.

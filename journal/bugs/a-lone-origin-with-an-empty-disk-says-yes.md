@@ -4,6 +4,8 @@ Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent attack on withdrawals.
 
+**Promises.** 8b, U15.
+
 **How it showed.** The only origin confirmed a withdrawal, and was then started on a new machine, with the same key and a copy of the manifest from before. A newcomer saved the patch.
 
 **Cause.** All that this origin can read or reach is just as if there had been no withdrawal.

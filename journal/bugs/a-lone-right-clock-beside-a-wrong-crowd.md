@@ -4,6 +4,8 @@ Found as B34. Severity S2. Partly mended.
 
 **Found by.** An independent tester of the fixes, on real processes.
 
+**Promises.** 5f.
+
 **How it showed.** The only origin was 5 s ahead, and three players 10 s behind. A fourth, whose clock was right, was refused and never saved, in 3 runs of 3. With a second right one, all saved.
 
 **Cause.** Set every clock there 10 s ahead. The three are then right, the origin is 15 s ahead and the fourth 10 s. Every message is the same but for a shift of all wall clocks.

@@ -4,6 +4,8 @@ Found as B83. Severity S3. Partly mended.
 
 **Found by.** An independent review of the known bugs.
 
+**Promises.** N2, S4.
+
 **How it showed.** By reasoning, from [the design](../a-list-of-seeders.md).
 
 **Cause.** An address has two keepers in each region, and each gives it a whole ration. A player also has only one home, which decides whether its calls are put through.

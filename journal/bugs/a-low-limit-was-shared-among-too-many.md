@@ -4,6 +4,8 @@ Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent tester of the swarm's promises.
 
+**Promises.** 5a.
+
 **How it showed.** At 0.3 Mbit/s or less, beside 12 to 25 honest players, it received about two blocks and then none, in 7 runs of 7. It made a new
 link every second, and the others mixed 200 blocks for each that arrived.
 

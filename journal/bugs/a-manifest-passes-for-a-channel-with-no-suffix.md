@@ -4,6 +4,8 @@ Found as B70. Severity S1. Partly mended.
 
 **Found by.** An independent review of the manual's caveats.
 
+**Promises.** H2.
+
 **How it showed.** A web server gave an old manifest in the place of a channel called `live`, and a new player installed it.
 
 **Cause.** Only the suffix `.channel` tells a first install that it must get a channel, and `promote` took any name.

@@ -4,6 +4,8 @@ Found as B44. Severity S3. Open.
 
 **Found by.** An independent tester of the mirrors.
 
+**Promises.** M3.
+
 **How it showed.** For a shortfall of about 13 MB, with generations of 8 MiB, a mirror gave 16.8 MB, and the save came at 36 s of 45.
 
 **Cause.** A mirror is asked for whole generations.

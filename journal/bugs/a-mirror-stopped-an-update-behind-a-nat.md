@@ -12,7 +12,7 @@ and it cannot call a peer behind a NAT.
 
 **Fix.** The update's own peer counts too, by the rule for `get`: it had a neighbour within a minute of its last report, and has not gone on with mirrors alone since.
 
-**Test.** `a_damaged_file_on_a_mirror_stops_no_update_whose_peer_has_had_a_neighbour` in `crates/cli/tests/commands/update_last_look.rs`. It was run without the
+**Test.** `a_damaged_file_on_a_mirror_stops_no_update_that_an_origin_says_yes_to`. An earlier form of it was run without the
 fix, and failed.
 
 **Cost.** A later run that has the whole download starts no peer. If it can call nobody it has no word of the present, and [the file still stops it](a-mirror-stops-a-later-run-behind-a-nat.md).

@@ -4,6 +4,8 @@ Found as K19f. Severity S2. Open.
 
 **Found by.** The independent review of what the documents admitted.
 
+**Promises.** 4a.
+
 **How it showed.** [Under load](../origin-under-load.md), the first pages after a restart took up to 10 s, which is two key intervals.
 
 **Cause.** A page needs a read of its whole generation under a key that is still secret. An origin draws new keys at each start, so that no disk can make it use one twice, and so nothing can be tagged beforehand.

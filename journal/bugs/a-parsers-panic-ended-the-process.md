@@ -10,6 +10,6 @@ Found as A7. Severity S2. Mended.
 
 **Fix.** Patch 15 lets a future be expendable. Both ends of a relay's connection are, and so is the thread for port mapping. Links, the pacer and the handler of datagrams are not, since they hold keys, nonces and QUIC's locks.
 
-**Test.** `a_panic_while_a_relay_serves_one_client_costs_only_that_client` in `crates/net/tests/links/relays/requests.rs`. `a_panic_in_a_relays_client_costs_only_that_connection` in `crates/net/tests/links/relays/answers.rs`. `a_panic_in_port_mapping_costs_only_the_port` in `crates/net/tests/links/mapping/pcp.rs`.
+**Test.** Those parsers [have been replaced](../links-without-iroh.md). `no_mutated_request_proof_or_frame_makes_a_relay_panic`, `no_mutated_answer_or_frame_makes_a_relays_client_panic` and `no_mutated_answer_by_pcp_or_nat_pmp_causes_a_panic` guard ours.
 
 **Cost.** None.

@@ -4,6 +4,8 @@ Found as K8. Severity S2. Partly mended.
 
 **Found by.** An independent review, in the stress launches.
 
+**Promises.** 3b, 4b.
+
 **How it showed.** In stress seeds 1003330 and 7601302 a culprit called a player that could reach no holder of its proof, and was let in after `16T`. That broke 4c as well, since a neighbour
 that the culprit had not called still shut it out, and so was a witness.
 

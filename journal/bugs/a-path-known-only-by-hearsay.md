@@ -4,6 +4,8 @@ Found as K14. Severity S2. No fix is possible.
 
 **Found by.** An independent review, in the stress launches.
 
+**Promises.** 4a.
+
 **How it showed.** In stress seed 7300024 two players behind NATs were told of a peer that did not answer, and dialled it once. A partition lasted from 8 s to 28.5 s. When it ended, that peer was the only
 holder of some proofs in their reach, and they did not dial it again.
 Seed 77002397 seems to be of the same kind. A player with no link left was never told the address of its one way out, which others knew, and expelled after 2.8 key intervals.

@@ -4,6 +4,8 @@ Found as K14. Severity S2. Partly mended.
 
 **Found by.** An independent review, in the stress launches.
 
+**Promises.** 4a.
+
 **How it showed.** In 19 stress launches, news of a culprit did not cross a cut in time, though some peer could have called across it.
 
 **Cause.** A peer named only its present neighbours, and only when asked. The one that could cross was often behind a NAT, so nobody could call it, and it had an origin and links enough, so it asked nobody.

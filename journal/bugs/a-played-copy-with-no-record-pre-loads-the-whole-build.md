@@ -4,6 +4,8 @@ Found as B112. Severity S3. Partly mended.
 
 **Found by.** A review of the project's own caveats.
 
+**Promises.** U2, P3.
+
 **How it showed.** One save beside the old game turns a pre-load of a delta into one of everything.
 
 **Cause.** A sealed release names each old build by one hash over all its paths and lengths.

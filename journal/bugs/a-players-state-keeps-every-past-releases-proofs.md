@@ -4,6 +4,8 @@ Found as new. Severity S3. Open.
 
 **Found by.** An independent test of the core.
 
+**Promises.** None.
+
 **How it showed.** With 300 polluters in each release, a game's state folder grew by 1 MB with each.
 
 **Cause.** Nothing deletes them.

@@ -4,6 +4,8 @@ Found as B20, B88. Severity S2. Partly mended.
 
 **Found by.** [A run of 25,000 real players](../fifty-thousand.md#at-25000-a-regions-failure-made-four-expulsions-late) on three continents.
 
+**Promises.** 3b, 4a.
+
 **How it showed.** Two of four origins and 400 of 800 seeders crashed at 60 s. Four polluters who struck 12 to 18 s later were expelled after 2.4 to 3.9 key intervals.
 
 **Cause.** [Inferred from four seeders' records and the code](../a-restarted-seeders-proofs.md). An origin named only the few seeders that had called it, among them those that had just restarted.

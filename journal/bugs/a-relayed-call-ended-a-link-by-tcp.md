@@ -10,7 +10,7 @@ Found as new. Severity S2. Mended.
 
 **Fix.** The relay keeps those who have come for its owner apart from those who have come for each other, by the path of their request. A key has one account for all its connections.
 
-**Test.** `a_call_through_an_origins_relay_leaves_the_link_by_tcp_to_that_origin_alone` in `crates/net/tests/links/firewalls.rs`, and `a_client_keeps_its_account_when_the_newer_of_its_two_connections_ends` in `crates/net/src/nat/relay/ledger.rs`.
+**Test.** `a_call_through_an_origins_relay_leaves_the_link_by_tcp_to_that_origin_alone` in `crates/net/tests/links/firewalls.rs`.
 
 **Cost.** A client reaches a relay's owner only at `/tunnel/relay`, which is what ours already asked for.
 

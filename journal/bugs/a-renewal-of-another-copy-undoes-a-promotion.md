@@ -4,6 +4,8 @@ Found as B75. Severity S1. Partly mended.
 
 **Found by.** An independent review of the manual's caveats.
 
+**Promises.** H5.
+
 **How it showed.** The daily job renewed its own copy of the channel and uploaded it. Players then took the replaced release for the latest.
 
 **Cause.** `renew` went by the file alone, and renewed even if it could not read the live release.

@@ -4,6 +4,8 @@ Found as B51. Severity S3. Partly mended.
 
 **Found by.** A developer, in fresh stress launches with wrong origins (seeds 32006744 and 33001387).
 
+**Promises.** O10.
+
 **How it showed.** Two origins had each lost 1.3 s, and one was put right. Its only neighbour was the other. It reported a doubt for 1.5 s, until a player came, and the checker reported 5f. Nobody was refused.
 
 **Cause.** After a step an origin states both times, and reports a doubt while as many neighbours agree with the old time as with the new. Two histories look the same to it:

@@ -4,6 +4,8 @@ Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent test of installs and pre-loads.
 
+**Promises.** P5.
+
 **How it showed.** A player pre-loaded by `next.channel` with `--parts en,hd`. The studio withdrew that release and sealed another, which the player took by `live.channel`. The game lacked `hd`, and the first download stayed.
 
 **Cause.** A sealed release of another channel replaces a pre-load only if it builds on it. The install does not hear of the withdrawal, so the replacement looks like a sealed event of the old game. To let any sealed release replace it [deleted installed parts](a-sealed-hotfix-deletes-the-pre-load-and-a-part.md).

@@ -4,6 +4,8 @@ Found as B82. Severity S1. Partly mended.
 
 **Found by.** An independent review of the manual's caveats.
 
+**Promises.** H6.
+
 **How it showed.** After a handover, a thief of the old key can still withdraw or amend the releases that it signed, and the new key cannot. The thief also deceives an install that pins the old key, and has not seen the handover.
 
 **Cause.** A statement is checked against the manifest's own key, since a peer may have no channel.

@@ -4,6 +4,8 @@ Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent test of keys and handovers.
 
+**Promises.** H6.
+
 **How it showed.** An origin had been added with `amend`. After a handover, a thief of the old key worked out that origin's key, which a release of the new key still used, and confirmed that release after its withdrawal.
 
 **Cause.** `amend` derives such a key from the publisher's, and `--keys` carried it on for ever.

@@ -4,6 +4,8 @@ Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent test of the transport.
 
+**Promises.** N1.
+
 **How it showed.** An origin and a seeder had public addresses, and shared a private network, to which the origin's name led at the seeder. A player got all of that seeder's blocks through the relay, at 1.7 Mbit/s.
 
 **Cause.** The origin passes on the private address that it sees.

@@ -4,6 +4,8 @@ Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent test of the servers.
 
+**Promises.** 5d, F13.
+
 **How it showed.** A share answered every call with an error for 1 to 3 s. A player that was writing to it, and a seeder of a release on it, both exited with 1 at once. Promise F13 gives it 10 s.
 
 **Cause.** Only a read of an open file waited.

@@ -4,6 +4,8 @@ Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent tester of the promises, on real processes. An independent tester of the fixes found the firewall that comes before a verdict.
 
+**Promises.** 4a.
+
 **How it showed.** A firewall came on just before a polluter turned. The player behind it expelled the polluter after 3.2 intervals, or after 2.5 if the firewall passed QUIC, in 8 runs of 8.
 After a first fix it was still late with a key interval of 2 s or less: in 3 runs of 7 at 2 s, in 3 of 3 at 1 s, and in a quarter to a half of the random histories. In one of those a partition healed while
 only handshakes were dropped, and the player took 2.2 intervals.

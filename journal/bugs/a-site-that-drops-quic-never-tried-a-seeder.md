@@ -11,7 +11,7 @@ Found as new. Severity S2. Mended.
 
 **Fix.** They are also counted for a minute after a dial to an origin has failed by UDP. With the tester's script, two players and then three all saved after 12 s.
 
-**Test.** `a_seeder_is_dialled_by_tcp_from_a_site_whose_border_drops_only_quic` in `crates/net/tests/links/firewalls.rs`.
+**Test.** `a_seeder_is_dialled_by_tcp_from_a_site_whose_border_drops_only_handshakes` in `crates/net/tests/links/firewalls.rs`.
 
 **Cost.** In that minute, each failed dial to a public peer also calls its TCP port once. An origin that was only too busy to answer starts such a minute too.
 

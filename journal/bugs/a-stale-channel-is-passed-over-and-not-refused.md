@@ -4,6 +4,8 @@ Found as new. Severity S3. No fix is possible.
 
 **Found by.** A comparison of the list of promises with that of fea3be8c.
 
+**Promises.** H3.
+
 **How it showed.** A player's cache held an old copy of the channel. An origin gave it the latest, and `update --fetch-only` fetched the live release. The next `update` read the old copy again, installed the live release, and exited with 0. Promise H3 says 3.
 
 **Cause.** That run has seen a higher serial, so H3 has it refused. But H2 has it install the live release, H8 says that after a fetch it needs only a yes, and X3 that after a kill it resumes.

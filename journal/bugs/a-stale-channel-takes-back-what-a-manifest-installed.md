@@ -4,6 +4,8 @@ Found as new. Severity S1. Partly mended.
 
 **Found by.** A review of the rule for stale channels.
 
+**Promises.** H13.
+
 **How it showed.** A release was live, was rolled back, and was made live again. A player installs it by its manifest, and then reads the copy with the rollback. `update` goes back, and exits with 0. A stale copy that names a later hotfix of the old game does the same. So does the first case for a game from another channel, if the rollback had `--earlier 0`. An origin that follows the channel prevents all three while it is in reach.
 
 **Cause.** The install has the same notes, and reads the same bytes, as one for which that copy is the latest and must be followed.

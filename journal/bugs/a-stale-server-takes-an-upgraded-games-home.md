@@ -4,6 +4,8 @@ Found as new. Severity S3. Open.
 
 **Found by.** An independent test of the operator's tools.
 
+**Promises.** H2, X17.
+
 **How it showed.** fea3be8c had installed a release that was then rolled back. The first update after the upgrade went to a second URL, which still had the old channel. The next, by the game's own channel, exited with 3.
 
 **Cause.** The earlier note had no place for that copy, and got the second URL's. An earlier program's channel has no id either, so nothing tied it to its own.

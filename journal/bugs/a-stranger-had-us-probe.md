@@ -10,6 +10,6 @@ Found as T9. Severity S2. Mended.
 
 **Fix.** Patch 20 turns the extension off. Our own signals find the paths.
 
-**Test.** `a_caller_cannot_have_us_probe_addresses_of_its_choice` in `crates/net/tests/links/quic/misused.rs`.
+**Test.** None is left: the fault was in QUIC, which [links no longer use](../links-without-iroh.md).
 
 **Cost.** A link through a relay, or by TCP, no longer moves to a direct path. It stays as it is until it closes. A relay is used only after our own probes have failed.

@@ -4,6 +4,8 @@ Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent tester of the swarm's promises, from the code.
 
+**Promises.** 4c.
+
 **How it showed.** Each start of an origin that lists somebody leaves a log. A node that was told of 1,100 copied 1,024, and no more on a later link.
 
 **Cause.** The limit on the logs that one neighbour may tell of also counted those that we have ourselves. At the limit, news of any log's length was ignored, and only the few entries that are sent unasked still came.

@@ -4,6 +4,8 @@ Found as new. Severity S3. Partly mended.
 
 **Found by.** A developer, in 100 stress launches with `--wrong-origins --time-service`. It is the cost of [trusting a synchronised clock](../whose-word-on-the-time.md).
 
+**Promises.** 5e, 5f.
+
 **How it showed.** In seeds 26 and 42 the only origin was frozen for 10 and 14 s, and then refused right players. The simulator's time service never notices a freeze, so they never saved.
 
 **Cause.** The kernel goes on calling its clock synchronised until its service next checks. So the origin needs a neighbour whose two clocks have leapt ahead since an earlier vote. In seed 26 the freeze ended every link, and the origin remembered only one vote.

@@ -10,7 +10,7 @@ Found as new. Severity S2. Mended.
 
 **Fix.** A spent budget makes the linger zero, and the stay as a witness is added to that.
 
-**Test.** `a_spent_budget_ends_the_linger_but_not_the_stay_as_a_witness` in `crates/runtime/src/driver/budget.rs` tests the rule alone. The case on real processes is the
+**Test.** `a_witness_has_its_whole_stay_whenever_the_linger_ends` tests the rule alone. The case on real processes is the
 independent check's `a_player_that_leaves_at_once`.
 
 **Cost.** Such a player exits up to two key intervals later, and sends its evidence beyond its budget.

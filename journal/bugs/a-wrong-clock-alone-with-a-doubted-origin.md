@@ -4,6 +4,8 @@ Found as B46. Severity S3. Partly mended.
 
 **Found by.** A developer, in fresh stress launches with every attack.
 
+**Promises.** 5e.
+
 **How it showed.** In seed 33000100, three clocks that were 17 s ahead made a right origin doubt itself, and left. Its one remaining neighbour had been stepped back by 8 s, and was served. The checker reports 5e, and 5f for a doubt that outlasts its votes.
 
 **Cause.** An origin that has been outvoted [takes one neighbour's word against its own](a-frozen-origin-with-one-neighbour.md), until somebody bears it out. Two histories look the same to everyone:

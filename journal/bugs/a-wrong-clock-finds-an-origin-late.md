@@ -4,6 +4,8 @@ Found as K17. Severity S3. Open.
 
 **Found by.** The independent review of what the documents admitted.
 
+**Promises.** 5e.
+
 **How it showed.** In 14 of [the kept stress launches](../who-still-does-not-finish.md#the-kept-launches) a wrong clock was refused later than 5e allows, though a path to an origin could be found for some or
 all of that time.
 

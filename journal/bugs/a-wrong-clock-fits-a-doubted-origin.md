@@ -4,6 +4,8 @@ Found as B45. Severity S3. Partly mended.
 
 **Found by.** A developer, in fresh stress launches with wrong origins (seeds 33001755 and 33001808).
 
+**Promises.** 5e.
+
 **How it showed.** In the first, an origin was stepped to the time of some players that were 1 s behind, and doubted itself. They had no seeder, and were served though they could hear a right origin. In the second the seeders were wrong themselves,
 and fitted the span of an origin that had been frozen.
 

@@ -4,6 +4,8 @@ Found as B50. Severity S3. Partly mended.
 
 **Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
 
+**Promises.** 5e.
+
 **How it showed.** The brief says that peers whose clocks are too far off are refused. On real processes an origin with such a clock reported a doubt,
 and went on serving blocks.
 

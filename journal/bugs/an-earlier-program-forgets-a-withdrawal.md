@@ -4,6 +4,8 @@ Found as B76. Severity S1. No fix is possible.
 
 **Found by.** An independent review of the known bugs.
 
+**Promises.** W4.
+
 **How it showed.** The program of 5455195 was started on a state folder that held a withdrawal. It served the patch, and its `get` exited with 0. Those of 892281a and 1607d67b remember.
 
 **Cause.** That program has no withdrawals, and cannot be changed. It opens only manifests of its own format, and links with no later program.

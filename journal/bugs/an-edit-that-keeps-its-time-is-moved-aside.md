@@ -4,6 +4,8 @@ Found as new. Severity S3. No fix is possible.
 
 **Found by.** An independent reader of the check of promises.
 
+**Promises.** F3.
+
 **How it showed.** A tool edited a saved patch and put its modification time back. The next `get` [copied the edit aside](an-edit-that-kept-the-time-was-lost.md),
 said so, and repaired the file. After an ordinary edit it stops, and asks for `--repair`. `update` makes no such difference: to run it is to ask for a repair, and
 it sets aside whatever has the wrong hash.

@@ -11,7 +11,7 @@ reached nobody, passed over the damaged file, and installed the release.
 
 **Fix.** The time is kept, and judged at the last look.
 
-**Test.** `a_neighbours_word_runs_out_though_no_peer_is_running` in `crates/update/src/swarm.rs`. It cannot be built without the fix; the tester's case, which takes two minutes, was run again in its place.
+**Test.** A neighbour's word has since been replaced by [a yes](../only-a-yes.md): `a_damaged_file_on_a_mirror_only_makes_a_later_run_wait_for_an_origin`.
 
 **Cost.** An update whose last check takes over a minute, and that then reaches nobody, is now stopped by a damaged statement, [as a later run is](a-mirror-stops-a-later-run-behind-a-nat.md).
 

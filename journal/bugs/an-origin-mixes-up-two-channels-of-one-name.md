@@ -4,6 +4,8 @@ Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent test of the origins' word on channels.
 
+**Promises.** H2.
+
 **How it showed.** An origin followed `live.channel` and `staging/live.channel`. A player of the first installed the release of the second.
 
 **Cause.** A channel was known by its product and its file's name, so the origin's higher serial passed for a later state of the player's channel.

@@ -4,6 +4,8 @@ Found as B115. Severity S3. Open.
 
 **Found by.** An independent review of the known bugs.
 
+**Promises.** O8.
+
 **How it showed.** By [a model](../../docs/capacity.md).
 
 **Cause.** An origin [tags far ahead](../tagging-far-ahead.md), and keeps those pages in memory.

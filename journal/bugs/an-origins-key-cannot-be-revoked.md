@@ -4,6 +4,8 @@ Found as B81. Severity S1. Partly mended.
 
 **Found by.** An independent review of the manual's caveats.
 
+**Promises.** 3a, 8a.
+
 **How it showed.** A thief of `origin-N.key` can have bad blocks accepted and honest peers expelled, and can confirm a withdrawn release to players who reach only it.
 
 **Cause.** A manifest names its origins' keys and its admission key for good, so that anyone can check a proof with the manifest alone.

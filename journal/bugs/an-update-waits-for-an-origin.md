@@ -4,6 +4,8 @@ Found as B107. Severity S2. No fix is possible.
 
 **Found by.** An independent review of the known bugs.
 
+**Promises.** 5a, 5c.
+
 **How it showed.** Honest seeders gave a player the whole update, but it reached no origin. The game stayed as it was, though the brief's fifth promise has such a player finish.
 
 **Cause.** The player cannot tell a release that stands from one that was withdrawn beyond the cut, since it receives the same bytes in both cases. So it must wait in both, or install a withdrawn release.

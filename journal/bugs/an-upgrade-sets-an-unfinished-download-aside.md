@@ -4,6 +4,8 @@ Found as new. Severity S2. No fix is possible.
 
 **Found by.** An independent tester of the operator's tools.
 
+**Promises.** X16.
+
 **How it showed.** A `get` of 128 MiB was stopped halfway under version 1. The new program fetched 96 MB, not 52, and left 42 MiB in `OUTPUT.set-aside`. On a disk of 140 MiB it
 ended with 8.
 

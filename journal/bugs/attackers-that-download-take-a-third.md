@@ -4,6 +4,8 @@ Found as K19 (j). Severity S3. Partly mended.
 
 **Found by.** The independent review of what the documents admitted.
 
+**Promises.** 7a.
+
 **How it showed.** By reasoning, in [What thousands of tickets can do](../many-tickets.md). On the rig, attackers that held a third of a seeder's busy places got 150 of its 460 blocks.
 It has not been run in a full launch, where the model's margin on two hours is 5%.
 

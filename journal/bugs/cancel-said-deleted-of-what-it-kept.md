@@ -4,6 +4,8 @@ Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent tester of the promises, and one of the fixes to files.
 
+**Promises.** L5.
+
 **How it showed.** A download was copied to another disk, or lost its state folder. `cancel` rightly kept it, since it may hold a player's own files, but said that it was
 deleted. So did `update` for a half updated game. And a folder's download was kept if the manifest had not come yet.
 

@@ -4,6 +4,8 @@ Found as new. Severity S2. Partly mended.
 
 **Found by.** A developer, in fresh stress launches with every attack.
 
+**Promises.** 5a.
+
 **How it showed.** In seed 32011316, with `--wrong-origins`, none of 11 players saved in 345 s. Nor did any without its clock faults. Without its 22 attackers who return under new keys, all saved in 92 s.
 
 **Cause.** The only origin has 0.82 Mbit/s, and hears of five new culprits a second. From 40 to 90 s it took 123 calls and queued 3.6 MB of logs, pages, stamps, proofs and the like, in 16,548 messages. Not one block left it.

@@ -4,6 +4,8 @@ Found as K15. Severity S2. Partly mended.
 
 **Found by.** An independent review, in the stress launches.
 
+**Promises.** 4a.
+
 **How it showed.** 35 stress launches were late with an expulsion or a proof because of a queue. Most have over 5% attackers and a key interval under a second.
 
 **Cause.** Some of the queues were of our own making: [repeated logs](repeated-requests-for-a-log.md), [requests for every proof](one-request-fetched-every-proof.md)

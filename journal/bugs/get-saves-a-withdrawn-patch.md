@@ -4,6 +4,8 @@ Found as B60. Severity S1. No fix is possible.
 
 **Found by.** An independent review of the known bugs.
 
+**Promises.** W3.
+
 **How it showed.** After `withdraw` had ended with 0, a player that reached only a seeder which had missed it saved the patch, and exited with 0.
 
 **Cause.** The brief's fifth promise has a player finish with only honest peers in reach. What such a player receives is the same, byte for byte, whether or not the patch was withdrawn beyond the cut. So it must save in both cases or in neither. `update` chooses neither, and [waits for a yes](an-update-waits-for-an-origin.md).

@@ -4,6 +4,8 @@ Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent test of the transport.
 
+**Promises.** None.
+
 **How it showed.** An idle line of 20 Mbit/s held each packet for up to 60 ms. `--playing` took about 1 Mbit/s of it, and 10 without the jitter. With 100 ms, a plain download took 3.2 where TCP took 14.
 
 **Cause.** The governor allows a fixed 10 ms of noise, and takes the rest for a queue of its own.

@@ -4,6 +4,8 @@ Found as K5, B52. Severity S3. Partly mended.
 
 **Found by.** The independent review of what the documents admitted.
 
+**Promises.** 5f.
+
 **How it showed.** In seed 3003762 one origin was stepped to the time of a crowd of wrong clocks and liars, which bore it out and made the right
 origin doubt itself. Right clocks stayed refused for 3.4 s.
 

@@ -4,6 +4,8 @@ Found as new. Severity S2. Open.
 
 **Found by.** A developer, in fresh stress launches with every attack.
 
+**Promises.** 3b.
+
 **How it showed.** In seed 32001456, four players that had been asked for a proof took 2.0 to 2.3 s to fetch it, where 3b allows 1.7 s. Under six random streams the launch broke 3b in three, and 4a or 4c in all.
 
 **Cause.** The players are cut off from the origin, and the relays are wiped just after the word. One player has the proof, but it and the askers are behind symmetric NATs. The only honest peer that takes calls has 1.7 Mbit/s.

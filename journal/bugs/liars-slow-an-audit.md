@@ -4,6 +4,8 @@ Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent check of the audits. A developer found the colluding parents, in the trace of a stress launch.
 
+**Promises.** 4a, Z128.
+
 **How it showed.** In an independent check a witness had one honest forwarder between it and a holder. The polluter was still there after ten intervals in each of these cases.
 
 1. One colluder flooded the forwarder with audits, and the witness had two generations to audit.

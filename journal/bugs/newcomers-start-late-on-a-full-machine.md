@@ -4,6 +4,8 @@ Found as R1, R2, H5. Severity S2. No fix is possible.
 
 **Found by.** Independent reviews, in launches on real processes.
 
+**Promises.** 4c.
+
 **How it showed.** In `kestrel-1k` on one machine, 32 newcomers took 3.5 to 7.5 s from being started to being on the network, and so broke 4a and 4c.
 
 **Cause.** The start waits for a processor, and for nothing else. We sampled every thread of 173 starting players, in a launch of 160 peers on two cores. The median start took

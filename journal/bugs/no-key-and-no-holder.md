@@ -4,6 +4,8 @@ Found as C2, C3, B42. Severity S2. No fix is possible.
 
 **Found by.** The independent review of the checker and the tests.
 
+**Promises.** 4a.
+
 **How it showed.** A player that is cut off from every origin, and from everyone who holds a generation, keeps a polluter as its neighbour until one of them is in reach again.
 
 **Cause.** All that the player and its honest neighbours know of that generation is its hash. Take a polluter's block, and a good one with the same coefficients. To tell them apart is to learn something

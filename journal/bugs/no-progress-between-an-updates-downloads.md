@@ -4,6 +4,8 @@ Found as new. Severity S3. Open.
 
 **Found by.** An independent tester, while checking every promise.
 
+**Promises.** E2.
+
 **How it showed.** On full cores, two updates went 3.4 and 4.7 s without a `progress` event, each between two downloads. That breaks E2.
 
 **Cause.** `progress` is the peer's, and an update has a peer only while it downloads or lingers. In between, the first peer closes its links, the game is hashed again, and the next peer starts. There

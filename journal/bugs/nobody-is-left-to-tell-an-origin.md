@@ -13,6 +13,6 @@ just as if there had been no withdrawal. To refuse then would stop every launch 
 **At first.** None seemed possible in the peers. The statement's file reaches the origin if it is put beside its manifest, as [the
 guide](../../docs/operations.md#changing-a-launch) says. `withdraw` prints `no answer` for each origin that needs it.
 
-**Test.** `an_origin_that_was_down_learns_of_it_though_all_who_knew_have_exited` in `crates/cli/tests/commands/withdrawals_missed.rs`.
+**Test.** Those of the last fix.
 
 **The last fix.** `withdraw` fails until every origin has confirmed, and names the others. An origin that comes back asks the other origins and the mirrors before it says yes. [One case is left](a-lone-origin-with-an-empty-disk-says-yes.md). [The design](../only-a-yes.md) has the reasons. The tests are `withdraw_fails_and_names_an_origin_that_has_not_confirmed` and `an_origin_that_was_down_asks_a_mirror_before_it_says_yes` in `crates/cli/tests/commands/only_a_yes.rs`.

@@ -16,4 +16,4 @@ well-formed URL with a port and no password, and [is now hidden too](a-refused-u
 **Cost.** If a URL has a password and also an `@` in its path, its host is hidden too. An older test expected that host, and no longer does.
 
 **Independent check.** An independent tester saw the first cases hidden, and judged the changed test as strict, since it hides more. Of 17 odd passwords, `a]/secret`,
-`a:12/secret` and two that hold `://` are still printed, besides the form named above.
+`a:12/secret` and two that hold `://` were still printed, besides the form named above. Today all of those are hidden.

@@ -4,6 +4,8 @@ Found as H4, C7, B41, B105. Severity S2. Partly mended.
 
 **Found by.** The independent reviews of the whole cluster under faults; and of the checker and the tests.
 
+**Promises.** 5f.
+
 **How it showed.** A lone origin was stepped by 30 s, and its two players stayed refused. One that thawed got 22 of 23 peers refused for up to 0.6 s.
 
 **Cause.** It took three neighbours to outvote an origin. The origin ignored a step that it could see in its own clock. And a peer noticed that

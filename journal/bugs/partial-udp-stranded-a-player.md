@@ -10,7 +10,7 @@ Found as T10, K10. Severity S2. Mended.
 
 **Fix.** A source is dialled by TCP alone if it answers there just after two handshakes have timed out, or just after a link on which nothing was acknowledged. A source that has been turning callers away says so, and it then takes eight failures. Patch 20 keeps a connection on the path that was dialled.
 
-**Test.** Four firewalls in `crates/net/tests/links/firewalls.rs`, such as `a_player_turns_to_tcp_if_only_quic_passes`.
+**Test.** Four firewalls in `crates/net/tests/links/firewalls.rs`, such as `a_player_turns_to_tcp_if_only_handshakes_pass`.
 
 **Cost.** A peer with no direct link opens one TCP connection after each dial that times out. The answer to `GET /key` may have one more header.
 

@@ -10,6 +10,6 @@ Found as A1. Severity S2. Mended.
 
 **Fix.** The relay hangs up on any frame but a whole binary message.
 
-**Test.** `pings_whose_answers_are_never_read_hold_nothing` in `crates/net/tests/links/relays/hoarding.rs`.
+**Test.** `pings_whose_answers_are_never_read_hold_little` in `crates/net/tests/links/relays/hoarding.rs`.
 
 **Cost.** None for our clients, which send no WebSocket pings.

@@ -4,6 +4,8 @@ Found as K19i. Severity S2. Partly mended.
 
 **Found by.** An independent review. An independent tester of the fixes then found what the first one had cost.
 
+**Promises.** 4a, 4b, 4g.
+
 **How it showed.** By reading: a new key costs nothing there, and each culprit's proof was kept for good. Once the disk was bounded, an independent check
 found that the names in memory were not.
 

@@ -4,6 +4,8 @@ Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent test of the operator's commands, on real processes.
 
+**Promises.** Z21.
+
 **How it showed.** One digit of `admission.key` in `--keys` had changed. `release` ended with 0, and the account service could issue no ticket for the new release.
 
 **Cause.** A key's file has no checksum, and is not compared with the manifest beside it.

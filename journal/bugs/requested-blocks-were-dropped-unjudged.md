@@ -4,6 +4,8 @@ Found as C3, J13, K16, B43. Severity S2. Partly mended.
 
 **Found by.** Independent reviews.
 
+**Promises.** 4a, 4e.
+
 **How it showed.** Of ten polluters that each spoiled the last block of a refetch, six were never convicted. Fifty accomplices with two useless blocks each had a polluter's one bad block dropped.
 
 **Cause.** Once blocks that awaited a verdict took half of the room for requests, the signer with the most lost its newest. So an attacker chose what went, and nobody had been asked about it.

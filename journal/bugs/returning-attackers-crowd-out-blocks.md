@@ -4,6 +4,8 @@ Found as B94. Severity S3. Partly mended.
 
 **Found by.** A developer, while running the known stress launches again.
 
+**Promises.** 5a.
+
 **How it showed.** Stress seeds 3005030 and 7303048 were late with expulsions in the earlier build, and then their players missed the deadline too. Both have attackers
 who return under new keys five or six times a second between them. These are the last players' waits in seconds, under four other random streams and then for the seed itself.
 

@@ -4,6 +4,8 @@ Found as B94. Severity S2. Partly mended.
 
 **Found by.** A developer, in the trace of stress launch 61000302.
 
+**Promises.** 4a.
+
 **How it showed.** Beside a lone origin with 1.2 Mbit/s, an expulsion took 2.98 key intervals.
 
 **Cause.** Pages filled half of the origin's line, so witnesses audited their blocks. An answer that disagreed went in the same lane as those pages.

@@ -4,6 +4,8 @@ Found as B17, B93, B95, B100, B101. Severity S2. Open.
 
 **Found by.** A developer, in a sweep of 20,000 fresh stress launches from seed 44000000.
 
+**Promises.** 3b, 4a, 4c, 5e, 5f.
+
 **How it showed.** At `4c31069c`, 87 of the first 16,400 or so launches to end broke a promise: 3b, 4a, 4c, 5e or 5f. In the end 106 of the 20,000 did, and none broke 1, 2, 3a or 5a. The draw had 19 of the lab's 28 attacks:
 
     --attacks corrupt,wrong-coefficients,stale-key,rejoin,on-off,tag-pollution,frame,flood,useless,withhold,eclipse,time-lie,mixed,nag,squat,tease,pad,stonewall,bury

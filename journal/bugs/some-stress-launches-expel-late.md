@@ -21,6 +21,6 @@ Found as new. Severity S2. Mended.
 **Fix.** See those pages.
 
 **Test.** Theirs. This page had an expected failure that ran six of the seeds, and passed while any was late. In `lab/sim/tests/late_expulsions.rs`, `stress_launches_that_were_once_late_expel_in_time` now runs the four that hold, of
-which three hold only because they were reshuffled. 33003554 and 92000599 are still late, as the expected failure `so_do_those_whose_attackers_return_under_dozens_of_keys`.
+which three hold only because they were reshuffled. 33003554 and 92000599 are late for [a cause that is open](evidence-waits-on-slow-lines.md).
 
 **Cost.** None.

@@ -4,6 +4,8 @@ Found as new. Severity S2. No fix is possible.
 
 **Found by.** An independent test of the fixes to channels.
 
+**Promises.** 8g.
+
 **How it showed.** A studio promoted on a staging site, and published by copying it. Its origin followed both. While a release was only staged, production's players got exit 13, and its `renew` exit 5.
 
 **Cause.** Both files have one id, and an origin confirms only the later. Production's has the same bytes as a stale cache's copy of staging would.

@@ -4,6 +4,8 @@ Found as B16, B87. Severity S2. Partly mended.
 
 **Found by.** [A run of 50,000 real players](../fifty-thousand.md#50000-peers-do-not-fit-on-2048-cores) on machines that were too few.
 
+**Promises.** 3b, 4a.
+
 **How it showed.** Downloads fell to a seventh of their speed for three minutes. Expulsions took up to 7.7 key intervals, and proofs that were owed took up to 23.
 
 **Cause.** Inferred from sixteen peers' records. A player collected the proofs that nobody waits for, one after another, while neither its downlink nor the giver's uplink was full (`justice/proofs/collecting.rs`).

@@ -4,6 +4,8 @@ Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent test of clients and launchers.
 
+**Promises.** U5.
+
 **How it showed.** 12 of 16 updates ended with 6 while a launcher asked for the status.
 
 **Cause.** `status` hashes files, and the update took it for the running game.

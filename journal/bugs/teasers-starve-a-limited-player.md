@@ -4,6 +4,8 @@ Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent tester of the fixes.
 
+**Promises.** 5a.
+
 **How it showed.** Four `tease` attackers left honest blocks 0 to 4% of a `--down-mbit` of 0.5 or less, and 29% of one of 2, beside an idle origin and
 seeder.
 

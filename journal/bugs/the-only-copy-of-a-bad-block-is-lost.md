@@ -4,6 +4,8 @@ Found as new. Severity S2. No fix is possible.
 
 **Found by.** A developer, while mending [the same after a plain restart](a-restart-freed-a-polluter.md).
 
+**Promises.** 4a, 4e.
+
 **How it showed.** By argument, and in a test. A polluter sends one bad block to one player. Before the next key, that player's disk is wiped, rolled back or rots,
 or its power is cut, or it leaves for good. The polluter stays connected and is not expelled, though promise 4 says that it is.
 

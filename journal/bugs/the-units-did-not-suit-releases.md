@@ -10,7 +10,7 @@ Found as new. Severity S3. Mended.
 
 **Fix.** A path that is a file is taken for the payloads. The seeder's unit uses port 7471.
 
-**Test.** `a_release_is_served_from_files_with_the_names_that_the_units_give` and `the_seeders_unit_leaves_an_origin_the_ports_for_its_dashboards` in `crates/cli/tests/commands/several_releases.rs`.
+**Test.** `the_units_commands_serve_the_channel_that_their_environment_names`, and `the_seeders_unit_leaves_an_origin_the_ports_for_its_dashboards` in `crates/cli/tests/commands/several_releases.rs`.
 
 **Cost.** Whoever installs the new unit must scrape the new port.
 

@@ -4,6 +4,8 @@ Found as K8, B36. Severity S2. Partly mended.
 
 **Found by.** An independent review, in the stress launches.
 
+**Promises.** 3b, 4b.
+
 **How it showed.** On the rig, a log names 50 culprits to a player whose line carries 20 proofs in an interval. The line does nothing else for two intervals, and is then cut. The last ten culprits call, and are let in after `16T`.
 
 **Cause.** Three promises conflict. By 4a the player must shut out all 50 within two intervals, in which its line carries 40 proofs. So it must shut out ten on the origin's word. No later proof

@@ -4,6 +4,8 @@ Found as J12, C7, B39. Severity S2. Partly mended.
 
 **Found by.** The independent reviews of checks, proofs and expulsion; and of the checker and the tests.
 
+**Promises.** 5f.
+
 **How it showed.** An origin 300 ms ahead refused a player 300 ms behind for good, though 500 ms are allowed.
 
 **Cause.** An origin that was not outvoted stated its own time as exact.

@@ -14,6 +14,6 @@ Found as new. Severity S2. Mended.
 
 **Cost.** The charge comes 3 s late, and all callers bear it, so an honest one may have to call again during such an attack.
 
-**Independent check.** The same tester also starved that origin with QUIC's pings. [That is still open](pings-can-starve-a-slow-source.md).
+**Independent check.** The same tester also starved that origin with QUIC's pings. [That has since been mended](pings-can-starve-a-slow-source.md).
 Another tester found 5.1 to 6.8 blocks a second under up to 180 unfinished calls a second from 1 to 64 addresses, and all 17 newcomers had a block within 10 s.
 A second developer undid the charge, and the test then failed. It counts the unfinished handshakes itself, so no test shows that the listener counts them.

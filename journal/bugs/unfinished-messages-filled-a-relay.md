@@ -10,6 +10,6 @@ Found as A2. Severity S2. Mended.
 
 **Fix.** Fragments end the connection. A frame is charged to the rate and to the relay's budget as soon as its length is known.
 
-**Test.** `messages_that_are_never_finished_share_the_budget_too` in `crates/net/tests/links/relays/hoarding.rs`.
+**Test.** `frames_that_are_never_finished_hold_little` in `crates/net/tests/links/relays/hoarding.rs`.
 
 **Cost.** A relay takes 16,384 connections at most, and not 100,000, so that idle ones fit in the memory that we state. More players without UDP than that need more seeders.

@@ -4,6 +4,8 @@ Found as new. Severity S2. Partly mended.
 
 **Found by.** A review of the design, in stress launches such as 77000161 and 78004693.
 
+**Promises.** 4a.
+
 **How it showed.** Expulsions took up to 2.8 key intervals in those two, most of it between the verdict and the proof.
 
 **Cause.** A neighbour that lacked the generation asked for the whole block, and sent it on whole. Each hop took 17 KB of an eighth of a slow uplink.

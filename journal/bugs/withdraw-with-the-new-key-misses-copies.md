@@ -4,6 +4,8 @@ Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent test of the operator's commands, on real processes.
 
+**Promises.** W11.
+
 **How it showed.** After a handover, `withdraw CHANNEL --publisher-key new-key/identity.key` succeeded, but wrote only to that channel's site. A second site went on confirming the release.
 
 **Cause.** The release's `--out`, which has the note of its copies, was looked for only if the key lay in another `--out`.

@@ -4,6 +4,8 @@ Found as K17, C7. Severity S3. No fix is possible.
 
 **Found by.** The independent reviews of what the documents admitted; and of the checker and the tests.
 
+**Promises.** 5e.
+
 **How it showed.** Players that had been refused for 12.8 s of error were admitted again when their last stamps lapsed. Others had no route
 yet, or jumped ahead during a cut, and were not refused until a stamp came.
 
