@@ -19,12 +19,11 @@ Found as B51. Severity S3. Partly mended.
 the time that it had lost. Its clock was put right 0.03 s later, and it began to doubt. No message reached it after that, and [a doubt stands](../../docs/protocol/clocks.md#recounts) while the silent voters all dissent.
 It ended when their links were closed, after 1.28 s, where 1.24 s are allowed. The argument above does not cover those 0.04 s, and no fix was tried for them.
 
-Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). A doubt ends within a second of the system calling the clock synchronised again, whoever still tells the old time.
-That is tested by `a_step_counts_as_a_no_until_the_system_says_yes_again` in `crates/protocol/tests/rules/synchronised_clocks.rs`.
+For a while the doubt ended as soon as the system called the clock [synchronised](../whose-word-on-the-time.md). But a time service can make a wrong step too, which then [stopped every download](a-frozen-origin-outranks-a-synchronised-one.md).
 
 **Test.** The expected failures below, in `crates/protocol/tests/rules/origin_clocks.rs` and `lab/sim/tests/wrong_origins.rs`.
 
-**Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md).
+**Cost.** None.
 
-**Still open.** An origin whose clock has been put right, but is not synchronised, reports a doubt until more neighbours agree with the new time than with the old, or, if it is cut off, until its silent links are closed. It refuses no right clock for that.
+**Still open.** An origin whose clock has been put right reports a doubt until more neighbours agree with the new time than with the old, or, if it is cut off, until its silent links are closed. It refuses no right clock for that.
 The expected failures are `a_repaired_origin_does_not_doubt_its_clock_for_one_neighbour_that_is_still_wrong` and `a_repaired_origin_that_is_cut_off_stops_doubting_within_an_interval`.

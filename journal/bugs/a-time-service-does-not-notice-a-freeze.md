@@ -2,24 +2,27 @@
 
 Found as new. Severity S3. Partly mended.
 
-**Found by.** A developer, in 100 stress launches with `--wrong-origins --time-service`. It is the cost of [trusting a synchronised clock](../whose-word-on-the-time.md).
+**Found by.** A developer, in 100 stress launches with `--wrong-origins --time-service`, and an independent test on real processes. It is the cost of [trusting a synchronised clock](../whose-word-on-the-time.md).
 
 **Promises.** 5e, 5f.
 
 **How it showed.** In seeds 26 and 42 the only origin was frozen for 10 and 14 s, and then refused right players. The simulator's time service never notices a freeze, so they never saved.
+An origin whose time service was a minute wrong refused every player. After an origin's freeze of 1 s, 14 of 40 right newcomers were refused for a moment.
 
-**Cause.** The kernel goes on calling its clock synchronised until its service next checks. So the origin needs a neighbour whose two clocks have leapt ahead since an earlier vote. In seed 26 the freeze ended every link, and the origin remembered only one vote.
-In 42 it was restarted as well, and remembered none.
+**Cause.** The kernel goes on calling its clock synchronised until its service next checks, and cannot know that the service is wrong. The only sign that an origin took was a neighbour whose two clocks had leapt ahead since an earlier vote, and it remembered only one vote.
+A newcomer's seals waited only for the first vote that agreed with the origin, which may have been sent early in the freeze.
 
-**Fix.** It remembers the last 256, by their keys, and also takes another origin that is ahead for a sign. Seed 26 holds. In what is left, two histories give the same inputs:
+**Fix.** It remembers the last 256 votes, by their keys. It takes two more signs: another origin that tells another time, and a neighbour that does so and says that it is `Synchronised` itself. That is a new message.
+A newcomer's seals wait for most neighbours, as at any other origin. In what is left, two histories give the same inputs:
 
-1. An origin was frozen unseen, or its time service is wrong, and its players are right. Or it is right, and [they are wrong alike](a-crowd-of-wrong-clocks-passes.md). They are refused.
-2. An origin was frozen, and all its players saw that. Or all its players lie. It doubts its clock.
-3. An origin was frozen, and one player lies that it was not. Or it was not, and all the others lie. It trusts its clock.
+1. An origin was frozen unseen, or its time service is wrong, and its neighbours are right but unsynchronised. Or it is right, and [they are wrong alike](a-crowd-of-wrong-clocks-passes.md). They are refused.
+2. An origin is wrong, and all its players show that. Or all its players lie. It doubts its clock.
+3. An origin is wrong, and one player lies that it is not. Or it is right, and all the others lie. It trusts its clock.
 
-**Test.** `a_long_freeze_of_a_synchronised_origin_strands_nobody` in `lab/sim/tests/clocks.rs`, whose launch failed without the fix. The expected failures are there and in `crates/protocol/tests/rules/synchronised_clocks.rs`.
+**Test.** `a_long_freeze_of_a_synchronised_origin_strands_nobody` in `lab/sim/tests/clocks.rs`. `a_synchronised_crowd_outvotes_a_time_service_that_no_player_bears_out`, `another_origin_shows_a_wrong_time_service_unless_a_player_refutes_it`
+and `one_old_vote_does_not_have_a_thawed_origin_refuse_a_newcomer` in `crates/protocol/tests/rules/synchronised_clocks.rs`. Each failed without its fix. `synchronised_players_finish_beside_an_origin_whose_time_service_is_wrong` has real processes.
 
-**Cost.** About 40 KB at an origin. In an independent test, 14 of 40 right newcomers were refused for a moment after an origin's freeze of 1 s. Before clocks counted as synchronised, it was one of 80.
+**Cost.** About 40 KB at an origin. Liars that are an origin's only players can now get a slow clock served, and not only a fast one.
 
-**Still open.** If an origin's time service is wrong, or has not yet noticed a freeze of its machine, the origin can refuse newcomers with right clocks until that is mended. With a second, right origin that is synchronised, or players who saw the freeze, a newcomer is refused only for a moment. Liars that are an origin's only players can feign a freeze, and so get a fast clock served.
+**Still open.** If an origin's time service is wrong, or has not yet noticed a freeze of its machine, the origin can refuse newcomers with right clocks. That lasts until two of its neighbours dispute it, of which one is synchronised, is an origin or saw the freeze, and no player agrees with it. Liars that are an origin's only players can feign such a dispute, and so get a wrong clock served.
 The expected failures are `nor_does_it_if_the_origin_is_then_restarted`, `a_synchronised_origin_that_was_frozen_doubts_its_clock_among_newcomers` and `a_synchronised_origin_ignores_liars_that_are_its_only_players`.

@@ -14,7 +14,7 @@ an origin had lost time only if two origins had agreed before.
 **Fix.** Those cases are mended, and what is left needs another source of time. Two neighbours are enough. After a step an origin states both times, until more neighbours agree with the new one than with the old.
 A peer keeps the last time that it shared with each origin, and an origin that falls behind that cannot refuse a clock that has kept it.
 
-Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). The player is served if its own clock is synchronised, or it hears a right origin that is.
+Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). The player is served if its own clock is synchronised and the origin's is not, or it hears a right origin that is.
 That is tested by `only_a_synchronised_origin_refuses_a_synchronised_newcomer` and `a_synchronised_origin_decides_whatever_seeders_and_another_origin_say` in `crates/protocol/tests/rules/synchronised_clocks.rs`.
 `a_wrong_origin_does_not_refuse_its_only_player_if_that_is_synchronised` has real processes.
 
@@ -42,6 +42,6 @@ That looks like this case, with an origin that had not yet heard from any other 
 **Independent check.** [Liars beside an origin that was stepped](origins-share-a-wrong-time.md) once, twice or by degrees got no right clock
 refused, if that origin had been right at its start.
 
-**Still open.** An origin whose clock is wrong refuses its first and only player, unless that player or another origin is synchronised, which only Linux is asked. That lasts until a second one comes, or most of the player's own neighbours agree with the player, or it uses `--correct-clock`. This is probably why an origin that was cut off, and had just woken from a freeze, once refused a newcomer for 0.7 s.
+**Still open.** An origin whose clock is wrong refuses its first and only player, unless another origin is synchronised, or that player is and the wrong origin is not. Only Linux is asked. That lasts until a second one comes, or most of the player's own neighbours agree with the player, or it uses `--correct-clock`. This is probably why an origin that was cut off, and had just woken from a freeze, once refused a newcomer for 0.7 s.
 The expected failure is `one_player_finishes_beside_an_origin_that_was_wrong_from_the_start`.
 Origins that were frozen together likewise refused right clocks for up to 0.3 s, and a seeder that woke from a sleep was once refused for 0.06 s.

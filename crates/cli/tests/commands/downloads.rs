@@ -183,7 +183,9 @@ fn a_wrong_clock_is_refused_until_it_is_right() {
 /// Also writes `synchronised`, which stands for a right clock that a time service keeps.
 fn origin_with_clock(launch: &Launch, clock: &str) -> Process {
     launch.write("synchronised", [&[0; 16][..], &[1]].concat());
-    launch.write("shift", [60_000_000, 0].map(i64::to_le_bytes).as_flattened());
+    let shift = [60_000_000, 0].map(i64::to_le_bytes);
+    launch.write("shift", shift.as_flattened());
+    launch.write("wrongly-synchronised", [shift.as_flattened(), &[1]].concat());
     let line = "origin pub/patch.manifest patch --key pub/origin-0.key --json --no-http";
     let line = format!("{line} --clock-shift {clock} --listen 127.0.0.1:{}", launch.port);
     let mut origin = Process::spawn(launch.command(&line));
@@ -211,6 +213,18 @@ fn a_synchronised_origin_refuses_a_whole_crowd_of_wrong_clocks() {
         assert_eq!(player.count("admitted"), 0);
     }
     launch.get("right", "").expect_success();
+}
+
+#[test]
+fn synchronised_players_finish_beside_an_origin_whose_time_service_is_wrong() {
+    let launch = Launch::new(4 * MIB, "--open");
+    let mut origin = origin_with_clock(&launch, "wrongly-synchronised");
+    let options = "--clock-shift synchronised";
+    ["a", "b"].map(|name| launch.get(name, options)).iter_mut().for_each(|it| {
+        it.expect_success();
+    });
+    origin.expect("doubted");
+    launch.get("unsynchronised", "").expect_success();
 }
 
 #[test]

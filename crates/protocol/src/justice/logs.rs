@@ -125,8 +125,12 @@ impl Logs {
         end == 0 || self.end_of_page(log, (end - 1) / LOG_PAGE_LEN) >= end
     }
 
-    /// This neighbour says that it has so many entries of a log.
-    pub(crate) fn heard_length(&mut self, link: LinkId, log: LogId, len: u32) {
+    /// This neighbour says that it has so many entries of each log.
+    pub(crate) fn heard_lengths(&mut self, link: LinkId, lengths: Vec<(LogId, u32)>) {
+        lengths.into_iter().for_each(|(log, len)| self.heard_length(link, log, len));
+    }
+
+    fn heard_length(&mut self, link: LinkId, log: LogId, len: u32) {
         let ours = self.lengths.get(&log).copied().unwrap_or(0);
         let Some(Position { theirs, .. }) = self.position(link, log) else { return };
         let mut at = ours.max(*theirs);

@@ -69,6 +69,7 @@ impl Node {
             Message::Goodbye(why) => self.mesh.goodbye(cx, link, why),
             Message::Status(status) => self.on_status(link, neighbour, &status),
             Message::Seconded => self.clock.poll.seconded(link),
+            Message::Synchronised => self.clock.poll.synchronised(link),
             Message::PublicAddress(address) => self.mesh.heard_public_address(link, address),
             Message::GetPeers => self.mesh.asked_for_peers(cx, link),
             Message::Peers(contacts) => self.on_peers(link, contacts),
@@ -115,9 +116,7 @@ impl Node {
             Message::Audit { audit, hops_left } => self.on_audit(link, *audit, hops_left),
             Message::Review { audit, review } => self.on_review(link, audit, *review),
 
-            Message::LogLengths(lengths) => {
-                lengths.into_iter().for_each(|(log, len)| logs.heard_length(link, log, len))
-            }
+            Message::LogLengths(lengths) => logs.heard_lengths(link, lengths),
             Message::LogPages(ends) => logs.heard_of_pages(link, ends),
             Message::GetLog(log, from) => logs.serve(cx, link, log, from),
             Message::Log(part) => self.on_log(link, part),

@@ -182,6 +182,8 @@ pub enum Message {
     PublicAddress(SocketAddr),
     /// Where the sender's pages of these logs end that lie beyond a gap in its copies.
     LogPages(Vec<(LogId, u32)>),
+    /// Follows a `Status` to an origin: a time service keeps the sender's clock.
+    Synchronised,
 }
 
 /// See [`Message::Failed`]. It has no text, so a player can put none before an operator.

@@ -67,23 +67,78 @@ fn a_freeze_that_every_player_saw_is_doubted_though_a_server_was_frozen_too() {
 }
 
 #[test]
-fn another_origin_shows_a_freeze_unless_a_player_refutes_it() {
-    for (last_ms, is_doubted) in [(FAR_MS, true), (0, false)] {
-        let mut rig = synchronised_among(&[FAR_MS, FAR_MS, FAR_MS, last_ms]);
+fn another_origin_shows_a_wrong_time_service_unless_a_player_refutes_it() {
+    for (far_ms, last_ms) in [(FAR_MS, FAR_MS), (FAR_MS, 0), (-FAR_MS, -FAR_MS), (-FAR_MS, 0)] {
+        let mut rig = synchronised_among(&[far_ms, far_ms, far_ms, last_ms]);
         assert!(rig.link(ORIGIN));
-        rig.vote(ORIGIN, FAR_MS);
+        rig.vote(ORIGIN, far_ms);
         rig.vote(13, last_ms);
-        assert_eq!(doubts(&mut rig), is_doubted);
+        assert_eq!(doubts(&mut rig), last_ms != 0, "{far_ms}");
     }
 }
 
 #[test]
-fn a_step_counts_as_a_no_until_the_system_says_yes_again() {
-    let mut rig = synchronised_among(&[0; 2]);
+fn a_step_costs_the_mark_until_the_system_says_yes_and_the_new_time_has_more_backers() {
+    for by_ms in [FAR_MS, -FAR_MS] {
+        let mut rig = synchronised_among(&[0; 3]);
+        step(&mut rig, by_ms);
+        assert!(doubts(&mut rig));
+        rig.give(Input::Synchronised(true));
+        for name in [10, 11] {
+            assert!(doubts(&mut rig) && !is_sure(&mut rig), "{by_ms} {name}");
+            (10..13).for_each(|it| rig.vote(it, if it <= name { 0 } else { -by_ms }));
+        }
+        assert!(is_sure(&mut rig));
+    }
+    let mut rig = synchronised_among(&[FAR_MS; 2]);
     step(&mut rig, FAR_MS);
-    assert!(doubts(&mut rig));
+    assert!(!is_sure(&mut rig));
     rig.give(Input::Synchronised(true));
     assert!(is_sure(&mut rig));
+}
+
+#[test]
+fn a_synchronised_crowd_outvotes_a_time_service_that_no_player_bears_out() {
+    for ahead_ms in [FAR_MS, -FAR_MS] {
+        let mut rig = synchronised_among(&[ahead_ms; 3]);
+        rig.say(10, Message::Synchronised);
+        assert!(doubts(&mut rig) && !is_sure(&mut rig), "{ahead_ms}");
+        rig.hang_up(10);
+        assert!(doubts(&mut rig));
+        rig.say(11, Message::Synchronised);
+        rig.vote(ASKER, 0);
+        assert!(is_sure(&mut rig));
+
+        let mut rig = synchronised_among(&[ahead_ms]);
+        rig.say(10, Message::Synchronised);
+        assert!(is_sure(&mut rig), "one alone is not enough");
+    }
+}
+
+#[test]
+fn a_synchronised_peer_says_so_to_an_origin_that_tells_another_time() {
+    for (is_synchronised, ahead_ms) in [(true, FAR_MS), (true, 0), (false, FAR_MS)] {
+        let mut rig = player_beside(&[ORIGIN]);
+        rig.give(Input::Synchronised(is_synchronised));
+        rig.vote(ORIGIN, ahead_ms);
+        rig.wait(INTERVAL * 5 / 4);
+        let told = rig.take(ORIGIN, |it| (*it == Message::Synchronised).then_some(()));
+        assert_eq!(!told.is_empty(), is_synchronised && ahead_ms != 0);
+    }
+}
+
+/// The first answer to the recount has waited in the socket since early in the freeze.
+#[test]
+fn one_old_vote_does_not_have_a_thawed_origin_refuse_a_newcomer() {
+    let mut rig = synchronised_among(&[0; 4]);
+    rig.vote(ASKER, FAR_MS);
+    rig.say(ASKER, Message::Seal(Digest([1; 32])));
+    rig.wait(INTERVAL / 50);
+    rig.vote(10, 0);
+    rig.wait(INTERVAL / 50);
+    assert_eq!(rig.take(ASKER, |it| matches!(it, Message::Stamp(_)).then_some(())), []);
+    outrun(&mut rig, 10..14);
+    assert!(doubts(&mut rig));
 }
 
 /// For an interval, the second origin is synchronised and so far ahead of us.
@@ -180,12 +235,13 @@ fn a_freeze_is_not_forgotten_when_those_who_saw_it_leave() {
     assert!(doubts(&mut rig));
 }
 
+/// To us, the right origin seems to have leapt ahead.
 #[test]
-fn a_synchronised_origin_that_leaps_ahead_does_not_outrank_one_that_keeps_the_agreed_time() {
+fn a_player_that_was_frozen_with_one_origin_is_refused_by_another_that_is_synchronised() {
     let mut rig = player_beside(&[ORIGIN, SECOND_ORIGIN]);
     hear(&mut rig, 0, Some([0; 2]));
     (0..3).for_each(|_| hear(&mut rig, FAR_MS, Some([0; 2])));
-    assert!(!was_ever_refused(&rig));
+    assert!(rig.is_refused());
 }
 
 #[test]

@@ -248,11 +248,8 @@ impl OriginTimes {
         if let Some(by_old_time) = left.map(|time| time.error(own)).reduce(nearer) {
             return (Credit::FellBehind, nearer(error, by_old_time));
         }
-        // A time service can step a clock wrongly. Had we been frozen, every origin would have leapt.
-        let has_leapt =
-            self.synchronised.get(&origin).is_some_and(|it| it.is_behind(reading.bounds));
         match self.agreed {
-            _ if reading.is_synchronised && has_leapt => (Credit::MovedAhead, error),
+            // If it seems to have leapt ahead, we were frozen. A step would have cost it its mark.
             _ if reading.is_synchronised => (Credit::Synchronised, error),
             _ if reading.doubted => (Credit::Doubted, error),
             Some(agreed) if !reading.bounds.fits(agreed) => (Credit::MovedAhead, error),

@@ -30,6 +30,8 @@ pub(super) struct Vote {
     pub(super) was_frozen: bool,
     /// It says that the neighbours behind it agree.
     pub(super) is_seconded: bool,
+    /// It says that a time service keeps its clock.
+    pub(super) is_synchronised: bool,
     pub(super) heard_at: Time,
     pub(super) round_trip: Duration,
     /// When it began to tell another time than ours, if it still did with its last word.
@@ -57,6 +59,7 @@ impl Vote {
             has_outrun: false,
             was_frozen: false,
             is_seconded: false,
+            is_synchronised: false,
             heard_at: cx.now,
             round_trip: Duration::from_millis((now - asked) as u64),
             dissented_at: None,
@@ -94,13 +97,15 @@ impl Vote {
         self.bounds.error(own_offset(cx)) < -skew_ms(cx)
     }
 
-    /// A clock that is merely fast does not, unless it is the studio's own.
-    pub(super) fn suggests_a_freeze(&self, cx: &Context) -> bool {
-        self.is_ahead(cx) && (self.has_outrun || self.role == Role::Origin)
+    /// Whether it speaks against a synchronised clock: it has seen us frozen, or somebody looks after
+    /// its own clock too.
+    pub(super) fn impugns_a_time_service(&self, cx: &Context) -> bool {
+        let is_kept = self.is_synchronised || self.role == Role::Origin;
+        (self.is_ahead(cx) && self.has_outrun) || (self.dissents(cx) && is_kept)
     }
 
-    /// A player has told our time all along. A server may have been frozen with us.
-    pub(super) fn rules_out_a_freeze(&self, cx: &Context) -> bool {
+    /// A player has told our time all along. A server may share our time service, or our freeze.
+    pub(super) fn bears_out_a_time_service(&self, cx: &Context) -> bool {
         self.role == Role::Player && !self.has_outrun && !self.dissents(cx)
     }
 
