@@ -115,4 +115,20 @@ mod tests {
     fn the_options_are_consistent() {
         Cli::definition().debug_assert();
     }
+
+    #[test]
+    fn help_lists_every_option_but_one_for_tests_and_one_that_does_nothing() {
+        let mut commands = vec![Cli::definition()];
+        while let Some(mut command) = commands.pop() {
+            let (name, help) = (command.get_name().to_owned(), command.render_long_help());
+            let help = help.to_string();
+            let lines = help.lines().map(str::trim).filter(|it| it.starts_with('-'));
+            let listed = Vec::from_iter(lines.flat_map(|it| it.split([' ', '[']).take(2)));
+            for option in command.get_arguments().filter_map(|it| it.get_long()) {
+                let is_hidden = option == "clock-shift" || (&*name, option) == ("update", "repair");
+                assert_ne!(listed.contains(&&*format!("--{option}")), is_hidden, "{name} {option}");
+            }
+            commands.extend(command.get_subcommands().cloned());
+        }
+    }
 }
