@@ -285,3 +285,29 @@ fn a_polluter_is_expelled_in_time_while_a_lone_origin_mends() {
         assert_holds(Scenario { seed, ..random::scenario(5_104_614) });
     });
 }
+
+/// The checker notes one save for each player, so it does not ask for this. A latecomer keeps the launch going.
+#[test]
+fn players_that_are_wiped_after_their_save_get_the_patch_again() {
+    let scenario = r#"
+        name = "wiped-after-saving"
+        seed = 1
+        patch_mib = 2
+        key_interval_s = 1
+        max_skew_s = 0.5
+        deadline_s = 100
+        group = [
+            { name = "origin", role = "origin", count = 1, up_mbit = 40, down_mbit = 40 },
+            { name = "wiped", role = "player", count = 8, up_mbit = 4, down_mbit = 10 },
+            { name = "corrupt", role = "player", count = 2, up_mbit = 4, down_mbit = 10, attack = "corrupt" },
+            { name = "late", role = "player", count = 1, up_mbit = 4, down_mbit = 10, arrive_s = [60, 60] },
+        ]
+        fault = [{ at_s = 30, for_s = 1, kind = "wipe", group = "wiped" }]
+    "#;
+    for seed in 1..=10 {
+        let scenario = Scenario { seed, ..scenario.parse().unwrap() };
+        let report = simulate(&scenario, Options::default()).unwrap();
+        assert!(report.held() && report.wait_p99_s < 30.0, "{report}");
+        assert_eq!(report.players_without_file_at_end, 0, "{report}");
+    }
+}
