@@ -16,6 +16,17 @@ and through every later change to `tools/` and `lab/checker`.
 **U4 in history 841021.** The judge was wrong. A game with no record had a player's file at a dropped path, with no piece of the old one in it. That may be a save, so it
 [must stay](bugs/a-played-copy-with-no-record-sets-saves-aside.md). The judge now asks that such a file be set aside or reported as `left`.
 
+## Later changes, read by somebody who had made none of them
+
+| change | verdict |
+| --- | --- |
+| 36f14276: the expected failure of a thawed origin became a plain test. | Stricter. It has the same 200 streams and the same measure, and all must now be in time. |
+| a183b612: the honest neighbour links after the twenty liars, and not before. | Stricter. With its rule taken out, the test fails in the new order, and passed in the old. |
+| 822a7c31: an expected failure for a path that has only just formed. | It only adds. Its second seed runs only once the first holds. |
+| 941dab68: a relay's mock makes an offer to every sender, and again after 5 s. | As strict. The player reads the same answers, and the same is asked of it. The other test in that commit is stricter, since its origin can no longer write into the studio's folder. |
+| 70c84ce7: a new player's way out of a large beta became an expected failure. | **Looser, mended.** The refusal is [an open bug](bugs/a-beta-that-swaps-a-helper-cannot-be-left.md), and fea3be8c has it too. But the test had also lost its exit code, its comparison of the whole game, and the live game that has moved on. All three are back. The last showed a further refusal, which is now on that page, with an expected failure of its own. |
+| 20175ca1: random histories of channels gave `--ask-for 0s`. | **Looser, mended.** A wrong yes at a second asking could not have shown. They now give 4 s. Five of the 201 updates wait, and all end as they did. |
+
 ## Tests that had been loosened before
 
 | test | now |
@@ -33,8 +44,14 @@ and through every later change to `tools/` and `lab/checker`.
 
 - **A withdrawal after the deadline** no longer excuses a late player.
 - **A witness that leaves by itself** must have handed on its evidence. The lab's checker asked that already, and the histories' judge now does.
-- **The others stay,** and [the checker's page](../lab/checker/README.md#where-the-checker-asks-for-less) lists them. Most stand for an open bug. Four may hide one, and we did not try to remove them:
-  an open link between two NATs, a first bad block that nobody asked for, a player that is wiped after its save, and a yes that outlasts a freeze.
+- **The others stay,** and [the checker's page](../lab/checker/README.md#where-the-checker-asks-for-less) lists them. Most stand for an open bug. Four do not:
+
+| excuse | what it could hide |
+| --- | --- |
+| a player that is wiped after its save | `players_that_are_wiped_after_their_save_get_the_patch_again` now asks for the second save. |
+| an open link between two NATs | The histories' judge follows open links. The lab's checker still does not, so no simulated launch is judged on them. |
+| a first bad block that nobody asked for | Nothing: promise 4e allows it. |
+| a yes that outlasts a freeze | Nothing that can be mended. No clock of the player's shows the freeze, so it is as if the withdrawal had come just after the yes. |
 
 ## Every history that was run for this
 

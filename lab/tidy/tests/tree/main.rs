@@ -3,6 +3,7 @@
 mod circles;
 mod flaws;
 mod imports;
+mod removals;
 mod skips;
 #[cfg(target_os = "linux")]
 use std::fs;
