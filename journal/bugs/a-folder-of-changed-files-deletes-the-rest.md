@@ -18,5 +18,5 @@ Found as B64. Severity S1. Partly mended.
 
 No guard can go further without refusing every release that drops a file: the two are one command on the same bytes.
 
-**Still open.** A folder of the changed files and one large unchanged one is, byte for byte, a build that drops the rest. If the rest is under half of the game's data, `release` takes it. Read its `drops` lines.
+**Still open.** `release` takes a folder of only the changed files and one large unchanged one for a build that drops the rest, if the rest is under half of the game's data. Players then lose those files. Read its `drops` lines.
 The expected failure is `a_folder_of_the_changed_files_and_a_large_unchanged_one_is_refused`.

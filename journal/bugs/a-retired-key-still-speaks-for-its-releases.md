@@ -20,5 +20,6 @@ Statements that carry the handover were weighed, and not built. They need a new 
 
 Nor would it help if only following origins refused the old key's amendments. The manifest names spare origins whose keys come from the old key, and every peer accepts those with no statement at all.
 
-**Still open.** After a handover, only the old key can sign for its releases, so its thief can still withdraw or amend them. A release of the new key ends that. The thief also deceives any install that has not seen the handover. For that no fix is possible: such an install is shown the very bytes that it would see if there had been no theft. Pinning the new key ends it.
-The expected failure is `a_key_that_has_been_handed_over_moves_no_origin_of_its_release`.
+**Still open.** After a handover, only the old key can sign for its releases, so its thief can still withdraw or amend them. A release of the new key ends that. The thief also deceives any install that has not seen the handover. Pinning the new key ends it. The expected failure is `a_key_that_has_been_handed_over_moves_no_origin_of_its_release`.
+
+**Why it stays.** For an install that has not seen the handover no fix is possible: it is shown the very bytes that it would see if there had been no theft.

@@ -16,5 +16,6 @@ Found as new. Severity S1. Partly mended.
 
 **Cost.** That origin must be restarted with its new key.
 
-**Still open.** Whoever has a retired publisher's key can work out the key of an origin that `amend` added under it. `release` does not notice such a key if an earlier version of patchswarm carried it on, and the release to which it was added no longer lies beside `--keys`. The key is a hash over that release, and without it looks like any other, so no check is possible. Replace it with `--new-origin-key` when you change the publisher's key.
-The expected failure is `a_derived_key_is_refused_though_the_release_to_which_it_was_added_is_gone`.
+**Still open.** Whoever has a retired publisher's key can work out the key of an origin that `amend` added under it. `release` does not notice such a key if an earlier version of patchswarm carried it on, and the release to which it was added no longer lies beside `--keys`. Replace it with `--new-origin-key` when you change the publisher's key. The expected failure is `a_derived_key_is_refused_though_the_release_to_which_it_was_added_is_gone`.
+
+**Why it stays.** Such a key is a hash over the release to which it was added, and without it looks like any other, so no check is possible.

@@ -22,5 +22,6 @@ So `promote` asks. It notes beside the key at which files a channel lies. It ref
 
 **Cost.** 32 bytes in the file. A job that checks the site out anew, and leaves the last checkout, needs that option, for a rollback too.
 
-**Still open.** A channel that is begun by copying another's file to a machine that lacks the original, or the note of it, passes for that channel. If an origin follows only the copy, the other's players can be given its release. That promotion reads the very files that one in a fresh checkout does, so no check can tell. Begin each channel with `promote` alone.
-The expected failure is `a_promotion_on_another_machines_copy_begins_a_channel_of_its_own`.
+**Still open.** A channel that is begun by copying another's file to a machine that lacks the original, or the note of it, passes for that channel. If an origin follows only the copy, the other's players can be given its release. Begin each channel with `promote` alone. The expected failure is `a_promotion_on_another_machines_copy_begins_a_channel_of_its_own`.
+
+**Why it stays.** A promotion on such a copy reads the very files that one in a fresh checkout does, so no check can tell.

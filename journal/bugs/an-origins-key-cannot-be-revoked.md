@@ -16,5 +16,6 @@ Found as B81. Severity S1. Partly mended.
 
 **Cost.** The release must be made again.
 
-**Still open.** A stolen origin's key or admission key keeps its power over the releases that name it, until they are withdrawn. A player who has only a manifest, and reaches only the thief, is deceived even then. For that no fix is possible: the thief can send it the very bytes that the true origin would have sent before the theft.
-The expected failure is `an_origins_key_that_has_been_replaced_confirms_no_earlier_release`.
+**Still open.** A stolen origin's key or admission key keeps its power over the releases that name it, until they are withdrawn. A player who has only a manifest, and reaches only the thief, is deceived even then. The expected failure is `an_origins_key_that_has_been_replaced_confirms_no_earlier_release`.
+
+**Why it stays.** For a player who reaches only the thief no fix is possible: the thief can send it the very bytes that the true origin would have sent before the theft.
