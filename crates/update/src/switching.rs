@@ -1,9 +1,10 @@
 //! Going on to the release that a channel has come to name while an update was running.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::{self as runtime, Manifest, UnconfirmedReason};
+use patchswarm_runtime::{self as runtime, Controls, LoadedChannel, Manifest, UnconfirmedReason};
 use patchswarm_trust::{Channel, Ticket, Via};
 
 use crate::install::{POLL, Pace};
@@ -15,17 +16,23 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// The key intervals between readings of the channel while a ticket is awaited, as during a download.
 const CHANNEL_ROUND: u32 = 6;
 
+/// A look for news of the channel is given up after this, since a withdrawal or a ticket may be waiting. A
+/// release that is known to be live is waited for, but the owner is then told why.
+const SILENCE_MAX: Duration = Duration::from_secs(8);
+
 /// The release that the channel names now, if that is another.
 pub(crate) fn successor(manifest: &Manifest, pace: &Pace) -> Option<Manifest> {
     let via = manifest.via()?;
-    load(via, &via.channel, pace).ok().filter(|it| it.id() != manifest.id())
+    let now = look(via, pace).filter(|it| it.channel.outranks(&via.channel))?;
+    let live = Some(now.channel.live()).filter(|it| it.patch != manifest.id())?;
+    telling_of_silence(pace, || now.load(live, &pace.controls)).ok()
 }
 
 /// When the channel expires as it is now, if it still names this release.
 pub(crate) fn expiry_ms(manifest: &Manifest, pace: &Pace) -> Option<u64> {
-    let Via { channel: seen, location, .. } = manifest.via()?;
-    let now = runtime::load_channel(location, Some(seen.publisher()), &pace.controls).ok()?.channel;
-    (now.follows(seen) && now.live().patch == manifest.id()).then(|| now.expires_ms())
+    let via = manifest.via()?;
+    let now = look(via, pace)?.channel;
+    (now.follows(&via.channel) && now.live().patch == manifest.id()).then(|| now.expires_ms())
 }
 
 /// The live release of the channel that has been `seen`, or of a later one. It asks for up to `patience`.
@@ -37,15 +44,11 @@ pub(crate) fn await_release(
 ) -> Result<Manifest, Error> {
     let (since, mut is_told) = (Instant::now(), false);
     loop {
-        match load(via, seen, pace) {
+        match telling_of_silence(pace, || load(via, seen, pace)) {
             _ if pace.controls.is_stopped() => return Err(Error::Stopped),
             Err(error) if since.elapsed() < patience => {
                 if !std::mem::replace(&mut is_told, true) {
-                    let message = format!("waiting for the channel's new release: {error}");
-                    let reason = UnconfirmedReason::Superseded;
-                    (pace.tell)(Report::Peer(
-                        runtime::Report::Unconfirmed { reason, message }.into(),
-                    ));
+                    tell_of_a_wait(&error, pace);
                 }
                 wait_for(RETRY_PAUSE, pace, || None::<()>)?;
             }
@@ -88,15 +91,59 @@ pub(crate) fn options_for(
 
 /// What has been `seen` may have come from an origin, while the channel's own place is behind or down.
 fn load(via: &Via, seen: &Channel, pace: &Pace) -> Result<Manifest, Error> {
-    let found =
-        runtime::load_channel(&via.location, Some(via.channel.publisher()), &pace.controls).ok();
+    let found = read(via, &pace.controls);
     let (channel, found_at) = found.map(|it| (it.channel, it.found_at)).unzip();
-    let loaded = runtime::LoadedChannel {
+    let loaded = LoadedChannel {
         channel: channel.filter(|it| it.outranks(seen)).unwrap_or_else(|| seen.clone()),
         location: via.location.clone(),
         found_at: found_at.flatten(),
     };
     Ok(loaded.load(loaded.channel.live(), &pace.controls)?)
+}
+
+fn read(via: &Via, controls: &Controls) -> Option<LoadedChannel> {
+    runtime::load_channel(&via.location, Some(via.channel.publisher()), controls).ok()
+}
+
+/// The channel as it is now, if its place answers soon.
+fn look(via: &Via, pace: &Pace) -> Option<LoadedChannel> {
+    let own = Controls::default();
+    let steer = |waited| match waited < SILENCE_MAX {
+        true => pace.controls.copy_all_but_a_cancel_to(&own),
+        false => own.stop(),
+    };
+    steer(Duration::ZERO);
+    watched(|| read(via, &own), steer)
+}
+
+fn telling_of_silence<T>(pace: &Pace, load: impl FnOnce() -> T) -> T {
+    let mut is_told = false;
+    watched(load, |waited| {
+        if waited >= SILENCE_MAX && !std::mem::replace(&mut is_told, true) {
+            tell_of_a_wait(&"its web server is slow, or does not answer", pace);
+        }
+    })
+}
+
+fn tell_of_a_wait(cause: &dyn std::fmt::Display, pace: &Pace) {
+    let message = format!("waiting for the channel's new release: {cause}");
+    let reason = UnconfirmedReason::Superseded;
+    (pace.tell)(Report::Peer(runtime::Report::Unconfirmed { reason, message }.into()));
+}
+
+/// Keeps telling `watch` how long the `work` has taken. Without a thread for that, the work is done all the same.
+fn watched<T>(work: impl FnOnce() -> T, mut watch: impl FnMut(Duration) + Send) -> T {
+    let ((alive, ended), since) = (mpsc::channel::<()>(), Instant::now());
+    let keep_watching = move || {
+        while ended.recv_timeout(POLL) == Err(RecvTimeoutError::Timeout) {
+            watch(since.elapsed());
+        }
+    };
+    thread::scope(|scope| {
+        let _alive = alive;
+        thread::Builder::new().spawn_scoped(scope, keep_watching).ok();
+        work()
+    })
 }
 
 fn wait_for<T>(

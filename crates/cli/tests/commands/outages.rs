@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use crate::channels::{LIVE, promote, studio};
+use crate::channels::{LIVE, promote, studio, update};
 use crate::following::{expect, origin};
 use crate::harness::{Launch, MIB, PATIENCE, Process};
 use crate::web::{reply, scripted};
@@ -68,13 +68,37 @@ fn a_server_waits_for_a_volume_on_which_no_object_opens() {
     assert!(launch.path("has-failed").is_symlink());
 }
 
-/// An origin has copied a release of several objects, and was stopped. Its web server now hangs. Returns the channel's
-/// URL, and the path of an object in the store.
-fn copied_before_a_hang(launch: &Launch) -> (String, String) {
-    fs::create_dir(launch.path("large")).unwrap();
-    launch.write("large/pak", Vec::from_iter(rand::random_iter::<u8>().take(4 * MIB)));
-    crate::updates::release(launch, "large", "--open --keys r1 --out r4 --force");
-    promote(launch, 4, "");
+/// A player's web server hangs in mid-download, while its origin follows the channel's file. Returns both.
+fn downloading_beside_a_silent_web(launch: &Launch) -> (Process, Process) {
+    promote(launch, 1, "");
+    let (site, hangs) = site_that_may_hang(launch);
+    let server = origin(launch, LIVE, "");
+    let mut player = update(launch, &format!("{site}/{LIVE}"), "--down-mbit 0.05");
+    player.wait_until(|it| it["links"] == 1).unwrap();
+    hangs.store(true, Ordering::SeqCst);
+    (player, server)
+}
+
+#[test]
+fn a_silent_web_server_does_not_hold_an_update_whose_release_is_withdrawn() {
+    let launch = studio("--open");
+    let (mut player, _server) = downloading_beside_a_silent_web(&launch);
+    launch.succeed(&format!("withdraw {LIVE} --publisher-key r1/publisher.key"));
+    player.expect_failure(11, "withdrawn");
+}
+
+#[test]
+fn an_update_says_that_a_silent_web_server_keeps_the_next_release_from_it() {
+    let launch = studio("--open");
+    let (mut player, _server) = downloading_beside_a_silent_web(&launch);
+    promote(&launch, 2, "");
+    player.expect("superseded");
+    let told = player.expect("unconfirmed");
+    assert!(told["message"].as_str().unwrap().contains("does not answer"), "{told}");
+    player.terminate().expect_failure(9, "");
+}
+
+fn site_that_may_hang(launch: &Launch) -> (String, Arc<AtomicBool>) {
     let (hangs, root) = (Arc::new(AtomicBool::new(false)), launch.path(""));
     let is_hanging = hangs.clone();
     let site = scripted(move |path, caller| match fs::read(root.join(&path[1..])) {
@@ -82,6 +106,17 @@ fn copied_before_a_hang(launch: &Launch) -> (String, String) {
         Ok(bytes) => reply(caller, 200, &bytes),
         Err(_) => reply(caller, 404, b""),
     });
+    (site, hangs)
+}
+
+/// An origin has copied a release of several objects, and was stopped. Its web server now hangs. Returns the channel's
+/// URL, and the path of an object in the store.
+fn copied_before_a_hang(launch: &Launch) -> (String, String) {
+    fs::create_dir(launch.path("large")).unwrap();
+    launch.write("large/pak", Vec::from_iter(rand::random_iter::<u8>().take(4 * MIB)));
+    crate::updates::release(launch, "large", "--open --keys r1 --out r4 --force");
+    promote(launch, 4, "");
+    let (site, hangs) = site_that_may_hang(launch);
     let url = format!("{site}/{LIVE}");
     expect(&mut origin(launch, &url, ""), "progress", launch, 4);
     hangs.store(true, Ordering::SeqCst);
