@@ -8,8 +8,8 @@ Found as new. Severity S3. Mended.
 
 **Cause.** The limit was half of the best rate so far, which that limit itself kept down.
 
-**Fix.** While a mirror sends, the limit is lifted for a second: every 15 s until two measurements agree, and then every four minutes.
+**Fix.** While a mirror sends, the limit is lifted for a second: every 15 s until two measurements agree, and then every four minutes. The 4 Mbit/s hold only until the first measurement, so a slower line is left half idle too.
 
-**Test.** `playing_mode_finds_out_whether_a_mirror_can_send_more` in `crates/cli/tests/commands/between_runs.rs`.
+**Test.** `playing_mode_finds_out_whether_a_mirror_can_send_more` in `crates/cli/tests/commands/between_runs.rs`, and `a_slow_line_is_left_half_idle_once_it_has_been_measured`.
 
-**Cost.** The game's ping may rise in those seconds. A line of under 8 Mbit/s still gives such a player more than half.
+**Cost.** The game's ping may rise in those seconds. A mirror that is slower than the line is held to half of its own speed.

@@ -288,6 +288,27 @@ fn playing_mode_does_not_fill_a_short_buffer_after_a_moment_of_jitter() {
     assert!(used < 0.7 && queue < 0.01, "{used} {queue}");
 }
 
+/// See journal/bugs/slow-senders-queues-pass-for-the-downlinks.md.
+#[test]
+#[should_panic(expected = "known issue: the senders' own queues pass for ours")]
+fn playing_mode_takes_its_half_beside_senders_whose_own_uplinks_queue() {
+    thread_local!(static STEPS: std::cell::Cell<f64> = const { std::cell::Cell::new(0.0) });
+    let senders = [(1000.0, 0.02), (1.0, 0.02), (1.0, 0.02), (1.0, 0.02), (1.0, 0.02)];
+    let mut model = Model::new(20.0, &senders);
+    // Each of the slow ones fills a queue of 60 ms twice a second, and lets it drain.
+    model.shown = |link, queue| match link {
+        0 => {
+            STEPS.set(STEPS.get() + STEP);
+            queue
+        }
+        _ => queue + 0.12 * ((2.0 * STEPS.get() + link as f64 / 4.0).fract() - 0.5).abs(),
+    };
+    model.downlink.set_playing(0.0, true);
+    model.run(15.0);
+    let (used, _) = model.run(60.0);
+    assert!(used > 0.4, "known issue: the senders' own queues pass for ours, and {used} is used");
+}
+
 #[test]
 fn playing_mode_measures_a_new_path_at_once() {
     let mut model = Model::new(0.25, &[(1000.0, 0.04)]);

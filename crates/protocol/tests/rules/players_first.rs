@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use patchswarm_protocol::wire::{Address, Contact, Home, Message};
-use patchswarm_protocol::{Event, Input};
+use patchswarm_protocol::{Afterwards, Event, Goal, Input};
 
 use crate::HONEST as PLAYER;
 use crate::paced::{Holder, millis, player, run, seconds};
@@ -70,4 +70,18 @@ fn a_trickle_that_seems_to_fill_the_downlink_keeps_nobody_from_a_source() {
             "{is_source_late}"
         );
     }
+}
+
+#[test]
+fn nor_does_it_keep_a_player_behind_its_pace() {
+    let (mut rig, mut player) = beside_a_player(millis(100));
+    let mut origin = Holder::linked(&mut rig, ORIGIN, millis(1000));
+    run_full(&mut rig, seconds(4), &mut [&mut player, &mut origin]);
+    // From here on the source alone would take 7 s, and the player two minutes.
+    origin.block_time = millis(5);
+    rig.give(Input::Goal(
+        Goal { deadline: Some(seconds(12)), least_rate: None },
+        Afterwards::default(),
+    ));
+    assert!(run_full(&mut rig, seconds(12), &mut [&mut player, &mut origin]).is_some());
 }

@@ -10,9 +10,6 @@ use super::mirror_probes::MirrorProbes;
 use crate::Report;
 use crate::controls::Wishes;
 
-/// Bits a second that mirrors may bring in playing mode, if no more is known to fit.
-const PLAYING_MIRROR_RATE_MIN: u64 = 4_000_000;
-
 /// What the peer has sent, and whether that has ended its uploads.
 pub(super) struct Budget {
     /// In earlier runs.
@@ -72,8 +69,7 @@ impl Driver {
     /// downlink that the swarm has never filled and measured.
     pub(super) fn limit_mirrors(&self) {
         let Wishes { limits, manners, .. } = *self.wishes.borrow();
-        let guess = PLAYING_MIRROR_RATE_MIN.max(self.budget.best_rate / 2);
-        let guess = (!self.budget.probes.is_probing).then_some(guess);
+        let guess = self.budget.probes.limit(self.budget.best_rate);
         let playing = self.links.network().downlink_ceiling().or(guess).filter(|_| manners.playing);
         self.mirrors.throttle.set_limit(limits.down.into_iter().chain(playing).min());
         self.mirrors.throttle.uplink.set_limit(limits.up);

@@ -4,13 +4,16 @@
 /// In the driver's ticks, of a second each: until two measurements agree, and then.
 const EVERY: (u32, u32) = (15, 240);
 
+/// Bits a second that mirrors may bring until the line has been measured, if no more is known to fit.
+const FIRST_RATE: u64 = 4_000_000;
+
 /// Two measurements agree if they differ by no more than this part.
 const AGREEMENT: u64 = 5;
 
 #[derive(Default)]
 pub(super) struct MirrorProbes {
     /// The limit is lifted until the next tick.
-    pub(super) is_probing: bool,
+    is_probing: bool,
     /// Those in which a mirror has sent, since the last probe.
     busy_ticks: u32,
     last_rate: u64,
@@ -29,6 +32,12 @@ impl MirrorProbes {
         self.is_probing = self.busy_ticks >= if self.is_settled { EVERY.1 } else { EVERY.0 };
         None
     }
+
+    /// For a download whose best rate so far is this.
+    pub(super) fn limit(&self, best_rate: u64) -> Option<u64> {
+        let least = if self.last_rate > 0 { *crate::RATES.start() } else { FIRST_RATE };
+        (!self.is_probing).then_some(least.max(best_rate / 2))
+    }
 }
 
 #[cfg(test)]
@@ -42,5 +51,13 @@ mod tests {
             Vec::from_iter((0..300).filter(|_| probes.tick(line).is_some()))
         };
         assert_eq!((probed_at(60), probed_at(0)), (vec![15, 31, 272], vec![]));
+    }
+
+    #[test]
+    fn a_slow_line_is_left_half_idle_once_it_has_been_measured() {
+        let (mut probes, line) = (MirrorProbes::default(), 3_000_000);
+        assert_eq!(probes.limit(line), Some(FIRST_RATE));
+        while probes.tick(line).is_none() {}
+        assert_eq!(probes.limit(line), Some(line / 2));
     }
 }

@@ -140,7 +140,10 @@ impl Download {
         let on_trial =
             self.paid.trial.is_on(cx.now, sources.count(), self.outlook.speed.rate(), is_new);
         let can_spare = is_helped && has_spare && !(on_trial && is_new);
-        let by_line = self.short_of_the_line(cx, missing, block, can_spare).filter(|_| !on_trial);
+        // A downlink can seem full at what its players give, and must not be believed at the pace's cost.
+        let heeds_the_line = !on_trial && !self.paid.is_late;
+        let by_line =
+            self.short_of_the_line(cx, missing, block, can_spare).filter(|_| heeds_the_line);
 
         // The one sender of a refetch must not lose its turn by being spared.
         let limit = by_pace.into_iter().chain(by_line).reduce(f64::min);
