@@ -95,6 +95,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | B94 | partly mended |
 | S3 | [Jitter is taken for a full line](jitter-is-taken-for-a-full-line.md) | new | partly mended |
 | S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5, B52 | partly mended |
+| S3 | [Slow senders' own queues pass for the downlink's](slow-senders-queues-pass-for-the-downlinks.md) | new | open |
 | S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | partly mended |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
 | S3 | [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) | new | partly mended |
@@ -775,6 +776,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A seeder's sweep of its list called itself](a-seeders-sweep-calls-itself.md) | new | mended |
 | S3 | [A server that redirects queries away served nothing](a-server-that-strips-queries-serves-nothing.md) | new | mended |
 | S3 | [A short outage of UDP left a seeder on TCP](an-outage-leaves-a-seeder-on-tcp.md) | new | mended |
+| S3 | [A silent web server held a withdrawn or superseded update for 170 s](a-silent-web-holds-a-withdrawn-update.md) | new | mended |
 | S3 | [A site that sends missing files to a plain-HTTP page stopped every run](an-error-page-by-plain-http-stopped-every-run.md) | new | mended |
 | S3 | [A source that was given any free port could find it taken on TCP](a-free-port-was-taken-on-tcp.md) | new | mended |
 | S3 | [A source whose repair waited for room judged no block](a-full-disk-kept-a-source-from-judging.md) | new | mended |
@@ -833,6 +835,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Another release reset the budget for uploads](another-release-resets-the-upload-budget.md) | new | mended |
 | S3 | [Another release's stage made a later part fail `--max-disk`](a-leftover-stage-fails-a-later-part.md) | new | mended |
 | S3 | [Asking for the key voided a moved game's ticket](asking-for-the-key-voids-a-moved-games-ticket.md) | new | mended |
+| S3 | [Beside slow players, a deadline was missed with the origin idle](a-pace-leaves-the-origin-idle.md) | new | mended |
 | S3 | [Clocks that were known to have been frozen still counted as witnesses](frozen-clocks-were-taken-for-witnesses.md) | new | mended |
 | S3 | [Commands with two copies of a key take no turns](commands-with-two-copies-of-a-key-take-no-turns.md) | new | mended |
 | S3 | [Counters fall while an update runs](counters-fall-while-an-update-runs.md) | new | mended |

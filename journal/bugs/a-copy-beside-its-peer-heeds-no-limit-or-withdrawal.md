@@ -10,6 +10,6 @@ Found as new. Severity S3. Mended.
 
 **Fix.** It takes the peer's reports. It gets what the swarm leaves of the limit, and stops at a withdrawal.
 
-**Test.** `a_withdrawal_ends_the_copy_that_runs_beside_a_peer`, which was seen to fail without the fix. Only the tester's script covers the limit.
+**Test.** `a_withdrawal_ends_the_copy_that_runs_beside_a_peer`, which was seen to fail without the fix. `a_following_servers_copy_and_its_swarm_share_one_limit` covers the limit.
 
 **Cost.** None.

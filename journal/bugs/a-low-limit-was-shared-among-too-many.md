@@ -45,4 +45,4 @@ A second tester found that [the first form of the turns](teasers-starve-a-limite
 
 Under such a limit, a player with four neighbours is now full to other players who call. Beside 25 others, six real players at the least limit got 535 KB between them in 160 s, where they had got 81 (one run each). `the_least_limit_is_not_spent_on_a_crowd_of_neighbours` was the expected failure.
 
-**Still open.** Under the least `--down-mbit`, 0.032, blocks take under a quarter of the limit beside a crowd, and a player may get none for minutes. Only real runs show it, so it has no expected failure.
+**Still open.** Under the least `--down-mbit`, 0.032, blocks take under a quarter of the limit beside a crowd, and a player may get none for minutes. With a key interval of 500 ms it may get none even from a lone origin. The expected failure is `blocks_take_most_of_the_least_limit_beside_a_crowd`.

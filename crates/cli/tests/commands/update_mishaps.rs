@@ -99,13 +99,24 @@ fn status_is_not_taken_for_the_running_game() {
     }
     let launch = released("--open");
     let _origin = updates::origin(&launch, "");
+    let asking = launch.command(&format!("status {MANIFEST} --install game"));
+    let start = || Process::spawn(update(&launch, "--json"));
+    assert_eq!(update_beside_status(&launch, &asking, start), (true, Some(0)));
+    assert_holds(&launch, "game", "v2");
+}
+
+/// Whether an update waits for a `status` that has stopped in a read of `game/dropped`, and how it then ends.
+pub(crate) fn update_beside_status(
+    launch: &Launch,
+    asking: &Command,
+    start: impl FnOnce() -> Process,
+) -> (bool, Option<i32>) {
     let read = launch.path("game/dropped").canonicalize().unwrap();
     let slow = format!(
         "strace -f -o trace -P {} -e read -e inject=read:signal=STOP:when=1",
         read.display()
     );
-    let asking = launch.command(&format!("status {MANIFEST} --install game"));
-    let mut status = under(&Vec::from_iter(slow.split(' ')), &asking);
+    let mut status = under(&Vec::from_iter(slow.split(' ')), asking);
     let stopped = loop {
         let trace = fs::read_to_string(launch.path("trace")).unwrap_or_default();
         match trace.lines().find(|it| it.contains("stopped by")) {
@@ -113,20 +124,13 @@ fn status_is_not_taken_for_the_running_game() {
             None => std::thread::sleep(std::time::Duration::from_millis(10)),
         }
     };
-    let mut player = Process::spawn(update(&launch, "--json"));
+    let mut player = start();
     player.wait_until(|it| it["phase"] == "committing");
     let has_waited = (0..3).all(|_| player.wait_until(|it| it["event"] == "progress").is_some());
-    assert!(
-        Command::new("sh")
-            .args(["-c", &format!("kill -CONT {stopped}")])
-            .status()
-            .unwrap()
-            .success()
-    );
+    let resume = Command::new("sh").args(["-c", &format!("kill -CONT {stopped}")]).status();
+    assert!(resume.unwrap().success());
     status.expect_success();
-    player.expect_success();
-    assert!(has_waited);
-    assert_holds(&launch, "game", "v2");
+    (has_waited, player.end().0)
 }
 
 fn origin_with_a_rotten_delta(launch: &Launch) -> Process {

@@ -9,6 +9,7 @@ use std::time::UNIX_EPOCH;
 use crate::harness::{Launch, Process, ROOT};
 use crate::update_faults::{TIGHT, can_run, copy, in_place_release, under};
 use crate::update_links::assert_a_swap_redirects_nothing;
+use crate::update_mishaps::update_beside_status;
 use crate::updates::{self, MANIFEST, assert_holds};
 use crate::windows::{BUILT, hold_open, released_without_links, start};
 
@@ -16,12 +17,18 @@ fn update(launch: &Launch, options: &str) -> Process {
     start(launch, &format!("update {MANIFEST} --install game {options}"))
 }
 
-/// Runs an update, and returns a line for each flush, with its path.
-fn flushes(launch: &Launch) -> String {
+fn command(launch: &Launch, verb: &str) -> Command {
     let mut wine = Command::new(format!("{ROOT}/scripts/wine"));
     wine.current_dir(launch.path("")).env("NO_PROXY", "*");
     wine.arg(format!("{ROOT}/{BUILT}/patchswarm.exe"));
-    wine.args(["update", MANIFEST, "--install", "game", "--listen", "127.0.0.1:0"]);
+    wine.args([verb, MANIFEST, "--install", "game"]);
+    wine
+}
+
+/// Runs an update, and returns a line for each flush, with its path.
+fn flushes(launch: &Launch) -> String {
+    let mut wine = command(launch, "update");
+    wine.args(["--listen", "127.0.0.1:0"]);
     under(&["strace", "-f", "-y", "-o", "trace", "-e", "fsync"], &wine).expect_success();
     String::from_utf8(launch.read("trace")).unwrap()
 }
@@ -225,4 +232,30 @@ fn a_name_that_changes_only_its_case_is_one_name() {
     assert_eq!(launch.read("game/Data/save"), b"mine");
     fs::rename(launch.path("game/Data"), launch.path("game/data")).unwrap();
     assert_holds(&launch, "game", "v2");
+}
+
+/// How an update ends that meets a `status`, in a game that this program may have run on before.
+fn beside_status(has_run: bool) -> (bool, Option<i32>) {
+    let launch = released_without_links();
+    let _origin = updates::origin(&launch, "");
+    has_run.then(|| update(&launch, "--fetch-only").expect_success());
+    update_beside_status(&launch, &command(&launch, "status"), || update(&launch, ""))
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn status_is_not_taken_for_the_running_game() {
+    assert!(!can_run("strace true") || beside_status(true) == (true, Some(0)));
+}
+
+/// See journal/bugs/status-beside-an-update-makes-it-fail.md.
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+#[should_panic(expected = "known issue: the first reader has no file to lock")]
+fn nor_is_one_that_began_before_the_games_first_update() {
+    assert_eq!(
+        beside_status(false).1,
+        Some(0),
+        "known issue: the first reader has no file to lock"
+    );
 }
