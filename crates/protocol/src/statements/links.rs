@@ -10,7 +10,6 @@ use std::time::Duration;
 use patchswarm_pacing::SlimMap;
 use patchswarm_trust::{Change, PeerId, Statement};
 
-use super::says::DIAL_TIME;
 use super::{Shared, Statements};
 use crate::wire::{Lane, Message};
 use crate::{Input, LinkId, Output, Role, Time};
@@ -112,7 +111,7 @@ impl Statements {
                 }
                 let channel = is_origins.then(|| self.cx.channels.decrypt(file));
                 if channel.flatten().is_some_and(|it| self.cx.follow_servers_channel(&it)) {
-                    self.links.tell_origins_of_channels(&mut self.cx);
+                    self.links.tell_all_of_channels(&mut self.cx);
                 }
                 return Some(Input::Message(id, message));
             }
@@ -228,12 +227,9 @@ impl Links {
         }
     }
 
-    /// Each speaks for the others. Players are too many to tell at once, and see the mark in a stamp.
-    /// But one that has just called may be about to get that stamp, and has no time for a second call.
-    pub(super) fn tell_origins_of_channels(&self, cx: &mut Shared) {
-        let new = self.all.iter().rev().take_while(|(_, it)| cx.now - it.opened_at < DIAL_TIME);
-        let told = BTreeSet::from_iter(new.map(|(id, _)| id).chain(&self.origins));
-        told.into_iter().for_each(|&id| tell_of_channels(cx, id));
+    /// One who sees an unknown mark in a stamp calls for the channel, but cannot while it has a link.
+    pub(super) fn tell_all_of_channels(&self, cx: &mut Shared) {
+        self.all.keys().for_each(|&id| tell_of_channels(cx, id));
     }
 
     pub(super) fn writing(&mut self) {

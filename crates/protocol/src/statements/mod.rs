@@ -277,7 +277,7 @@ impl Statements {
                 if let Place::Channel { .. } = place
                     && channel::offered(&answer).is_some_and(|it| self.cx.follow_channel(&it))
                 {
-                    self.links.tell_origins_of_channels(&mut self.cx);
+                    self.links.tell_all_of_channels(&mut self.cx);
                 }
                 for statement in self.places.answered(&mut self.cx, &place, &answer, is_asked) {
                     self.adopt(&statement).ok();
@@ -285,7 +285,7 @@ impl Statements {
             }
             Heard::Channels(channels) => {
                 if self.cx.follow_servers_channels(channels) {
-                    self.links.tell_origins_of_channels(&mut self.cx);
+                    self.links.tell_all_of_channels(&mut self.cx);
                 }
             }
             Heard::AwaitsVouch => self.vouching.is_awaited = true,
