@@ -382,6 +382,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A backup of a release's folder takes the withdrawal in its place](a-backup-folder-takes-the-withdrawal.md) | new | mended |
 | S2 | [A bad sector in a shared object is never repaired](a-bad-sector-in-a-shared-object-is-never-repaired.md) | new | mended |
 | S2 | [A bad sector or a damaged identity ended every run](rot-needed-a-manual-step.md) | F14 | mended |
+| S2 | [A beta under the retired key ended the origins' yes for the live channel](a-retired-keys-beta-stopped-the-live-channel.md) | new | mended |
 | S2 | [A call back by UDP undid the turn to TCP](a-call-back-by-udp-undoes-the-turn-to-tcp.md) | new | mended |
 | S2 | [A call through an origin's relay ended the player's link by TCP to that origin](a-relayed-call-ended-a-link-by-tcp.md) | new | mended |
 | S2 | [A caller aims a player's probes at any IPv6 address](a-caller-aims-probes-at-any-ipv6-address.md) | new | mended |
@@ -458,6 +459,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A pending choice of parts counted too long, or too little](a-pending-choice-counts-too-long-or-too-little.md) | new | mended |
 | S2 | [A plan that just fitted filled the disk for good](a-plan-that-just-fits-fills-the-disk-for-good.md) | new | mended |
 | S2 | [A player never dialled a seeder's new address](a-moved-seeder-was-never-dialled.md) | new | mended |
+| S2 | [A player that was linked to an origin never got its later channel](a-linked-player-never-got-the-origins-channel.md) | new | mended |
 | S2 | [A player tried only one address of an origin's name, and could wait for ever beside a live origin](only-one-address-of-an-origin-was-tried.md) | new | mended |
 | S2 | [A player tries only four seeders of its list](a-player-tries-only-four-seeders-of-its-list.md) | new | mended |
 | S2 | [A player whose disk was slower than its line expelled a polluter late](a-slow-disk-delayed-verdicts.md) | new | mended |

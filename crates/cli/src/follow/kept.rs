@@ -71,7 +71,7 @@ impl KeptChannels {
     /// Each place that is followed has a history of its own.
     pub(super) fn judge(&self, location: &Path, read: &Channel) -> Result<Channel, &'static str> {
         let strays = self.other_spellings(location);
-        let (channels, product) = (lock(&self.channels).clone(), &read.grant().product);
+        let channels = lock(&self.channels).clone();
         let own = channels.get(&self.path(location));
         let mut seen = strays.iter().filter(|it| is_the_same(it, read)).chain(own);
         let marks = Vec::from_iter(strays.iter().map(GrantMark::of));
@@ -81,11 +81,7 @@ impl KeptChannels {
             Err(
                 "it is older than one of its name that was followed before; if it is right, promote on it again",
             )
-        } else if channels
-            .values()
-            .flat_map(Channel::handovers)
-            .any(|it| it.ends(product, read.lineage()))
-        {
+        } else if is_handed_over(read, channels.values()) {
             Err("its key has been handed over; promote on it with the new key")
         } else {
             Ok(self.newest(location, read.clone()))
@@ -228,4 +224,14 @@ fn remove(path: &Path) {
 
 fn hash(location: &Path) -> String {
     Digest::of(location.as_os_str().as_encoded_bytes()).to_string()
+}
+
+/// Whether any of the `known` channels has ended the key on which this one rests.
+pub(super) fn is_handed_over<'a>(
+    channel: &Channel,
+    known: impl Iterator<Item = &'a Channel>,
+) -> bool {
+    known
+        .flat_map(Channel::handovers)
+        .any(|it| it.ends(&channel.grant().product, channel.lineage()))
 }

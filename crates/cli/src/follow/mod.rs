@@ -26,6 +26,7 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Identity, Listed, PatchId};
 use serde_json::json;
 
+use self::kept::is_handed_over;
 use self::port::Port;
 use self::serving::Serving;
 use self::store::Store;
@@ -261,15 +262,18 @@ impl Follower<'_> {
         listed
     }
 
-    /// The channel under which to serve a release: one that has not expired, and if possible the `present` one.
+    /// The channel under which to serve a release: one that has not expired, nor rests on a key that has
+    /// been handed over, and if possible the `present` one.
     fn channel_for(
         &self,
         patch: PatchId,
         present: Option<&Path>,
     ) -> Option<(LoadedChannel, Listed)> {
         let (channels, now_ms) = (lock(&self.channels), unix_ms());
-        let rank =
-            |it: &&LoadedChannel| (it.channel.has_expired(now_ms), Some(&*it.location) != present);
+        let rank = |it: &&LoadedChannel| {
+            let is_retired = is_handed_over(&it.channel, channels.values().map(|it| &it.channel));
+            (it.channel.has_expired(now_ms), is_retired, Some(&*it.location) != present)
+        };
         let best = channels.values().filter(|it| it.channel.serves(patch)).min_by_key(rank)?;
         let listed = best.channel.grant().releases.iter().find(|it| it.patch == patch)?;
         Some((best.clone(), listed.clone()))

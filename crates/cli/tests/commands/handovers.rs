@@ -5,6 +5,7 @@ use patchswarm_runtime::unix_ms;
 use patchswarm_trust::{Channel, ChannelGrant, Listed};
 
 use crate::channels::{add_release, pin, update};
+use crate::following::{expect, origin};
 use crate::harness::{Launch, Process};
 use crate::promotions::{LIVE, RENEW, channel, follower, promotion, releases};
 
@@ -46,6 +47,21 @@ fn a_handover_retires_the_renewal_key() {
     launch.succeed(&RENEW.replace("r1/", "new/"));
     launch.write(LIVE, before);
     launch.fail(&by_the_new_key(LIVE, PREVIOUS).replace("new/", "r1/"), 2, "--renewal-key");
+}
+
+#[test]
+fn a_beta_that_goes_on_under_the_retired_key_does_not_end_the_yes_for_the_live_channel() {
+    let launch = releases(2);
+    launch.succeed("identity --state new");
+    launch.succeed(&promotion(1).replace(LIVE, BETA));
+    let mut origin = origin(&launch, &format!("{LIVE} {BETA}"), "");
+    expect(&mut origin, "started", &launch, 1);
+    launch.succeed(&promotion(1));
+    launch.succeed(&by_the_new_key(LIVE, PREVIOUS));
+    launch.succeed(&format!("{} --earlier 0", promotion(2).replace(LIVE, BETA)));
+    // A release's peer reads its channel once in a key interval.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    update(&launch, LIVE, "--ask-for 20s").expect_success();
 }
 
 #[test]
