@@ -155,6 +155,11 @@ pub(crate) enum Failure {
     )]
     OldCopy(PathBuf),
     #[error(
+        "{0} is an old copy of that channel, which has gone on to another release; give the latest copy, or \
+         the manifest of the release that is to be live"
+    )]
+    OldSource(String),
+    #[error(
         "by this computer's clock {0} was last signed in the future, so a renewal would shorten its life; \
          set this clock right or, if the other was wrong, promote the live release again"
     )]
@@ -374,7 +379,7 @@ impl Failure {
                 Code::Credentials
             }
             Self::WhichRenewer | Self::CopiedChannel { .. } => Code::Usage,
-            Self::AddressTaken { .. } => Code::Conflict,
+            Self::AddressTaken { .. } | Self::OldSource(_) => Code::Conflict,
             Self::CopyOutOfReach(_)
             | Self::CopyUnread(_)
             | Self::SiteLost(_)

@@ -1,6 +1,7 @@
 //! What the studio's own folders know of a release, and which of them could not be asked.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{Error, ask_the_origins};
 use patchswarm_trust::Manifest;
@@ -10,6 +11,9 @@ use crate::statement_files::{
     OutOfReach, copies, ensure_stands, holds, noted_copies, places_in, signed_at,
 };
 use crate::studio::{channels_in, folders_around};
+
+/// Time for a handshake with the far side of the world. A first launch has no origin yet, and waits this long.
+const OBJECTION_WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub(crate) struct Standing {
     /// Under every statement that was found.
@@ -86,8 +90,18 @@ pub(crate) fn is_live(out: &Path, release: &Manifest) -> Result<bool, Error> {
 
 /// Whether one says yes, as it would to a player. Fails if one knows of a withdrawal.
 pub(crate) fn is_confirmed_by_an_origin(known: &Manifest) -> Result<bool, Error> {
+    ask(known, &|| false)
+}
+
+/// Fails if an origin that answers promptly knows of a withdrawal.
+pub(crate) fn ensure_no_origin_objects(known: &Manifest) -> Result<(), Error> {
+    let began = Instant::now();
+    ask(known, &|| began.elapsed() > OBJECTION_WAIT_MAX).map(drop)
+}
+
+fn ask(known: &Manifest, give_up: &dyn Fn() -> bool) -> Result<bool, Error> {
     // Without its channel, on which it need not be live.
     let bare = Manifest::from_bytes(&known.to_bytes()).expect("it has been read before");
-    let (heard, is_confirmed) = ask_the_origins(&bare.amended_by_any(known.statements()))?;
+    let (heard, is_confirmed) = ask_the_origins(&bare.amended_by_any(known.statements()), give_up)?;
     ensure_stands(&heard).map(|()| is_confirmed)
 }

@@ -127,8 +127,7 @@ impl KeyArgs {
         publisher: PeerId,
     ) -> Result<Record, Error> {
         let own = (publisher, &*self.publisher_key);
-        let retired =
-            retired_keys::all(own).map(|it| Ok(it?.1)).collect::<Result<Vec<_>, Error>>()?;
+        let retired = Vec::from_iter(retired_keys::all(own)?.into_iter().map(|it| it.1));
         let keys = self.previous_key.iter().chain([&self.publisher_key]).chain(&retired);
         Record::of((path, channel), &Vec::from_iter(keys.map(PathBuf::as_path)))
     }

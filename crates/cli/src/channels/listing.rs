@@ -128,7 +128,7 @@ impl Past {
         for other in others.filter(|it| it.channel.live().patch != live.id()) {
             if other
                 .load(other.channel.live(), &Controls::default())
-                .is_ok_and(|it| has_other_origins(live, &it))
+                .is_ok_and(|it| has_other_origins(live, &it) && is_for_the_same_servers(live, &it))
             {
                 let name = &other.channel.grant().name;
                 print(format_args!(
@@ -167,10 +167,16 @@ impl Past {
     }
 }
 
-/// Whether the `live` release has the admission key of the `earlier` one, but another key at some place in
-/// its list of origins. No server can serve both, so the earlier would keep it out.
+/// Whether the `live` release has another key than the `earlier` one at some place in its list of origins.
+/// No server can serve both, so the earlier would keep it out.
 fn has_other_origins(live: &Manifest, earlier: &Manifest) -> bool {
     let mut pairs = live.published_origins().iter().zip(earlier.published_origins());
-    live.terms().admission == earlier.terms().admission
-        && pairs.any(|(ours, theirs)| ours.key != theirs.key)
+    pairs.any(|(ours, theirs)| ours.key != theirs.key)
+}
+
+/// Another channel in the same folder may have servers of its own.
+fn is_for_the_same_servers(live: &Manifest, other: &Manifest) -> bool {
+    let (ours, theirs) = (live.terms(), other.terms());
+    ours.admission == theirs.admission
+        || ours.origins.iter().any(|it| theirs.origins.iter().any(|at| at.address == it.address))
 }

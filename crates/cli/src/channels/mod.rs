@@ -6,6 +6,7 @@ mod listing;
 mod promote;
 mod record;
 mod renew;
+mod source;
 mod twins;
 
 pub(crate) use promote::{PromoteArgs, promote};

@@ -14,14 +14,14 @@ use patchswarm_trust::{
 };
 use patchswarm_update::Release;
 
-use super::file::{ensure_latest, folder_of, take_turn, write};
+use super::file::{folder_of, take_turn, write};
 use super::keys::{KeyArgs, Keys};
 use super::listing::Past;
-use super::twins;
+use super::{source, twins};
 use crate::failure::Failure;
 use crate::screen::print;
 use crate::site;
-use crate::standing::{Standing, is_confirmed_by_an_origin};
+use crate::standing::{Standing, ensure_no_origin_objects, is_confirmed_by_an_origin};
 use crate::statement_files::{OutOfReach, ensure_stands, signed_at};
 use crate::studio::real_path;
 
@@ -89,24 +89,7 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
     if !keys.lineage.has(manifest.publisher()) || !keys.lineage.has(manifest.signer()) {
         return Err(Failure::NotThePublisher(args.keys.publisher_key.clone()));
     }
-    if let Some(Via { channel: source, location, .. }) = manifest.via() {
-        let file = if old.is_some_and(|it| it.grant() == source.grant()) {
-            &args.channel
-        } else {
-            location
-        };
-        keys.ensure_may_choose(source, old, || args.keys.record_of(file, source, publisher.id()))?;
-        if let Some(own) = promotion.old.as_ref().filter(|it| it.channel == *source) {
-            let has_answered = ensure_latest(own, manifest)?;
-            if args.keys.record_of(file, source, publisher.id())?.has_a_later_than(source) {
-                return Err(Failure::OldCopy(file.clone()));
-            } else if !has_answered {
-                print(
-                    "unchecked  no origin answers, so nothing shows whether this file is the latest",
-                );
-            }
-        }
-    }
+    source::check(manifest, (&args.channel, promotion.old.as_ref()), (&args.keys, &keys), publisher.id())?;
     // Whatever would keep the channel from being signed must show before the release is published.
     let trial = Listed { patch: manifest.id(), place: Release::MANIFEST.into(), is_served: true };
     promotion.sign(vec![trial], &keys, &publisher)?;
@@ -230,13 +213,18 @@ impl Promotion<'_> {
     /// A copy that is out of reach may hold one. But a withdrawal succeeds only once every origin has it, so
     /// an origin's yes stands in for that copy. What the channel serves already needs none: its servers have
     /// been told too, and a dead staging share must not hold up a rollback.
+    ///
+    /// Folders that are all in reach may still be from before a withdrawal, so the origins are heard then too.
     fn ensure_no_withdrawal_is_missed(&self) -> Result<(), Failure> {
         let Standing { manifest, unread } = &self.standing;
         // This very site may have been lost, and be about to be made again before any origin can start.
         let own = real_path(&self.args.channel.with_file_name("."))?;
         let site = |copy: &OutOfReach| copy.folder.ancestors().nth(2)?.canonicalize().ok();
         let other = unread.iter().find(|it| own.is_none() || site(it) != own);
-        let Some(copy) = other.or(unread.first()) else { return Ok(()) };
+        let Some(copy) = other.or(unread.first()) else {
+            let is_live = self.old.as_ref().is_some_and(|it| it.channel.live().patch == manifest.id());
+            return Ok(if is_live { Ok(()) } else { ensure_no_origin_objects(manifest) }?);
+        };
         let is_served = self.old.as_ref().is_some_and(|it| it.channel.serves(manifest.id()));
         match is_confirmed_by_an_origin(manifest)? {
             true => Ok(()),

@@ -62,6 +62,12 @@ impl Record {
         self.latest.as_ref().is_some_and(|(serial, _)| *serial > channel.grant().serial)
     }
 
+    pub(super) fn has_replaced_the_release_of(&self, channel: &Channel) -> bool {
+        let live = self.latest.as_ref().and_then(|(_, noted)| noted.first());
+        self.has_a_later_than(channel)
+            && live.is_some_and(|it| !it.starts_with(&channel.live().patch.to_string()))
+    }
+
     /// Whether the studio itself has chosen what this channel lists. Without a note, even its own release may
     /// be a thief's choice.
     pub(super) fn is_the_studios(&self, channel: &Channel) -> bool {

@@ -117,11 +117,17 @@ fn change_servers(
         let index = old.origin_index(&origin.key).map(usize::from);
         args.move_origin.iter().any(|it| Some(it.0) == index)
     };
+    // So it is if a run that failed has added this very origin, which is started only once one has succeeded.
+    let is_added = |origin: &Origin| {
+        args.add_origin.contains(&origin.address)
+            && old.published_origins().iter().all(|it| it.key != origin.key)
+    };
     let has_answered = |it: &Origin| {
         before.answered.contains(&it.key)
+            || is_added(it)
             || is_named(it) && unmoved.iter().any(|at| at.key == it.key)
     };
-    let is_a_repeat = !unmoved.is_empty()
+    let is_a_repeat = (!unmoved.is_empty() || old.terms().origins.iter().any(is_added))
         && (&new.terms().origins, &new.terms().mirrors)
             == (&old.terms().origins, &old.terms().mirrors)
         && old.terms().origins.iter().all(has_answered);
@@ -136,17 +142,10 @@ fn change_servers(
     earlier.note(old, unmoved, &new);
 
     let (old, origins) = (&old.terms().origins, &new.terms().origins);
-    for index in old.len()..origins.len() {
-        let key =
-            new.spare_origin(&subject.publisher, index as u8).expect("the statement was accepted");
-        let path = subject.key_file.with_file_name(format!("origin-{index}.key"));
-        let is_ours = || files::read_key(&path).is_ok_and(|found| found.id() == key.id());
-        if files::is_taken(&path)? && !is_ours() {
-            return Err(Failure::OriginKeyTaken(path));
+    for (index, origin) in origins.iter().enumerate() {
+        if index >= old.len() || is_a_repeat && is_added(origin) {
+            write_origins_key(subject, &new, index)?;
         }
-        let text = key.to_text_derived_from(subject.publisher.id());
-        files::write_durably(&path, text.as_bytes(), Readers::OwnerOnly)?;
-        print(format_args!("secret     {}", path.display()));
     }
     // An origin that is to move may not have done so yet, and one that is added has had no key.
     // If this amendment does not move it, a machine at a former address cannot confirm for it.
@@ -166,6 +165,19 @@ fn change_servers(
         true => Err(Failure::ReplacedAnother),
         false => Ok(()),
     }
+}
+
+fn write_origins_key(subject: &Subject, amended: &Manifest, index: usize) -> Result<(), Failure> {
+    let key = amended.spare_origin(&subject.publisher, index as u8).expect("the statement was accepted");
+    let path = subject.key_file.with_file_name(format!("origin-{index}.key"));
+    let is_ours = || files::read_key(&path).is_ok_and(|found| found.id() == key.id());
+    if files::is_taken(&path)? && !is_ours() {
+        return Err(Failure::OriginKeyTaken(path));
+    }
+    let text = key.to_text_derived_from(subject.publisher.id());
+    files::write_durably(&path, text.as_bytes(), Readers::OwnerOnly)?;
+    print(format_args!("secret     {}", path.display()));
+    Ok(())
 }
 
 /// Fails if another channel beside this release's has an origin where one is to be `added`. Each release
