@@ -68,9 +68,9 @@ pub(crate) enum Failure {
     #[error(
         "no peer answered, so the swarm has not heard yet; run this again, name a running seeder \
          with --peer, or start an origin or a seeder with {0} beside its manifest, and with \
-         {0}.servers if there is one"
+         {0}.servers if there is one; if an origin has moved since and its old machine is off, add {1}"
     )]
-    NobodyTold(PathBuf),
+    NobodyTold(PathBuf, String),
     #[error(
         "no peer has confirmed that the statement is on its disk, so a restart could undo it; see \
          whether their disks are full, and run this again"
@@ -78,9 +78,10 @@ pub(crate) enum Failure {
     NobodySaved,
     #[error(
         "not every origin has confirmed the withdrawal, and these may still tell players that the \
-         patch stands: {0}; run this again once they answer, or put {1} beside their manifests"
+         patch stands: {0}; run this again once they answer, or put {1} beside their manifests; if one \
+         has moved since and its old machine is off, add {2}"
     )]
-    NotAllTold(String, PathBuf),
+    NotAllTold(String, PathBuf, String),
     #[error(
         "these speak another version of the protocol, and so have not heard: {0}; run this again \
          with the version of this program that they run, or once they have been upgraded"
@@ -180,6 +181,12 @@ pub(crate) enum Failure {
     )]
     BaseInClear(PathBuf),
     #[error(
+        "this sealed release uses files of a base that is not sealed and is not in the channel's folder, as {0} \
+         lists, so the copy would show them; make the release again with a --base that players have or, if that \
+         one is no secret, promote it with --copy first"
+    )]
+    ObjectsInClear(PathBuf),
+    #[error(
         "{0} is damaged, so the release was not promoted; put a sound copy there, as `promote --copy` does"
     )]
     DamagedObject(PathBuf),
@@ -208,6 +215,21 @@ pub(crate) enum Failure {
          --renewal-key"
     )]
     RetiredRenewer(PathBuf),
+    #[error(
+        "{0} has been replaced on another channel, and may have leaked; name this channel's renewal key with \
+         --renewal-key"
+    )]
+    ReplacedRenewer(PathBuf),
+    #[error(
+        "{path} is a copy from before its handover to {key}, and installs would refuse what this key signs; give \
+         that key with --publisher-key, and this one with --previous-key"
+    )]
+    HandedOverSince { path: PathBuf, key: PeerId },
+    #[error(
+        "{0} was not renewed, since another channel has been promoted at that path after it; if players still \
+         read this one, give its URL with --live-at"
+    )]
+    PlaceShared(PathBuf),
     #[error(
         "the game's other channels have different renewal keys; name this one's with --renewal-key"
     )]
@@ -345,7 +367,7 @@ impl Failure {
             Self::Http { .. } | Self::NotVouched(_) => Code::Network,
             Self::Statement(_) | Self::NoSuchServer(_) => Code::Usage,
             Self::OriginKeyTaken(_) | Self::Outranked | Self::ReplacedAnother => Code::Conflict,
-            Self::NobodyTold(_)
+            Self::NobodyTold(..)
             | Self::NotAllTold(..)
             | Self::OtherVersion(_)
             | Self::NobodySaved
@@ -378,17 +400,21 @@ impl Failure {
             Self::KeyHasChanged(_) | Self::NotOurChoice(_) | Self::MoveNeedsOldKey(_) => {
                 Code::Credentials
             }
-            Self::WhichRenewer | Self::CopiedChannel { .. } => Code::Usage,
-            Self::AddressTaken { .. } | Self::OldSource(_) => Code::Conflict,
+            Self::WhichRenewer
+            | Self::ObjectsInClear(_)
+            | Self::ReplacedRenewer(_)
+            | Self::CopiedChannel { .. } => Code::Usage,
+            Self::AddressTaken { .. } | Self::OldSource(_) | Self::PlaceShared(_) => Code::Conflict,
             Self::CopyOutOfReach(_)
             | Self::CopyUnread(_)
             | Self::SiteLost(_)
             | Self::NoOriginCanTell
             | Self::MaybeOldCopy(_) => Code::Network,
             Self::WhichRelease(_) | Self::NoSuchRelease { .. } => Code::Usage,
-            Self::RetiredSource(_) | Self::RetiredSigner { .. } | Self::NoHandover(_) => {
-                Code::Credentials
-            }
+            Self::RetiredSource(_)
+            | Self::HandedOverSince { .. }
+            | Self::RetiredSigner { .. }
+            | Self::NoHandover(_) => Code::Credentials,
             Self::WebStillConfirms(..) | Self::KeyHeldBack(_) => Code::Network,
             Self::Proof { .. } => Code::BadProof,
         }

@@ -13,6 +13,7 @@ mod failure;
 mod follow;
 mod handovers;
 mod http;
+mod in_clear;
 mod log;
 mod new_origin;
 mod offline;

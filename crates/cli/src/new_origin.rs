@@ -71,9 +71,7 @@ fn look_around(
 ) -> Result<Receiver<Result<Standing, Error>>, Error> {
     let (sender, outcome) = mpsc::channel();
     let look = move || {
-        let known =
-            studios.iter().try_fold(Standing::of(&release), |known, it| known.around(it, None));
-        sender.send(known).ok();
+        sender.send(Standing::of(&release).around(&studios, None)).ok();
     };
     std::thread::Builder::new().spawn(look).map_err(Error::System)?;
     Ok(outcome)

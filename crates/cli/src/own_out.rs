@@ -5,6 +5,7 @@
 //! of them has the key that was given. Only [one that is read-only](read_only_backups) counts for less.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::Error;
@@ -15,6 +16,9 @@ use patchswarm_update::Release;
 use crate::studio::{folders_around, manifest_at, manifest_in, note_in, real_path, unless_barred};
 use crate::ways;
 
+/// Of a note of the way to a release's `--out`.
+const EXTENSION: &str = "out";
+
 /// A file in a release's `--out`, with the whole path at which that was made.
 const MADE_IN: &str = "made-in.txt";
 
@@ -23,8 +27,30 @@ pub(crate) fn find(keys: &Path, release: PatchId) -> Result<Option<PathBuf>, Err
     Ok(find_all(keys, release)?.into_iter().next())
 }
 
-/// With any backups of it.
+/// With any backups of it. Folders that are not side by side note their neighbours, so those notes are followed.
 pub(crate) fn find_all(keys: &Path, release: PatchId) -> Result<Vec<PathBuf>, Error> {
+    let (mut left, mut seen, mut parents) =
+        (vec![keys.join(".")], BTreeSet::new(), BTreeSet::new());
+    while let Some(folder) = left.pop() {
+        let Some(folder) = real_path(&folder)?.filter(|it| seen.insert(it.clone())) else {
+            continue;
+        };
+        if parents.insert(folder.with_file_name("")) {
+            let outs = around(&folder, release)?;
+            if !outs.is_empty() {
+                return Ok(outs);
+            }
+        }
+        for note in unless_barred(files::children(&folder))? {
+            if note.extension().is_some_and(|it| it == EXTENSION) && is_an_id(note.file_stem()) {
+                left.extend(unless_barred(noted(&note, &has_keys))?);
+            }
+        }
+    }
+    Ok(Vec::new())
+}
+
+fn around(keys: &Path, release: PatchId) -> Result<Vec<PathBuf>, Error> {
     let (folders, mut outs) = (folders_around(keys)?, Vec::new());
     for out in &folders {
         if is_of(out, release)? {
@@ -32,14 +58,27 @@ pub(crate) fn find_all(keys: &Path, release: PatchId) -> Result<Vec<PathBuf>, Er
         }
     }
     for folder in &folders {
-        let note = note_in(&folder.join(name(release)))?;
-        for out in note.lines().flat_map(|it| ways::places(folder, it)) {
-            if unless_barred(is_of(&out, release))? {
-                outs.extend(real_path(&out)?);
-            }
-        }
+        outs.extend(noted(&folder.join(name(release)), &|it| is_of(it, release))?);
     }
     Ok(outs)
+}
+
+/// The first place in this `note` that `is_one`, so that a copy of the studio's whole tree stays within itself.
+fn noted(
+    note: &Path,
+    is_one: &dyn Fn(&Path) -> Result<bool, Error>,
+) -> Result<Option<PathBuf>, Error> {
+    for out in note_in(note)?.lines().flat_map(|it| ways::places(&note.with_file_name(""), it)) {
+        if unless_barred(is_one(&out))? {
+            return real_path(&out);
+        }
+    }
+    Ok(None)
+}
+
+fn is_an_id(name: Option<&OsStr>) -> bool {
+    name.and_then(OsStr::to_str)
+        .is_some_and(|it| it.len() == 16 && u64::from_str_radix(it, 16).is_ok())
 }
 
 /// The folder of which this `out` is a backup, if that is still where `release` made it.
@@ -118,5 +157,5 @@ pub(crate) fn has_keys(out: &Path) -> Result<bool, Error> {
 }
 
 fn name(release: PatchId) -> String {
-    format!("{release:.16}.out")
+    format!("{release:.16}.{EXTENSION}")
 }

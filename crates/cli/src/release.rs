@@ -16,10 +16,11 @@ use patchswarm_trust::UnlockKey;
 use patchswarm_update::{Recipe, Release};
 
 use crate::failure::Failure;
-use crate::handovers;
 use crate::out_folder::ensure_absent;
 use crate::publish::{Launch, LaunchArgs};
 use crate::screen::bar_style;
+use crate::studio::manifest_in;
+use crate::{handovers, in_clear, own_out};
 use summary::Summary;
 
 #[derive(Debug, Args)]
@@ -133,7 +134,10 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
         launch.write(release.manifest(), || {
             files::patiently(|| fs::rename(&draft, &objects)).to("rename", &draft)?;
             crate::statement_files::write_current(&public, release.manifest(), &launch.publisher)?;
-            crate::own_out::note_its_place(&args.launch.out)?;
+            own_out::note_its_place(&args.launch.out)?;
+            if args.sealed {
+                in_clear::note(&args.launch.out, &release)?;
+            }
             bases::note(&args.launch.out, recipe.base.as_ref())?;
             inherited::note(&args.launch.out, &release, &recipe)
         })?;
@@ -143,15 +147,24 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
         fs::remove_dir_all(&draft).ok();
         fs::remove_dir(&public).ok();
     })?;
-    if let Some(key) = &args.launch.publisher_key {
-        crate::own_out::note(&key.with_file_name(""), &args.launch.out, release.manifest());
-    }
+    note_the_ways(&args.launch, &release);
 
     let summary = Summary::of(&release, &recipe, &launch);
     if args.json {
         summary.print_json()
     } else {
         summary.print().and_then(|()| launch.print_files())
+    }
+}
+
+/// So that the key in any of these folders leads to the releases in the others, wherever they lie.
+fn note_the_ways(args: &LaunchArgs, release: &Release) {
+    let named = args.publisher_key.iter().map(|it| it.with_file_name(""));
+    for keys in named.chain(args.keys.clone()) {
+        own_out::note(&keys, &args.out, release.manifest());
+        if let Ok(Some(earlier)) = manifest_in(&keys) {
+            own_out::note(&args.out, &keys.join("."), &earlier);
+        }
     }
 }
 

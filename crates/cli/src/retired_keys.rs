@@ -7,7 +7,7 @@ use patchswarm_runtime::Error;
 use patchswarm_runtime::files::{self, Readers};
 use patchswarm_trust::{Identity, PeerId};
 
-use crate::studio::{folders_around, if_sound, note_in, real_path};
+use crate::studio::{folders_around, if_sound, note_in, real_path, unless_barred, with_its_target};
 use crate::ways;
 
 /// The key in the file `previous` has handed over to `new`, which lies in `new_file`. The secret itself is
@@ -15,7 +15,8 @@ use crate::ways;
 pub(crate) fn note(previous: &Path, (new, new_file): (PeerId, &Path)) {
     let Ok(previous) = previous.canonicalize() else { return };
     let write = |beside: &Path| {
-        let (line, path) = (ways::line(&beside.with_file_name(""), &previous)?, beside.with_file_name(name(new)));
+        let (line, path) =
+            (ways::line(&beside.with_file_name(""), &previous)?, beside.with_file_name(name(new)));
         // Each game's key may hand over to this one.
         let before = note_in(&path)?;
         let lines = [&*line].into_iter().chain(before.lines().filter(|it| *it != line));
@@ -41,10 +42,10 @@ pub(crate) fn find(wanted: PeerId, given: (PeerId, &Path)) -> Result<Option<Foun
     }
 }
 
-/// All those keys. Fails if a note or a key cannot be read.
+/// All those keys, but for any that is closed to this user. Fails if a note or a key cannot be read.
 pub(crate) fn all(given: (PeerId, &Path)) -> Result<Vec<Found>, Error> {
     let (keys, unread) = search(given);
-    unread.map(|()| keys)
+    unless_barred(unread).map(|()| keys)
 }
 
 /// Those that can be read, the latest first, and the first failure. Each counts once, so a circle of notes ends.
@@ -70,8 +71,11 @@ fn previous(new: PeerId, file: &Path) -> Vec<Result<Found, Error>> {
         Ok(note) => note.lines().filter_map(|it| key_at(&folder, it).transpose()).collect(),
         Err(error) => vec![Err(error)],
     };
-    match folders_around(&file.with_file_name("")) {
-        Ok(folders) => folders.into_iter().flat_map(in_folder).collect(),
+    let around = |files: Vec<PathBuf>| -> Result<Vec<_>, _> {
+        files.iter().map(|it| folders_around(&it.with_file_name(""))).collect()
+    };
+    match with_its_target(file).and_then(around) {
+        Ok(folders) => folders.into_iter().flatten().flat_map(in_folder).collect(),
         Err(error) => vec![Err(error)],
     }
 }

@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::{Error, ask_the_origins};
+use patchswarm_runtime::{Error, ask_the_origins, files};
 use patchswarm_trust::Manifest;
 use patchswarm_update::Release;
 
 use crate::statement_files::{
-    OutOfReach, copies, ensure_stands, holds, noted_copies, places_in, signed_at,
+    OutOfReach, copies, ensure_stands, holds, note_beside_a_key, noted_copies, places_in, signed_at,
 };
 use crate::studio::{channels_in, folders_around};
 
@@ -35,10 +35,13 @@ impl Standing {
 
     /// The same, and what lies in that `out` and in the folders beside the `keys`. They have other copies of the
     /// key, and one may be the release's own.
-    pub(crate) fn around(self, keys: &Path, out: Option<&Path>) -> Result<Self, Error> {
-        let mut folders = Vec::from_iter([keys].into_iter().chain(out).map(PathBuf::from));
-        folders.extend(crate::own_out::find_all(keys, self.manifest.id())?);
-        let places = beside_any_key(keys, &self.manifest)?;
+    pub(crate) fn around(self, keys: &[PathBuf], out: Option<&Path>) -> Result<Self, Error> {
+        let (mut folders, mut places) = (keys.to_vec(), Vec::new());
+        folders.extend(out.map(PathBuf::from));
+        for keys in keys {
+            folders.extend(crate::own_out::find_all(keys, self.manifest.id())?);
+            places.extend(beside_any_key(keys, &self.manifest)?);
+        }
         self.in_folders(&folders)?.at(&places)
     }
 
@@ -48,7 +51,9 @@ impl Standing {
         let (mut places, mut outs) = (Vec::new(), Vec::new());
         for folder in folders {
             places.extend(places_in(folder, &self.manifest)?);
-            outs.extend(holds(&manifest_in(folder), &self.manifest)?.then(|| folder.clone()));
+            let has_a_note = holds(&manifest_in(folder), &self.manifest)?
+                || files::exists(&note_beside_a_key(folder, &self.manifest))?;
+            outs.extend(has_a_note.then(|| folder.clone()));
         }
         if let Some(first) = outs.first() {
             let copies = copies(&manifest_in(first), &outs, None, &self.manifest)?;

@@ -168,13 +168,15 @@ pub(crate) fn copies(
         outs.insert(real.map_or_else(|| public.join(".."), |it| it.with_file_name("")));
     }
     let backups = own_out::read_only_backups(&outs, release.id());
-    for out in &outs {
+    let in_outs = outs.iter().map(|it| (it.join(COPIES_NOTE), backups.contains(it)));
+    for (note, is_a_backups) in
+        in_outs.chain(keys.iter().map(|it| (note_beside_a_key(it, release), false)))
+    {
         let (found, mut missing): (Vec<_>, _) =
-            noted_copies(out)?.into_iter().partition(|it| is_in_reach(it));
+            copies_in(&note)?.into_iter().partition(|it| is_in_reach(it));
         // Nobody can take a site that is gone out of such a note.
-        missing.retain(|_| !backups.contains(out));
+        missing.retain(|_| !is_a_backups);
         folders.extend(found.into_iter().chain(missing.clone()));
-        let note = out.join(COPIES_NOTE);
         out_of_reach
             .extend(missing.into_iter().map(|folder| OutOfReach { folder, note: note.clone() }));
     }
@@ -203,8 +205,17 @@ pub(crate) fn copies(
 
 /// The folders in the [note](COPIES_NOTE) of this `--out`.
 pub(crate) fn noted_copies(out: &Path) -> Result<Vec<PathBuf>, Error> {
-    let path = out.join(COPIES_NOTE);
-    let note = files::if_present(std::fs::read(&path)).to("read", &path)?.unwrap_or_default();
+    copies_in(&out.join(COPIES_NOTE))
+}
+
+/// It has the same form, and stands in where `promote` cannot find the release's `--out`, or write there.
+pub(crate) fn note_beside_a_key(keys: &Path, release: &Manifest) -> PathBuf {
+    keys.join(format!("{:.16}.{COPIES_NOTE}", release.id()))
+}
+
+fn copies_in(path: &Path) -> Result<Vec<PathBuf>, Error> {
+    let out = &path.with_file_name("");
+    let note = files::if_present(std::fs::read(path)).to("read", path)?.unwrap_or_default();
     let folder = |line| {
         let places = ways::places(out, line);
         places

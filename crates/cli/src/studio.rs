@@ -31,6 +31,12 @@ pub(crate) fn folders_around(keys: &Path) -> Result<Vec<PathBuf>, Error> {
     Ok(folders)
 }
 
+/// A key's `file` and, if that is a link, the one to which it leads. Notes may lie beside either.
+pub(crate) fn with_its_target(file: &Path) -> Result<Vec<PathBuf>, Error> {
+    let target = if file.is_symlink() { real_path(file)? } else { None };
+    Ok([file.into()].into_iter().chain(target).collect())
+}
+
 /// Whether it is a folder. Fails if one of its manifests cannot be opened.
 fn is_open(path: &Path) -> Result<bool, Error> {
     let is_folder = match files::is_folder(path) {

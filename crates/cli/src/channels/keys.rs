@@ -1,6 +1,5 @@
 //! The keys that a promotion signs into a channel.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use clap::Args;
@@ -10,10 +9,11 @@ use patchswarm_trust::{Channel, Identity, Lineage, PeerId};
 
 use super::file::folder_of;
 use super::record::Record;
+use super::renewers::{Choice, is_retired};
 use crate::failure::Failure;
 use crate::screen::print;
 use crate::statement_files::take_turn_beside;
-use crate::studio::{channels_in, folders_around, if_sound, unless_barred};
+use crate::studio::{channels_in, with_its_target};
 use crate::{handovers, retired_keys};
 
 #[derive(Debug, Args)]
@@ -37,6 +37,10 @@ pub(super) struct Keys {
     /// It ends in the key that is to sign.
     pub(super) lineage: Lineage,
     pub(super) renewer: PeerId,
+    /// The renewal key that this one replaces under the same publisher.
+    pub(super) replaced: Option<PeerId>,
+    /// Installs may have seen a later serial than the file has.
+    pub(super) serial_min: u64,
     /// The renewer's secret and its path, if that is yet to be written.
     unwritten: Option<(PathBuf, Identity)>,
     /// The key that this very promotion retires with its own signature.
@@ -85,10 +89,24 @@ impl KeyArgs {
         {
             return Err(Failure::NoHandover(self.previous_key.clone().unwrap_or_default()));
         }
-        let (renewer, unwritten) = self.renewer(old, &neighbours, &lineage)?;
+        // The file may have been lost, or have come back from a backup.
+        let record = self.record_of((path, product, publisher.id()), publisher.id())?;
+        let noted = match record.keys_since(old) {
+            Some((key, _)) if key != publisher.id() && old.is_some() => {
+                return Err(Failure::HandedOverSince { path: path.into(), key });
+            }
+            since => since.filter(|it| it.0 == publisher.id()).and_then(|it| it.1),
+        };
+        let own = old.filter(|it| it.publisher() == publisher.id());
+        let so_far = noted.or(own.map(|it| it.grant().renewer));
+        let choice =
+            Choice { named: self.renewal_key.as_deref(), publisher_key: &self.publisher_key };
+        let (renewer, unwritten) = choice.settle(so_far, (old, &neighbours), &lineage)?;
         Ok(Keys {
             lineage,
             renewer,
+            replaced: so_far.filter(|it| *it != renewer),
+            serial_min: record.next_serial(publisher.id()),
             unwritten,
             handing_over: handing_over.map(Identity::id),
             neighbours,
@@ -120,16 +138,21 @@ impl KeyArgs {
         Ok(longest.or_else(so_far).cloned().unwrap_or_else(|| Lineage::new(first)))
     }
 
+    /// The file of this `publisher`'s key, and those of the keys that have handed over to it. Notes lie beside each.
+    pub(super) fn files(&self, publisher: PeerId) -> Result<Vec<PathBuf>, Error> {
+        let retired = retired_keys::all((publisher, &self.publisher_key))?;
+        let given =
+            with_its_target(&self.publisher_key)?.into_iter().chain(self.previous_key.clone());
+        Ok(given.chain(retired.into_iter().map(|it| it.1)).collect())
+    }
+
+    /// See [`Record::of`].
     pub(super) fn record_of(
         &self,
-        path: &Path,
-        channel: &Channel,
+        file: (&Path, &str, PeerId),
         publisher: PeerId,
     ) -> Result<Record, Error> {
-        let own = (publisher, &*self.publisher_key);
-        let retired = Vec::from_iter(retired_keys::all(own)?.into_iter().map(|it| it.1));
-        let keys = self.previous_key.iter().chain([&self.publisher_key]).chain(&retired);
-        Record::of((path, channel), &Vec::from_iter(keys.map(PathBuf::as_path)))
+        Record::of(file, &Vec::from_iter(self.files(publisher)?.iter().map(PathBuf::as_path)))
     }
 
     /// Notes beside the publisher's key that this `channel` has been written at `path`.
@@ -154,56 +177,6 @@ impl KeyArgs {
         match &other.grant().product {
             held if held == product => Ok(Some(other.lineage().clone())),
             held => Err(Failure::OtherChannel { held: held.clone(), offered: product.into() }),
-        }
-    }
-
-    /// Of the keys that the game's channels use, the only one, or the only one that `promote` has made unasked.
-    fn usual_renewer(&self, mut used: BTreeSet<PeerId>) -> Result<PeerId, Failure> {
-        if used.len() > 1 {
-            let mut made = Vec::new();
-            for folder in folders_around(&self.publisher_key.with_file_name(""))? {
-                made.extend(unless_barred(if_sound(files::read_key(&folder.join("renewal.key"))))?);
-            }
-            used.retain(|key| made.iter().any(|it| it.id() == *key));
-        }
-        used.pop_first().filter(|_| used.is_empty()).ok_or(Failure::WhichRenewer)
-    }
-
-    /// Whoever has stolen a publisher's key may have the renewal key that lay beside it, so that one is
-    /// retired with it.
-    fn renewer(
-        &self,
-        old: Option<&Channel>,
-        neighbours: &[Channel],
-        lineage: &Lineage,
-    ) -> Result<(PeerId, Option<(PathBuf, Identity)>), Failure> {
-        let path = match (&self.renewal_key, old.filter(|it| it.publisher() == lineage.present())) {
-            (Some(path), _) => path.clone(),
-            (None, Some(old)) => return Ok((old.grant().renewer, None)),
-            (None, None) => self.publisher_key.with_file_name("renewal.key"),
-        };
-        let found = match files::read_key(&path) {
-            Err(Error::NoKeyOrTicketFile(_)) => None,
-            key => Some(key?.id()),
-        };
-        // One key renews all of a game's channels. A file that none of them uses may have been replaced.
-        let siblings = || {
-            neighbours.iter().filter(|it| it.publisher() == lineage.present()).map(Channel::grant)
-        };
-        if self.renewal_key.is_none()
-            && siblings().all(|it| Some(it.renewer) != found)
-            && siblings().next().is_some()
-        {
-            return Ok((self.usual_renewer(siblings().map(|it| it.renewer).collect())?, None));
-        }
-        let Some(found) = found else {
-            let key = Identity::generate(&mut rand::rng());
-            return Ok((key.id(), Some((path, key))));
-        };
-        let mut retired = old.into_iter().chain(neighbours).filter(|it| is_retired(it, lineage));
-        match self.renewal_key.is_none() && retired.any(|it| it.grant().renewer == found) {
-            true => Err(Failure::RetiredRenewer(path)),
-            false => Ok((found, None)),
         }
     }
 }
@@ -275,11 +248,6 @@ impl Keys {
             }
         }
     }
-}
-
-fn is_retired(channel: &Channel, by: &Lineage) -> bool {
-    let product = &channel.grant().product;
-    by.handovers(product).any(|it| it.ends(product, channel.lineage()))
 }
 
 fn neighbours(channel: &Path, product: &str) -> Result<Vec<Channel>, Failure> {

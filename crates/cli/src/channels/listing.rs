@@ -84,7 +84,7 @@ impl Past {
         listed.map(|it| Listed { is_served: false, ..it.clone() }).collect()
     }
 
-    /// Warns if an origin has been added or moved by the last release, or by an amendment of it, and the `live` one,
+    /// Warns if an origin has been added, moved or given a new key by the last release, or by an amendment of it, and the `live` one,
     /// which has this `number`, lacks that.
     pub(super) fn warn_of_moved_origins(&self, live: &Manifest, number: u64) {
         let Some(last) = self.0.first().and_then(|it| it.release.as_ref()) else { return };
@@ -98,6 +98,23 @@ impl Past {
             );
         }
         for (index, ours) in live.terms().origins.iter().enumerate() {
+            if last
+                .terms()
+                .origins
+                .iter()
+                .any(|it| it.address == ours.address && it.key != ours.key)
+            {
+                let instead = match is_a_step_back {
+                    true => {
+                        ". If that key was replaced for a leak, release this build again with the later --keys instead"
+                    }
+                    false => "",
+                };
+                tracing::warn!(
+                    "the origin at {} has another key than in the last release, and cannot serve this one unless it runs with this release's origin-{index}.key{instead}",
+                    ours.address
+                );
+            }
             if let Some(theirs) =
                 last.terms().origins.iter().find(|it| it.key == ours.key && *it != ours)
                 && (is_a_step_back || last.published_origins().contains(ours))
@@ -112,9 +129,14 @@ impl Past {
     }
 
     /// Says what is left to do if the `live` release has replaced or retired an origin.
-    pub(super) fn print_what_new_keys_need(&self, live: &Manifest, channel: &Path) {
+    pub(super) fn print_what_new_keys_need(&self, live: &Release, channel: &Path) {
+        let (number, live) = (live.index().number, live.manifest());
         let served = self.0.iter().filter(|it| it.listed.is_served);
-        let read = served.filter_map(|it| Some((it.release.as_ref()?.manifest(), it.is_withdrawn)));
+        // After a step back, it is the later release that has the new keys.
+        let earlier =
+            served.filter(|it| it.release.as_ref().is_some_and(|it| it.index().number <= number));
+        let read =
+            earlier.filter_map(|it| Some((it.release.as_ref()?.manifest(), it.is_withdrawn)));
         let dropped = Vec::from_iter(read.filter(|(it, _)| has_other_origins(live, it)));
         for (earlier, _) in dropped.iter().filter(|(_, is_withdrawn)| !is_withdrawn) {
             if earlier.terms().origins.iter().any(|it| live.origin_index(&it.key).is_none()) {

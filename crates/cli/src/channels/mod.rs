@@ -6,8 +6,10 @@ mod listing;
 mod promote;
 mod record;
 mod renew;
+mod renewers;
 mod source;
 mod twins;
+mod uploads;
 
 pub(crate) use promote::{PromoteArgs, promote};
 pub(crate) use renew::{RenewArgs, renew};

@@ -17,7 +17,7 @@ use patchswarm_update::Release;
 use super::file::{folder_of, take_turn, write};
 use super::keys::{KeyArgs, Keys};
 use super::listing::Past;
-use super::{source, twins};
+use super::{renewers, source, twins};
 use crate::failure::Failure;
 use crate::screen::print;
 use crate::site;
@@ -72,6 +72,8 @@ struct Promotion<'a> {
     old: Option<LoadedChannel>,
     release: Release,
     standing: Standing,
+    /// Those of the publisher's key and of the keys before it. The release's `--out` may lie beside any.
+    key_folders: Vec<PathBuf>,
 }
 
 pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
@@ -89,7 +91,12 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
     if !keys.lineage.has(manifest.publisher()) || !keys.lineage.has(manifest.signer()) {
         return Err(Failure::NotThePublisher(args.keys.publisher_key.clone()));
     }
-    source::check(manifest, (&args.channel, promotion.old.as_ref()), (&args.keys, &keys), publisher.id())?;
+    source::check(
+        manifest,
+        (&args.channel, promotion.old.as_ref()),
+        (&args.keys, &keys),
+        publisher.id(),
+    )?;
     // Whatever would keep the channel from being signed must show before the release is published.
     let trial = Listed { patch: manifest.id(), place: Release::MANIFEST.into(), is_served: true };
     promotion.sign(vec![trial], &keys, &publisher)?;
@@ -106,12 +113,16 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
     // Copying and checking may have taken long.
     let place = new.place_of(new.channel.live());
     for place in [promotion.source(), &place].into_iter().filter(|it| !is_url(it)) {
-        args.standing(&manifest.amended_by_any(&signed_at(place, manifest)?))?;
+        args.standing(
+            &manifest.amended_by_any(&signed_at(place, manifest)?),
+            &promotion.key_folders,
+        )?;
     }
     keys.write_secret(&args.channel)?;
     let channel = promotion.sign(releases, &keys, &publisher)?;
     write(&args.channel, &channel)?;
     args.keys.note(&args.channel, &channel);
+    keys.replaced.inspect(|it| renewers::note_replaced(*it, &args.keys.publisher_key));
     if is_in_its_place
         && let Err(error) = twins::note(&args.channel, &channel, &args.keys.publisher_key)
     {
@@ -119,7 +130,7 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
     }
     promotion.print(&channel, &place);
     pasts[0].warn_of_moved_origins(&promotion.at(&place), index.number);
-    pasts[0].print_what_new_keys_need(manifest, &args.channel);
+    pasts[0].print_what_new_keys_need(&promotion.release, &args.channel);
     keys.print_what_is_left(&args.channel, old, &channel);
     args.warn_of_keys_in(&folder);
     Ok(())
@@ -149,7 +160,9 @@ impl PromoteArgs {
             Err(Error::UnpinnedUrl(_)) => load_manifest(&self.manifest, Some(publisher.id()))?,
             loaded => loaded?,
         };
-        let standing = self.standing(&manifest)?;
+        let key_folders =
+            Vec::from_iter(self.keys.files(publisher.id())?.iter().map(|it| it.with_file_name("")));
+        let standing = self.standing(&manifest, &key_folders)?;
         let release = Release::maybe_sealed(manifest, None)?;
         let load = || load_channel(&self.channel, None, &Controls::default());
         let old = self.channel_exists()?.then(load).transpose()?;
@@ -158,17 +171,17 @@ impl PromoteArgs {
             Some(held) => {
                 Err(Failure::OtherChannel { held: held.clone(), offered: offered.clone() })
             }
-            None => Ok(Promotion { args: self, old, release, standing }),
+            None => Ok(Promotion { args: self, old, release, standing, key_folders }),
         }
     }
 
     /// Fails if the release is withdrawn. What `withdraw` wrote may lie only beside a key, or only in one
     /// site's copy.
-    fn standing(&self, manifest: &Manifest) -> Result<Standing, Error> {
+    fn standing(&self, manifest: &Manifest, keys: &[PathBuf]) -> Result<Standing, Error> {
         let copy = site::copy_of(manifest, &self.channel);
         let real = if manifest.via().is_none() { real_path(&self.manifest)? } else { None };
         let out = real.as_ref().and_then(|it| it.ancestors().nth(2));
-        let known = Standing::of(manifest).at(&[copy])?.around(&self.key_folder(), out)?;
+        let known = Standing::of(manifest).at(&[copy])?.around(keys, out)?;
         ensure_stands(&known.manifest).map(|()| known)
     }
 
@@ -222,7 +235,8 @@ impl Promotion<'_> {
         let site = |copy: &OutOfReach| copy.folder.ancestors().nth(2)?.canonicalize().ok();
         let other = unread.iter().find(|it| own.is_none() || site(it) != own);
         let Some(copy) = other.or(unread.first()) else {
-            let is_live = self.old.as_ref().is_some_and(|it| it.channel.live().patch == manifest.id());
+            let is_live =
+                self.old.as_ref().is_some_and(|it| it.channel.live().patch == manifest.id());
             return Ok(if is_live { Ok(()) } else { ensure_no_origin_objects(manifest) }?);
         };
         let is_served = self.old.as_ref().is_some_and(|it| it.channel.serves(manifest.id()));
@@ -243,9 +257,9 @@ impl Promotion<'_> {
         let place = match &args.url {
             _ if args.copy => self.way_to(&site::copy(
                 &args.manifest,
-                &self.release,
+                (&self.release, &self.standing.manifest),
                 &args.channel,
-                &args.key_folder(),
+                &self.key_folders,
             )?)?,
             Some(url) => url.clone(),
             None => self.way_to(self.source())?,
@@ -311,7 +325,8 @@ impl Promotion<'_> {
             name: file_name_of(&self.args.channel),
             serial: old
                 .map_or(Ok(now_ms), |it| it.serial_after(&keys.lineage, now_ms))
-                .map_err(refusal)?,
+                .map_err(refusal)?
+                .max(keys.serial_min),
             highest_number: old.map_or(0, |it| it.grant().highest_number).max(index.number),
             releases,
             renewer: keys.renewer,

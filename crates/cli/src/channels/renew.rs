@@ -1,27 +1,22 @@
 //! `patchswarm renew`.
 
 use std::path::PathBuf;
-use std::sync::mpsc;
-use std::thread;
-use std::time::{Duration, Instant};
 
 use clap::Args;
 use patchswarm_runtime::{
     Controls, Error, LoadedChannel, files, load_channel, load_manifest, unix_ms,
 };
-use patchswarm_trust::{Channel, Manifest, Via, WebUrl};
+use patchswarm_trust::{Channel, Manifest, Via};
 
 use super::file::{ensure_latest, take_turn, write};
 use super::record::Record;
+use super::uploads::on_the_web;
 use crate::failure::Failure;
 use crate::screen::print;
 use crate::standing::amended_in;
 
 /// By so much the clocks of the machines that promote and renew may differ.
 const CLOCK_SLACK_MS: u64 = 5 * 60_000;
-
-/// A promotion may be waiting for the channel's folder meanwhile.
-const COPIES_WAIT_MAX: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Args)]
 pub(crate) struct RenewArgs {
@@ -49,7 +44,13 @@ pub(crate) fn renew(args: &RenewArgs) -> Result<(), Failure> {
         channel.map_err(|reason| Failure::Channel { path: args.key.clone(), reason })
     };
     renewed(0)?;
-    let live = amended_in(&args.key.with_file_name(""), &args.live(&old)?)?;
+    let as_players_see_it = args.live(&old)?;
+    let live = amended_in(&args.key.with_file_name(""), &as_players_see_it)?;
+    if live.withdrawal().is_none() && live.terms().origins != as_players_see_it.terms().origins {
+        tracing::warn!(
+            "the channel's copy of its live release lacks a change of its origins; run that `amend` again"
+        );
+    }
     let has_answered = ensure_latest(&old, &live)?;
     // An origin that follows no channel answers too, and knows of no later copy.
     let is_the_latest = args.is_shown_to_be_the_latest(&old.channel, &live)?;
@@ -70,11 +71,16 @@ impl RenewArgs {
     /// A channel is renewed before its origins start, and must not expire because they are down. So this
     /// goes by what `promote` has noted, and by the copies on the web. Fails if one of them is later.
     fn is_shown_to_be_the_latest(&self, own: &Channel, live: &Manifest) -> Result<bool, Failure> {
-        let mirrors = live.terms().mirrors.iter().filter_map(|it| WebUrl::parse(it).ok());
-        let places = mirrors.map(|it| PathBuf::from(it.beside(&own.grant().name).to_string()));
-        let copies = copies_at(places.chain(self.live_at.clone()), own)?;
-        let record = Record::of((&self.channel, own), &[&self.key])?;
-        match record.has_a_later_than(own) || copies.iter().any(|it| !own.follows(it)) {
+        let copies = on_the_web(own, live, self.live_at.clone())?;
+        let record =
+            Record::of((&self.channel, &own.grant().product, own.publisher()), &[&self.key])?;
+        let is_another = record.has_a_later_than(own) && record.has_another_than(own);
+        if is_another && copies.is_empty() {
+            return Err(Failure::PlaceShared(self.channel.clone()));
+        }
+        match record.has_a_later_than(own) && !is_another
+            || copies.iter().any(|it| !own.follows(it))
+        {
             true => Err(Failure::OldCopy(self.channel.clone())),
             false => Ok(record.is_the_latest(own) || !copies.is_empty()),
         }
@@ -82,13 +88,14 @@ impl RenewArgs {
 
     /// A renewal vouches for the live release, so one that cannot be read gets none.
     fn live(&self, old: &LoadedChannel) -> Result<Manifest, Failure> {
+        let in_its_place = || {
+            old.load(old.channel.live(), &Controls::default()).map_err(|error| match error {
+                Error::File { .. } | Error::Fetch { .. } => Failure::LiveIsUnread(error),
+                _ => error.into(),
+            })
+        };
         let Some(place) = &self.live_at else {
-            return old.load(old.channel.live(), &Controls::default()).map_err(
-                |error| match error {
-                    Error::File { .. } | Error::Fetch { .. } => Failure::LiveIsUnread(error),
-                    _ => error.into(),
-                },
-            );
+            return in_its_place();
         };
         let mut loaded = load_manifest(place, Some(old.channel.publisher()));
         if let Err(Error::WrongPublisher { signer, .. }) = loaded {
@@ -97,26 +104,18 @@ impl RenewArgs {
         }
         let live = loaded?;
         if live.id() != old.channel.live().patch {
-            return Err(Failure::OldCopy(self.channel.clone()));
+            // The last upload may have failed, and the one after this renewal mends that.
+            return match live
+                .channel()
+                .is_some_and(|it| it.is_same_as(&old.channel) && old.channel.follows(it))
+            {
+                true => in_its_place(),
+                false => Err(Failure::OldCopy(self.channel.clone())),
+            };
         }
         let channel =
             live.channel().filter(|it| it.follows(&old.channel)).unwrap_or(&old.channel).clone();
         let (location, manifest_at) = (self.channel.clone(), vec![place.clone()]);
         Ok(live.found_via(Via { channel, location, manifest_at }))
     }
-}
-
-/// The copies of this channel that those places give in time.
-fn copies_at(places: impl Iterator<Item = PathBuf>, own: &Channel) -> Result<Vec<Channel>, Error> {
-    let (sender, answers) = mpsc::channel();
-    for place in places {
-        let (sender, key) = (sender.clone(), own.publisher());
-        let ask = move || _ = sender.send(load_channel(&place, Some(key), &Controls::default()));
-        thread::Builder::new().spawn(ask).map_err(Error::System)?;
-    }
-    drop(sender);
-    let began = Instant::now();
-    let next = || answers.recv_timeout(COPIES_WAIT_MAX.saturating_sub(began.elapsed())).ok();
-    let copies = std::iter::from_fn(next).flatten().map(|it| it.channel);
-    Ok(copies.filter(|it| it.is_same_as(own)).collect())
 }

@@ -18,24 +18,42 @@ pub(super) fn twin_of(
     channel: &Channel,
     key: &Path,
 ) -> Result<Option<PathBuf>, Error> {
+    let noted = places(channel, key)?;
+    if noted.contains(&real(path)?) {
+        return Ok(None);
+    }
+    for other in noted {
+        if copy_at(&other, channel)?.is_some() {
+            return Ok(Some(other));
+        }
+    }
+    Ok(None)
+}
+
+/// What this channel's files hold now, by the notes around these `keys`.
+pub(super) fn copies(channel: &Channel, keys: &[PathBuf]) -> Result<Vec<Channel>, Error> {
+    let mut copies = Vec::new();
+    for key in keys {
+        for place in places(channel, key)? {
+            copies.extend(copy_at(&place, channel)?);
+        }
+    }
+    Ok(copies)
+}
+
+fn places(channel: &Channel, key: &Path) -> Result<Vec<PathBuf>, Error> {
     let mut noted = Vec::new();
     for folder in folders_around(&key.with_file_name(""))? {
         noted.extend(note_in(&folder.join(name(channel)))?.lines().map(PathBuf::from));
     }
     // A link may since have taken the place of a folder that was moved.
-    let noted = noted.iter().map(|it| real(it)).collect::<Result<Vec<_>, _>>()?;
-    if noted.contains(&real(path)?) {
-        return Ok(None);
-    }
-    for other in noted {
-        if unless_barred(files::is_file(&other))?
-            && Channel::from_bytes(&files::read_small(&other)?)
-                .is_ok_and(|it| it.is_same_as(channel))
-        {
-            return Ok(Some(other));
-        }
-    }
-    Ok(None)
+    noted.iter().map(|it| real(it)).collect()
+}
+
+fn copy_at(path: &Path, channel: &Channel) -> Result<Option<Channel>, Error> {
+    let bytes =
+        unless_barred(files::is_file(path))?.then(|| files::read_small(path)).transpose()?;
+    Ok(bytes.and_then(|it| Channel::from_bytes(&it).ok()).filter(|it| it.is_same_as(channel)))
 }
 
 /// A job may have a new folder for each run.

@@ -14,9 +14,9 @@ use super::objects::has;
 use crate::failure::Failure;
 use crate::release::bases;
 use crate::statement_files::{
-    COPIES_NOTE, ensure_stands, signed_at, take_turn_beside, write_statements,
+    COPIES_NOTE, ensure_stands, note_beside_a_key, signed_at, take_turn_beside, write_statements,
 };
-use crate::{own_out, ways};
+use crate::{in_clear, own_out, ways};
 
 /// The folder beside a channel that has one for each release's manifest.
 const RELEASES: &str = "releases";
@@ -32,12 +32,13 @@ pub(crate) fn place_of(manifest: &Manifest) -> String {
 }
 
 /// Copies the release whose manifest was `given` into the folder of `channel`, and returns the path of the
-/// manifest there. Nothing is written before all that it names. `keys` is the folder of the publisher's key.
+/// manifest there. Nothing is written before all that it names. `keys` are the folders of the publisher's key, and
+/// of the keys before it. The copy gets all the statements that are `known`, since its source may be an old one.
 pub(crate) fn copy(
     given: &Path,
-    release: &Release,
+    (release, known): (&Release, &Manifest),
     channel: &Path,
-    keys: &Path,
+    keys: &[PathBuf],
 ) -> Result<PathBuf, Failure> {
     let manifest = release.manifest();
     let from = manifest.via().map_or(given, |via| &via.manifest_at[0]);
@@ -49,7 +50,11 @@ pub(crate) fn copy(
     let mut sources = vec![from.with_file_name(name), given.with_file_name(name)];
     sources.extend(bases::folders(from, manifest, &[&from.with_file_name("..")])?);
     if release.is_sealed() {
-        ensure_nothing_shows(manifest, &sources, &patch)?;
+        let mut outs = Vec::from_iter(out_around(from)?);
+        for keys in keys {
+            outs.extend(own_out::find_all(keys, manifest.id())?);
+        }
+        ensure_nothing_shows(manifest, (&sources, &outs), &patch)?;
     }
     copy_patch(manifest, (&sources, &patch), &|_| false, &Controls::default())?;
     cut_to_length(manifest, &patch)?;
@@ -59,24 +64,9 @@ pub(crate) fn copy(
     let objects = manifest.objects().map(|it| patch.join(it.path()));
     let written = Vec::from_iter(objects.chain([patch.clone(), folder.into()]));
     let_all_read(&channel.with_file_name(""), &written);
-    let real = from.canonicalize().to("read", from)?;
-    let out = match real.ancestors().nth(2) {
-        Some(out) if own_out::has_keys(out)? => Some(out.into()),
-        // It may come from another site.
-        _ => own_out::find(keys, manifest.id())?,
-    };
-    out.iter().for_each(|out: &PathBuf| own_out::note(keys, out, manifest));
-    match out.map_or(Ok(()), |out| note_copy(&out, folder, channel)) {
-        // An archive of releases may be read-only for good.
-        Err(Error::File { reason, .. })
-            if matches!(reason.kind(), PermissionDenied | ReadOnlyFilesystem) =>
-        {
-            tracing::warn!(%reason, "the copy is not noted, so give `withdraw`, `unlock` and `amend` the channel");
-        }
-        noted => noted?,
-    }
+    note_copy((from, manifest), keys, folder, channel)?;
     let _turn = take_turn_beside(&to, channel);
-    copy_statements(from, &to, manifest)?;
+    copy_statements(from, &to, known)?;
     files::write_durably(&to, &manifest.to_bytes(), Readers::Everyone)?;
     Ok(to)
 }
@@ -85,7 +75,7 @@ pub(crate) fn copy(
 /// of a base that is not sealed, and that the studio may never have shown.
 fn ensure_nothing_shows(
     sealed: &Manifest,
-    sources: &[PathBuf],
+    (sources, outs): (&[PathBuf], &[PathBuf]),
     site: &Path,
 ) -> Result<(), Failure> {
     let shown = hashes_in(site, sealed)?;
@@ -105,7 +95,19 @@ fn ensure_nothing_shows(
             }
         }
     }
+    for out in outs {
+        if in_clear::has_any(out, &hashes)? {
+            return Err(Failure::ObjectsInClear(out.join(in_clear::NOTE)));
+        }
+    }
     Ok(())
+}
+
+/// The `--out` whose public folder has the manifest at this path, if it lies in one.
+fn out_around(manifest: &Path) -> Result<Option<PathBuf>, Error> {
+    let real = manifest.canonicalize().to("read", manifest)?;
+    let Some(out) = real.ancestors().nth(2) else { return Ok(None) };
+    Ok(own_out::has_keys(out)?.then(|| out.into()))
 }
 
 /// Those of the release's objects that have a file in this folder.
@@ -124,7 +126,9 @@ fn manifests_beside(objects: &Path) -> Result<Vec<PathBuf>, Error> {
         return Ok(vec![objects.with_file_name(Release::MANIFEST)]);
     }
     for folder in files::children(&releases)? {
-        manifests.extend(files::is_folder(&folder)?.then(|| folder.join(Release::MANIFEST)));
+        // A copy that was cut short leaves a folder with none.
+        let manifest = folder.join(Release::MANIFEST);
+        manifests.extend(files::is_taken(&manifest)?.then_some(manifest));
     }
     Ok(manifests)
 }
@@ -141,20 +145,48 @@ fn cut_to_length(manifest: &Manifest, objects: &Path) -> Result<(), Error> {
     Ok(())
 }
 
-/// Notes in a release's `out` that this `folder`, beside that `channel`, has a copy.
-fn note_copy(out: &Path, folder: &Path, channel: &Path) -> Result<(), Error> {
-    let line = ways::line(out, folder)?;
-    let path = out.join(COPIES_NOTE);
-    let _turn = take_turn_beside(&path, channel);
-    let note = files::text(
-        &files::if_present(std::fs::read(&path)).to("read", &path)?.unwrap_or_default(),
+/// Notes that this `folder`, beside that `channel`, has a copy of the release that came `from` there. The note goes
+/// into the release's `--out`, or else beside the first of the `keys`.
+fn note_copy(
+    (from, release): (&Path, &Manifest),
+    keys: &[PathBuf],
+    folder: &Path,
+    channel: &Path,
+) -> Result<(), Error> {
+    let out = match out_around(from)? {
+        Some(out) => Some(out),
+        // It may come from another site.
+        _ => keys.iter().find_map(|it| own_out::find(it, release.id()).transpose()).transpose()?,
+    };
+    out.iter().for_each(|out: &PathBuf| own_out::note(&keys[0], out, release));
+    let in_its_out = out.map(|it| it.join(COPIES_NOTE));
+    for note in in_its_out.into_iter().chain([note_beside_a_key(&keys[0], release)]) {
+        match add_line(&note, folder, channel) {
+            // An archive of releases may be read-only for good.
+            Err(Error::File { reason, .. })
+                if matches!(reason.kind(), PermissionDenied | ReadOnlyFilesystem) => {}
+            noted if note.ends_with(COPIES_NOTE) => return noted,
+            noted => noted?,
+        }
+    }
+    tracing::warn!(
+        "the copy is not noted in the release's --out, so give `withdraw`, `unlock` and `amend` the channel"
     );
+    Ok(())
+}
+
+fn add_line(path: &Path, folder: &Path, channel: &Path) -> Result<(), Error> {
+    let out = &path.with_file_name("");
+    let line = ways::line(out, folder)?;
+    let _turn = take_turn_beside(path, channel);
+    let note =
+        files::text(&files::if_present(std::fs::read(path)).to("read", path)?.unwrap_or_default());
     if note.lines().any(|it| it == line) {
         return Ok(());
     }
     let others = note.lines().filter(|it| ways::places(out, it)[0] != ways::places(out, &line)[0]);
     let lines = String::from_iter(others.chain([&*line]).flat_map(|it| [it, "\n"]));
-    files::write_durably(&path, lines.as_bytes(), Readers::Anyone)
+    files::write_durably(path, lines.as_bytes(), Readers::Anyone)
 }
 
 /// The copy keeps any statement that it has been given since it was made. Another command may add one to

@@ -168,7 +168,8 @@ fn change_servers(
 }
 
 fn write_origins_key(subject: &Subject, amended: &Manifest, index: usize) -> Result<(), Failure> {
-    let key = amended.spare_origin(&subject.publisher, index as u8).expect("the statement was accepted");
+    let key =
+        amended.spare_origin(&subject.publisher, index as u8).expect("the statement was accepted");
     let path = subject.key_file.with_file_name(format!("origin-{index}.key"));
     let is_ours = || files::read_key(&path).is_ok_and(|found| found.id() == key.id());
     if files::is_taken(&path)? && !is_ours() {
@@ -218,7 +219,7 @@ fn live_of(other: &LoadedChannel, keys: &Path) -> Result<Option<Manifest>, Error
     match if_sound(other.load(live, &Controls::default())) {
         Err(error @ Error::Fetch { .. }) => {
             let own = own_out::manifest(keys, live.patch)?.ok_or(error)?;
-            Ok(Some(Standing::of(&own).around(keys, None)?.manifest))
+            Ok(Some(Standing::of(&own).around(&[keys.into()], None)?.manifest))
         }
         loaded => loaded,
     }

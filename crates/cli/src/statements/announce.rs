@@ -74,8 +74,16 @@ pub(super) fn announce(
         },
         (true, _) if !unmoved.is_empty() => Err(Failure::OnlyFormerTold),
         (true, false) => Err(Failure::NobodySaved),
-        (true, true) => Err(other_version(&exchange, &peers).unwrap_or(Failure::NobodyTold(path))),
+        (true, true) => Err(other_version(&exchange, &peers)
+            .unwrap_or_else(|| Failure::NobodyTold(path, as_peers(latest.terms().origins.iter())))),
     }
+}
+
+/// The options with which these origins are called at other addresses.
+pub(super) fn as_peers<'a>(origins: impl Iterator<Item = &'a Origin>) -> String {
+    let peers = origins
+        .map(|it| format!("--peer {}@IP:PORT for the one that was at {}", it.key, it.address));
+    Vec::from_iter(peers).join(", or ")
 }
 
 /// Tries every place, names each, and returns the first failure. It stops at a withdrawal in its way.
@@ -199,7 +207,13 @@ fn tell_the_rest(
     earlier: &Earlier,
 ) -> Result<(), Failure> {
     let Exchange { manifest: latest, answered, informed, .. } = exchange;
-    for Origin { key, address } in peers {
+    let mut named = BTreeSet::new();
+    for key in peers.iter().map(|it| &it.key).filter(|it| named.insert(**it)) {
+        // A receipt names a key, which --peer may have given a second address.
+        let mut addresses =
+            Vec::from_iter(peers.iter().filter(|it| it.key == *key).map(|it| &*it.address));
+        addresses.dedup();
+        let address = addresses.join(" or ");
         let outcome = match (informed.contains(key), answered.contains(key)) {
             (true, _) => "told      ",
             (false, true) => "not saved ",

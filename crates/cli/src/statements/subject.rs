@@ -19,7 +19,7 @@ use crate::standing::beside_any_key;
 use crate::statement_files::{
     Copies, OutOfReach, copies, noted_copies, places_in, signed_at, take_turns,
 };
-use crate::studio::real_path;
+use crate::studio::{real_path, with_its_target};
 use crate::{own_out, retired_keys};
 
 #[derive(Clone, Debug, Args)]
@@ -116,7 +116,9 @@ impl StatementArgs {
             )?,
             loaded => loaded?,
         };
-        let mut key_folders = vec![self.publisher_key.with_file_name("")];
+        let mut key_folders = Vec::from_iter(
+            with_its_target(&self.publisher_key)?.iter().map(|it| it.with_file_name("")),
+        );
         let manifest = match &self.release {
             Some(name) => {
                 let named = choice::named(given, name)?;
@@ -136,7 +138,9 @@ impl StatementArgs {
                 }
                 choice::ensure_meant(&manifest, &key_folders[0])?;
             }
-            Purpose::Unlock(key) => key_folders.push(key.with_file_name("")),
+            Purpose::Unlock(key) => {
+                key_folders.extend(with_its_target(key)?.iter().map(|it| it.with_file_name("")))
+            }
             _ => {}
         }
         let location = manifest.via().map_or(&self.manifest, |via| &via.manifest_at[0]).clone();

@@ -13,7 +13,7 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Change, Manifest, WebUrl};
 
 use super::add_missing;
-use super::announce::{Announced, announce, ask_all, read_one, urls};
+use super::announce::{Announced, announce, as_peers, ask_all, read_one, urls};
 use super::asking::other_version;
 use super::subject::{Purpose, StatementArgs, Subject};
 use crate::failure::Failure;
@@ -49,7 +49,8 @@ pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
         let silent = Vec::from_iter(exchange.uninformed_origins().map(|it| it.address.as_str()));
         if !silent.is_empty() {
             let mismatch = other_version(&exchange, &exchange.manifest.terms().origins);
-            Err(mismatch.unwrap_or_else(|| Failure::NotAllTold(silent.join(", "), file)))
+            let peers = as_peers(exchange.uninformed_origins());
+            Err(mismatch.unwrap_or_else(|| Failure::NotAllTold(silent.join(", "), file, peers)))
         } else if !unaware.is_empty() {
             Err(Failure::WebStillConfirms(unaware.join(", "), file))
         } else if let Some(copy) = unwritten.pop() {

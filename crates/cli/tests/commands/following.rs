@@ -6,7 +6,9 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::Command;
 
-use patchswarm_runtime::files::{read_manifest, with_suffix};
+use patchswarm_runtime::files::{read_key, read_manifest, with_suffix};
+use patchswarm_runtime::unix_ms;
+use patchswarm_trust::{Channel, ChannelGrant};
 
 use crate::channels::{
     LIVE, add_release, assert_gives, let_eight_days_pass, pin, promote, replace, studio, update,
@@ -122,7 +124,16 @@ fn a_later_release_may_have_larger_blocks_and_its_files_go_once_it_is_dropped() 
 fn a_release_that_fails_stops_no_other_and_is_served_once_it_is_mended() {
     let launch = studio("--open");
     add_release(&launch, 4, "--open --publisher-key r1/publisher.key");
-    [1, 4, 2].into_iter().for_each(|number| drop(promote(&launch, number, "")));
+    // As an earlier program left it, which went on serving a release with other keys.
+    let read = |number| Channel::from_bytes(&promote(&launch, number, "")).unwrap();
+    let [first, stranger, last] = [1, 4, 2].map(read);
+    let releases = [&last, &stranger, &first].map(|it| it.live().clone()).to_vec();
+    let grant = ChannelGrant { releases, ..last.grant().clone() };
+    let key = read_key(&launch.path("r1/publisher.key")).unwrap();
+    launch.write(
+        LIVE,
+        Channel::sign(last.lineage().clone(), grant, &key, unix_ms()).unwrap().to_bytes(),
+    );
     let lost = large_files(launch.path("r2"));
     let manifest = launch.path("r2/public/release.manifest");
     let aside = |path: &PathBuf| with_suffix(path, ".aside");

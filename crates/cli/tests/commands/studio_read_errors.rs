@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 
 use patchswarm_runtime::files::read_key;
 
-use crate::channels::add_release;
+use crate::channels::{add_release, origin};
 use crate::harness::Launch;
 use crate::promotions::{LIVE, channel, promotion, releases};
 use crate::update_faults::{can_run, under};
@@ -43,6 +43,8 @@ fn a_sealed_releases_private_base_is_never_copied() {
 fn a_new_channel_never_gets_another_renewal_key() {
     let (launch, beta) = (releases(2), "www/beta.channel");
     launch.succeed(&promotion(1));
+    // Each run would wait for it otherwise.
+    let _origin = origin(&launch, "r1/public", "");
     let line = promotion(1).replace(LIVE, beta).replace("r1/publisher", "r2/publisher");
     let renewer = |path| channel(&launch, path).grant().renewer;
     launch.succeed(&line);

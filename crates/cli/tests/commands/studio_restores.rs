@@ -83,7 +83,8 @@ fn one_new_key_finds_the_old_key_of_each_game() {
     launch.succeed("identity --state safe/new");
     let new = "--publisher-key safe/new/identity.key";
     for (out, site) in [("r1", "www"), ("r2", "other")] {
-        let line = format!("promote {out}/public/release.manifest --copy --channel {site}/live.channel");
+        let line =
+            format!("promote {out}/public/release.manifest --copy --channel {site}/live.channel");
         launch.succeed(&format!("{line} {new} --previous-key {out}/publisher.key"));
     }
     for manifest in ["r1/public/release.manifest", "r2/public/release.manifest"] {

@@ -1,0 +1,135 @@
+//! A studio with several sites, or one that has been lost or restored.
+
+use std::fs;
+
+use patchswarm_runtime::files::read_key;
+use patchswarm_runtime::unix_ms;
+use patchswarm_trust::{Channel, ChannelGrant};
+
+use crate::channels::{add_release, origin};
+use crate::harness::{Launch, Process, free_port};
+use crate::promotions::{LIVE, RENEW, channel, copy_of, promotion, releases};
+use crate::release_keys::key;
+use crate::studio_changes::is_withdrawn;
+
+const FIRST: &str = "r1/public/release.manifest";
+
+fn restore_the_site(launch: &Launch) {
+    fs::remove_dir_all(launch.path("www")).unwrap();
+    launch.copy("night/www", "www");
+}
+
+fn expect_a_withdrawal_in_production(launch: &Launch, keys: &str, withdrawal: &str) {
+    launch.succeed(&format!("promote {LIVE} --copy --channel prod/live.channel {keys}"));
+    launch.succeed(&format!("withdraw {withdrawal}"));
+    assert!(is_withdrawn(launch, &copy_of(launch, 1).replace("www", "prod")));
+}
+
+#[test]
+fn a_new_key_that_lies_apart_notes_its_copies_in_the_releases_folder() {
+    let (launch, new) = (releases(1), "--publisher-key safe/new/identity.key");
+    launch.succeed(&promotion(1));
+    let _origin = origin(&launch, "r1/public", "");
+    launch.succeed("identity --state safe/new");
+    launch
+        .succeed(&format!("promote {LIVE} --channel {LIVE} {new} --previous-key r1/publisher.key"));
+    let withdrawal = format!("{FIRST} --publisher-key r1/publisher.key");
+    expect_a_withdrawal_in_production(&launch, new, &withdrawal);
+}
+
+#[test]
+fn a_key_that_finds_no_such_folder_notes_them_beside_itself() {
+    let (launch, apart) = (releases(1), "--publisher-key safe/keys/key");
+    launch.succeed(&promotion(1));
+    let _origin = origin(&launch, "r1/public", "");
+    fs::create_dir_all(launch.path("safe/keys")).unwrap();
+    launch.copy("r1/publisher.key", "safe/keys/key");
+    expect_a_withdrawal_in_production(&launch, apart, &format!("{LIVE} {apart}"));
+}
+
+#[test]
+fn a_renewal_key_that_has_been_replaced_does_not_come_back() {
+    let launch = releases(3);
+    launch.succeed(&promotion(1));
+    launch.copy("www", "night/www");
+    launch.succeed(&format!("{} --renewal-key second.key", promotion(1)));
+    restore_the_site(&launch);
+    launch.succeed(&promotion(2));
+    assert_eq!(channel(&launch, LIVE).grant().renewer, key(&launch, "second.key"));
+    fs::remove_dir_all(launch.path("www")).unwrap();
+    launch.succeed(&promotion(3));
+    assert_eq!(channel(&launch, LIVE).grant().renewer, key(&launch, "second.key"));
+    let elsewhere = promotion(3).replace("www", "asia");
+    launch.fail(&elsewhere, 2, "--renewal-key");
+    launch.succeed(&format!("{elsewhere} --renewal-key second.key"));
+}
+
+#[test]
+fn nor_does_a_publishers_key_that_has_been_handed_over() {
+    let launch = releases(2);
+    launch.succeed(&promotion(1));
+    launch.copy("www", "night/www");
+    launch.succeed("identity --state new");
+    let new = "--publisher-key new/identity.key --previous-key";
+    launch.succeed(&promotion(1).replace("--publisher-key", new));
+    restore_the_site(&launch);
+    launch.fail(&promotion(2), 4, "before its handover");
+    launch.succeed(&promotion(2).replace("--publisher-key", new));
+}
+
+#[test]
+fn a_site_that_is_made_again_follows_the_serial_that_it_last_had() {
+    let launch = releases(2);
+    launch.succeed(&promotion(1));
+    let (made, key) = (channel(&launch, LIVE), read_key(&launch.path("r1/publisher.key")).unwrap());
+    let grant = ChannelGrant { serial: 2 * unix_ms(), ..made.grant().clone() };
+    let ahead = Channel::sign(made.lineage().clone(), grant, &key, unix_ms()).unwrap();
+    launch.write(LIVE, ahead.to_bytes());
+    launch.succeed(&promotion(1));
+    let seen = channel(&launch, LIVE);
+    fs::remove_dir_all(launch.path("www")).unwrap();
+    launch.succeed(&promotion(2));
+    assert!(channel(&launch, LIVE).outranks(&seen));
+}
+
+#[test]
+fn a_job_that_stages_two_sites_at_one_path_renews_the_one_that_the_web_confirms() {
+    let launch = releases(2);
+    for (number, site) in [(1, "prod"), (2, "staging")] {
+        launch.succeed(&promotion(number));
+        fs::rename(launch.path("www"), launch.path(site)).unwrap();
+    }
+    launch.copy("prod", "www");
+    let _origin = origin(&launch, "r1/public", "");
+    launch.fail(RENEW, 5, "--live-at");
+    launch.succeed(&format!("{RENEW} --live-at prod/live.channel"));
+}
+
+#[test]
+fn a_copy_that_was_cut_short_keeps_no_sealed_release_from_leaving_its_site() {
+    let launch = releases(1);
+    add_release(&launch, 2, "--open --keys r1 --base r1 --sealed");
+    launch.succeed(&promotion(1).replace("www", "prod"));
+    (1..=2).for_each(|it| _ = launch.succeed(&promotion(it)));
+    fs::create_dir(launch.path("www/releases/0123456789abcdef")).unwrap();
+    launch.succeed(&format!(
+        "promote {LIVE} --copy --channel prod/next.channel --publisher-key r1/publisher.key"
+    ));
+}
+
+#[test]
+fn withdraw_says_how_to_tell_an_origin_that_has_moved_since() {
+    let (launch, port) = (releases(1), free_port());
+    launch.copy("r1/public", "far/away/public");
+    let line = format!("withdraw {FIRST} --publisher-key r1/publisher.key");
+    let peer = format!("--peer {}@", key(&launch, "r1/origin-0.key"));
+    launch.fail(&line, 7, &peer);
+    let serve = "origin far/away/public/release.manifest far/away/public --key r1/origin-0.key --no-http --json";
+    let mut moved = Process::spawn(launch.command(&format!("{serve} --listen 127.0.0.1:{port}")));
+    moved.expect("started");
+    let said = launch.succeed(&format!("{line} {peer}127.0.0.1:{port}"));
+    assert!(
+        said.contains(&format!("told       localhost:{} or 127.0.0.1:{port}", launch.port)),
+        "{said}"
+    );
+}
