@@ -181,11 +181,11 @@ pub(crate) enum Failure {
     )]
     BaseInClear(PathBuf),
     #[error(
-        "this sealed release uses files of a base that is not sealed and is not in the channel's folder, as {0} \
-         lists, so the copy would show them; make the release again with a --base that players have or, if that \
+        "this sealed release uses files of a base that is not sealed and is not in the channel's folder, so \
+         the copy would show them; make the release again with a --base that players have or, if that \
          one is no secret, promote it with --copy first"
     )]
-    ObjectsInClear(PathBuf),
+    ObjectsInClear,
     #[error(
         "{0} is damaged, so the release was not promoted; put a sound copy there, as `promote --copy` does"
     )]
@@ -263,7 +263,8 @@ pub(crate) enum Failure {
     SiteLost(PathBuf),
     #[error(
         "the live release of {channel} has an origin at {address} under another key, and a server has only \
-         one; give this release another port, or make it again with that --origin, which gives it the same key"
+         one; give this release another port, or make it again with that --origin, which gives it the same key; \
+         if that channel is no longer in use, add --address-is-free"
     )]
     AddressTaken { address: String, channel: String },
     #[error(
@@ -401,7 +402,7 @@ impl Failure {
                 Code::Credentials
             }
             Self::WhichRenewer
-            | Self::ObjectsInClear(_)
+            | Self::ObjectsInClear
             | Self::ReplacedRenewer(_)
             | Self::CopiedChannel { .. } => Code::Usage,
             Self::AddressTaken { .. } | Self::OldSource(_) | Self::PlaceShared(_) => Code::Conflict,

@@ -1,8 +1,8 @@
 //! The objects that a sealed release has from an open base. Its manifest does not show which those are, and the
-//! base's may be gone. So `release` notes them in `--out`.
+//! base's may be gone. So `release` notes them in `--out`, and each copy on a site gets that note too.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::Error;
 use patchswarm_runtime::files::{self, FileContext, Readers};
@@ -10,7 +10,7 @@ use patchswarm_trust::Digest;
 use patchswarm_update::Release;
 
 /// It has a line for the hash of each.
-pub(crate) const NOTE: &str = "in-clear.txt";
+const NOTE: &str = "in-clear.txt";
 
 /// The `release` must have its whole index, as when it has just been made.
 pub(crate) fn note(out: &Path, release: &Release) -> Result<(), Error> {
@@ -21,10 +21,29 @@ pub(crate) fn note(out: &Path, release: &Release) -> Result<(), Error> {
     files::write_durably(out.join(NOTE), String::from_iter(lines).as_bytes(), Readers::Anyone)
 }
 
-/// Whether the note in this `out` has any of these.
-pub(crate) fn has_any(out: &Path, hashes: &BTreeSet<Digest>) -> Result<bool, Error> {
-    let path = out.join(NOTE);
-    let note = files::if_present(std::fs::read(&path)).to("read", &path)?.unwrap_or_default();
-    let hashes = BTreeSet::from_iter(hashes.iter().map(Digest::to_string));
-    Ok(files::text(&note).lines().any(|it| hashes.contains(it)))
+/// What the notes in these `folders` list. Any of them may have none.
+pub(crate) struct InClear(BTreeSet<String>);
+
+impl InClear {
+    pub(crate) fn read(folders: &[PathBuf]) -> Result<Self, Error> {
+        let mut hashes = BTreeSet::new();
+        for path in folders.iter().map(|it| it.join(NOTE)) {
+            let note = files::if_present(std::fs::read(&path)).to("read", &path)?;
+            hashes.extend(files::text(&note.unwrap_or_default()).lines().map(String::from));
+        }
+        Ok(Self(hashes))
+    }
+
+    pub(crate) fn has(&self, hash: &Digest) -> bool {
+        self.0.contains(&hash.to_string())
+    }
+
+    /// The site of this `folder` has those objects already, so the note tells nobody anything new.
+    pub(crate) fn pass_on(&self, folder: &Path) -> Result<(), Error> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        let lines = String::from_iter(self.0.iter().flat_map(|it| [it, "\n"]));
+        files::write_durably(folder.join(NOTE), lines.as_bytes(), Readers::Everyone)
+    }
 }

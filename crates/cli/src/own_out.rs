@@ -16,6 +16,9 @@ use patchswarm_update::Release;
 use crate::studio::{folders_around, manifest_at, manifest_in, note_in, real_path, unless_barred};
 use crate::ways;
 
+/// A file in a release's `--out`, with [a line](ways) for each folder that `promote --copy` has made of it.
+pub(crate) const COPIES_NOTE: &str = "copies.txt";
+
 /// Of a note of the way to a release's `--out`.
 const EXTENSION: &str = "out";
 
@@ -100,7 +103,10 @@ pub(crate) fn note_its_place(out: &Path) -> Result<(), Error> {
 /// Those of these `folders` that hold the release and may not be written, if another holds it and may. They are
 /// read like any other, but no statement is written there, and no site is waited for on their word alone.
 pub(crate) fn read_only_backups(folders: &BTreeSet<PathBuf>, release: PatchId) -> Vec<PathBuf> {
-    let outs = folders.iter().filter(|it| is_of(it, release).unwrap_or(false)).cloned();
+    let outs = folders
+        .iter()
+        .filter(|it| is_of(it, release).unwrap_or(false) && it.join("public").is_dir())
+        .cloned();
     let (read_only, others): (Vec<_>, Vec<_>) =
         outs.partition(|it| is_read_only(&it.join("public")));
     if others.is_empty() { Vec::new() } else { read_only }
@@ -123,14 +129,21 @@ fn is_read_only(folder: &Path) -> bool {
     made.is_err_and(|it| matches!(it.kind(), PermissionDenied | ReadOnlyFilesystem))
 }
 
-fn is_of(out: &Path, release: PatchId) -> Result<bool, Error> {
-    let manifest = out.join("public").join(Release::MANIFEST);
-    Ok(has_keys(out)? && manifest_at(&manifest)?.is_some_and(|it| it.id() == release))
+/// Whether this is the release's `--out`. If its manifest has rotted or is gone, its note of copies still tells.
+pub(crate) fn is_of(out: &Path, release: PatchId) -> Result<bool, Error> {
+    if !has_keys(out)? {
+        return Ok(false);
+    }
+    let is_its = |line: &str| Path::new(line).ends_with(format!("{release:.16}"));
+    match manifest_at(&out.join("public").join(Release::MANIFEST))? {
+        Some(found) => Ok(found.id() == release),
+        None => Ok(note_in(&out.join(COPIES_NOTE))?.lines().any(is_its)),
+    }
 }
 
 /// The manifest there, as it was published.
 pub(crate) fn manifest(keys: &Path, release: PatchId) -> Result<Option<Manifest>, Error> {
-    find(keys, release)?.map_or(Ok(None), |out| manifest_in(&out))
+    find_all(keys, release)?.iter().find_map(|out| manifest_in(out).transpose()).transpose()
 }
 
 /// Leaves the way to this `out` among these `keys`, if they lie apart from it. Their folder may be read-only.
@@ -154,6 +167,13 @@ pub(crate) fn has_keys(out: &Path) -> Result<bool, Error> {
     ["publisher.key", "admission.key", "origin-0.key", "unlock.key"]
         .iter()
         .try_fold(false, |has_one, it| Ok(has_one || files::exists(&out.join(it))?))
+}
+
+/// Whether it may have a file that servers are not given.
+pub(crate) fn is_a_studios(out: &Path) -> bool {
+    ["publisher.key", "admission.key", "unlock.key", COPIES_NOTE, MADE_IN]
+        .iter()
+        .any(|it| files::exists(&out.join(it)).unwrap_or(true))
 }
 
 fn name(release: PatchId) -> String {

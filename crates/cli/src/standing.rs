@@ -52,6 +52,7 @@ impl Standing {
         for folder in folders {
             places.extend(places_in(folder, &self.manifest)?);
             let has_a_note = holds(&manifest_in(folder), &self.manifest)?
+                || crate::own_out::is_of(folder, self.manifest.id())?
                 || files::exists(&note_beside_a_key(folder, &self.manifest))?;
             outs.extend(has_a_note.then(|| folder.clone()));
         }

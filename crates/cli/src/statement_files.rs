@@ -15,11 +15,9 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Change, Digest, Identity, Manifest, Statement, StatementError};
 use patchswarm_update::Release;
 
+use crate::own_out::COPIES_NOTE;
 use crate::studio::{manifest_at, real_path, unless_barred};
 use crate::{own_out, ways};
-
-/// A file in a release's `--out`, with [a line](ways) for each folder that `promote --copy` has made of it.
-pub(crate) const COPIES_NOTE: &str = "copies.txt";
 
 /// Time for two commands that wait in vain for an origin.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -166,6 +164,9 @@ pub(crate) fn copies(
         // A folder above the working one may be closed to this user.
         let real = unless_barred(public.canonicalize().map(Some).to("read", public))?;
         outs.insert(real.map_or_else(|| public.join(".."), |it| it.with_file_name("")));
+    }
+    for out in keys.iter().filter(|it| own_out::is_of(it, release.id()).unwrap_or(false)) {
+        outs.extend(real_path(&out.join("."))?);
     }
     let backups = own_out::read_only_backups(&outs, release.id());
     let in_outs = outs.iter().map(|it| (it.join(COPIES_NOTE), backups.contains(it)));

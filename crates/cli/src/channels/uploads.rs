@@ -30,5 +30,12 @@ pub(super) fn on_the_web(
     let began = Instant::now();
     let next = || answers.recv_timeout(COPIES_WAIT_MAX.saturating_sub(began.elapsed())).ok();
     let copies = std::iter::from_fn(next).flatten().map(|it| it.channel);
-    Ok(copies.filter(|it| it.is_same_as(own)).collect())
+    Ok(copies.filter(|it| it.is_same_as(own) || goes_on_from(it, own)).collect())
+}
+
+/// Each grant of format 1 has an id of its own. A `later` one is known by listing this one's release as an earlier one.
+fn goes_on_from(later: &Channel, own: &Channel) -> bool {
+    own.grant().id.is_none()
+        && later.follows(own)
+        && later.grant().releases[1..].iter().any(|it| it.patch == own.live().patch)
 }

@@ -12,11 +12,13 @@ use patchswarm_update::Release;
 use super::folders::let_all_read;
 use super::objects::has;
 use crate::failure::Failure;
+use crate::in_clear::InClear;
+use crate::own_out::COPIES_NOTE;
 use crate::release::bases;
 use crate::statement_files::{
-    COPIES_NOTE, ensure_stands, note_beside_a_key, signed_at, take_turn_beside, write_statements,
+    ensure_stands, note_beside_a_key, signed_at, take_turn_beside, write_statements,
 };
-use crate::{in_clear, own_out, ways};
+use crate::{own_out, ways};
 
 /// The folder beside a channel that has one for each release's manifest.
 const RELEASES: &str = "releases";
@@ -49,18 +51,23 @@ pub(crate) fn copy(
     let patch = if manifest.layout().has_objects() { channel } else { &to }.with_file_name(name);
     let mut sources = vec![from.with_file_name(name), given.with_file_name(name)];
     sources.extend(bases::folders(from, manifest, &[&from.with_file_name("..")])?);
+    let mut noting = Vec::new();
     if release.is_sealed() {
-        let mut outs = Vec::from_iter(out_around(from)?);
+        noting.extend(out_around(from)?.into_iter().chain([from.with_file_name("")]));
         for keys in keys {
-            outs.extend(own_out::find_all(keys, manifest.id())?);
+            noting.extend(own_out::find_all(keys, manifest.id())?);
         }
-        ensure_nothing_shows(manifest, (&sources, &outs), &patch)?;
+    }
+    let in_clear = InClear::read(&noting)?;
+    if release.is_sealed() {
+        ensure_nothing_shows(manifest, (&sources, &in_clear), &patch)?;
     }
     copy_patch(manifest, (&sources, &patch), &|_| false, &Controls::default())?;
     cut_to_length(manifest, &patch)?;
 
     let folder = to.parent().expect("it lies in a folder of its own");
     files::create_folder(folder)?;
+    in_clear.pass_on(folder)?;
     let objects = manifest.objects().map(|it| patch.join(it.path()));
     let written = Vec::from_iter(objects.chain([patch.clone(), folder.into()]));
     let_all_read(&channel.with_file_name(""), &written);
@@ -75,7 +82,7 @@ pub(crate) fn copy(
 /// of a base that is not sealed, and that the studio may never have shown.
 fn ensure_nothing_shows(
     sealed: &Manifest,
-    (sources, outs): (&[PathBuf], &[PathBuf]),
+    (sources, in_clear): (&[PathBuf], &InClear),
     site: &Path,
 ) -> Result<(), Failure> {
     let shown = hashes_in(site, sealed)?;
@@ -95,12 +102,7 @@ fn ensure_nothing_shows(
             }
         }
     }
-    for out in outs {
-        if in_clear::has_any(out, &hashes)? {
-            return Err(Failure::ObjectsInClear(out.join(in_clear::NOTE)));
-        }
-    }
-    Ok(())
+    if hashes.iter().any(|it| in_clear.has(it)) { Err(Failure::ObjectsInClear) } else { Ok(()) }
 }
 
 /// The `--out` whose public folder has the manifest at this path, if it lies in one.

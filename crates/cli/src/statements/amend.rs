@@ -7,6 +7,7 @@ use clap::Args;
 use patchswarm_runtime::files::{self, Readers};
 use patchswarm_runtime::{Controls, Error, Exchange, LoadedChannel, without_password};
 use patchswarm_trust::{Change, Manifest, Origin, StatementError};
+use patchswarm_update::Release;
 
 use super::add_missing;
 use super::announce::announce;
@@ -19,7 +20,8 @@ use crate::failure::Failure;
 use crate::payloads::{listed_mirror_urls, mirror_urls};
 use crate::screen::print;
 use crate::standing::Standing;
-use crate::studio::{channels_in, if_sound};
+use crate::statement_files::noted_copies;
+use crate::studio::{channels_in, folders_around, if_sound, unless_barred};
 use crate::{own_out, site};
 
 #[derive(Clone, Debug, Args)]
@@ -50,7 +52,7 @@ pub(crate) struct AmendArgs {
     origins_down: bool,
     // Gains a new origin while another channel's release cannot be read. Off because a server has only one key.
     // See journal/bugs/a-betas-dead-web-server-blocks-a-new-origin.md.
-    /// Add an origin though another channel's live release cannot be read; it must have none at that address
+    /// Add an origin without looking at other channels; none that is in use must have one at that address
     #[arg(long, requires = "add_origin")]
     address_is_free: bool,
 }
@@ -132,7 +134,9 @@ fn change_servers(
             == (&old.terms().origins, &old.terms().mirrors)
         && old.terms().origins.iter().all(has_answered);
     new.check_family().map_err(StatementError::from)?;
-    ensure_free(subject, &new.terms().origins[old.terms().origins.len()..], args.address_is_free)?;
+    if !args.address_is_free {
+        ensure_free(subject, &new.terms().origins[old.terms().origins.len()..])?;
+    }
     if is_a_repeat {
         new = old.clone();
     } else if !args.origins_down {
@@ -181,25 +185,31 @@ fn write_origins_key(subject: &Subject, amended: &Manifest, index: usize) -> Res
     Ok(())
 }
 
-/// Fails if another channel beside this release's has an origin where one is to be `added`. Each release
+/// Fails if another channel on any of the studio's sites has an origin where one is to be `added`. Each release
 /// has its own keys for those, and the server there could run with only one of the two.
-fn ensure_free(subject: &Subject, added: &[Origin], is_sure: bool) -> Result<(), Failure> {
+fn ensure_free(subject: &Subject, added: &[Origin]) -> Result<(), Failure> {
     if added.is_empty() {
         return Ok(());
     }
-    let places = subject.copies()?.places;
-    let copies = places.iter().filter(|it| it.ends_with(site::place_of(&subject.manifest)));
+    let mut places = subject.copies()?.places;
+    places.retain(|it| it.ends_with(site::place_of(&subject.manifest)));
+    for out in folders_around(&subject.key_file.with_file_name(""))? {
+        let copies = unless_barred(noted_copies(&out))?.into_iter().filter(|it| it.is_dir());
+        places
+            .extend(copies.filter_map(|it| Some(it.canonicalize().ok()?.join(Release::MANIFEST))));
+    }
     let given = subject.manifest.via().and_then(|it| it.location.parent());
-    let sites = BTreeSet::from_iter(copies.filter_map(|it| it.ancestors().nth(3)).chain(given));
+    let sites =
+        BTreeSet::from_iter(places.iter().filter_map(|it| it.ancestors().nth(3)).chain(given));
     let channels = sites.into_iter().map(channels_in).collect::<Result<Vec<_>, _>>()?;
     for other in channels.into_iter().flatten() {
         let channel = other.channel.grant().name.clone();
         let live = match live_of(&other, &subject.key_file.with_file_name("")) {
             Ok(Some(live)) => live,
-            Err(error @ Error::Fetch { .. }) if !is_sure => {
+            Err(error @ Error::Fetch { .. }) => {
                 return Err(Failure::AddressUnsure { error, channel });
             }
-            Ok(None) | Err(Error::Fetch { .. }) => continue,
+            Ok(None) => continue,
             Err(error) => return Err(error.into()),
         };
         let clashes =

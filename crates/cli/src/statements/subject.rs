@@ -251,6 +251,10 @@ fn outs(keys: &[PathBuf], release: &Manifest, location: &Path) -> Result<Vec<Pat
     }
     let found = keys.iter().map(|it| own_out::find_all(it, release.id()));
     let mut outs = found.collect::<Result<Vec<_>, _>>()?.concat();
+    // One with only an origin's key is a server's, unless no other is found.
+    if outs.iter().any(|it| own_out::is_a_studios(it)) {
+        outs.retain(|it| own_out::is_a_studios(it));
+    }
     let Some(given) = real_path(location)? else { return Ok(outs) };
     for out in outs.clone() {
         if let Some(original) = own_out::original_of(&out, release.id())?

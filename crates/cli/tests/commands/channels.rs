@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::time::Duration;
 
 use patchswarm_runtime::files::read_key;
@@ -82,6 +83,16 @@ pub(crate) fn origin(launch: &Launch, public: &str, options: &str) -> Process {
     );
     origin.expect("started");
     origin
+}
+
+/// Leaves the keys as a thief has them, with no note of what the studio has promoted.
+pub(crate) fn forget_promotions(launch: &Launch) {
+    let children =
+        |folder: &Path| fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path());
+    let files = children(&launch.path(".")).flat_map(|it| children(&it));
+    for note in files.filter(|it| it.extension().is_some_and(|it| it == "promoted")) {
+        fs::remove_file(note).unwrap();
+    }
 }
 
 /// With nobody to tell.
@@ -244,6 +255,7 @@ fn a_launcher_that_pins_the_first_key_follows_a_handover_and_then_refuses_that_k
     // A thief of the first key signs a higher serial, a handover of its own, or a plain manifest.
     for theft in [by(3, "r1"), format!("{} --previous-key r1/publisher.key", by(3, "pub"))] {
         launch.write(LIVE, &before);
+        forget_promotions(&launch);
         launch.succeed(&theft);
         update(&launch, LIVE, "").expect_failure(3, "handed over");
     }

@@ -46,6 +46,7 @@ fn a_handover_retires_the_renewal_key() {
     launch.fail(RENEW, 4, "cannot renew");
     launch.succeed(&RENEW.replace("r1/", "new/"));
     launch.write(LIVE, before);
+    crate::channels::forget_promotions(&launch);
     launch.fail(&by_the_new_key(LIVE, PREVIOUS).replace("new/", "r1/"), 2, "--renewal-key");
 }
 

@@ -97,6 +97,7 @@ fn a_handover_in_mid_download_outlasts_the_stages_that_follow_it() {
     let _origin = origin(&launch, "r1/public", "--also r2/public");
     player.expect_success();
     launch.write(LIVE, before);
+    crate::channels::forget_promotions(&launch);
     promote(&launch, 2, "");
     update(&launch, LIVE, "").expect_failure(3, "handed over");
     assert_holds(&launch, "game", "v1");

@@ -3,11 +3,13 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use patchswarm_runtime::load_manifest;
+use patchswarm_runtime::files::read_key;
+use patchswarm_runtime::{load_manifest, unix_ms};
+use patchswarm_trust::{Channel, ChannelGrant};
 
 use crate::channels::{add_release, origin};
 use crate::harness::{Launch, Process};
-use crate::promotions::{LIVE, RENEW, copy_of, promotion, releases};
+use crate::promotions::{LIVE, RENEW, channel, copy_of, promotion, releases};
 use crate::studio_changes::is_withdrawn;
 use crate::uploads::site;
 
@@ -113,4 +115,65 @@ fn promote_names_an_origin_that_needs_another_key() {
     let output = launch.command(&promotion(1)).output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("replaced for a leak"));
     assert!(!String::from_utf8_lossy(&output.stdout).contains("to withdraw"));
+}
+
+#[test]
+fn a_private_base_that_was_taken_off_staging_does_not_leave_it_with_its_sealed_release() {
+    let launch = releases(1);
+    add_release(&launch, 2, "--open --keys r1 --base r1 --sealed");
+    (1..=2).for_each(|it| _ = launch.succeed(&promotion(it)));
+    fs::remove_dir_all(launch.path(&copy_of(&launch, 1)).parent().unwrap()).unwrap();
+    fs::create_dir_all(launch.path("other/machine")).unwrap();
+    launch.copy("r1/publisher.key", "other/machine/key");
+    let line = format!("promote {LIVE} --copy --channel prod/next.channel");
+    launch.fail(&format!("{line} --publisher-key other/machine/key"), 2, "would show them");
+    assert!(!launch.has("prod/objects"));
+}
+
+#[test]
+fn a_folder_that_has_lost_its_manifest_still_leads_to_the_releases_sites() {
+    for (keys, is_deleted) in [("r1", true), ("r2", false)] {
+        let launch = releases(2);
+        ["www", "asia"].iter().for_each(|it| _ = launch.succeed(&promotion(1).replace("www", it)));
+        let copy = copy_of(&launch, 1).replace("www", "asia");
+        match is_deleted {
+            true => fs::remove_dir_all(launch.path("r1/public")).unwrap(),
+            false => launch.write("r1/public/release.manifest", "rot"),
+        }
+        let line = format!("withdraw {LIVE} --release v1 --publisher-key {keys}/publisher.key");
+        launch.fail(&line, 7, "no peer");
+        assert!(is_withdrawn(&launch, &copy));
+    }
+}
+
+#[test]
+fn an_address_gets_no_second_key_though_the_beta_lies_on_another_site() {
+    let launch = releases(1);
+    add_release(&launch, 2, "--open --keys r1 --origin localhost:2");
+    launch.succeed(&promotion(1));
+    launch.succeed(&promotion(2).replace(LIVE, "staging/beta.channel"));
+    let _origin = origin(&launch, "r1/public", "");
+    let line = format!("amend {LIVE} --publisher-key r1/publisher.key --add-origin localhost:2");
+    launch.fail(&line, 5, "beta.channel");
+    launch.succeed(&format!("{line} --address-is-free"));
+}
+
+#[test]
+fn an_old_copy_of_the_first_format_is_not_renewed_if_the_mirror_has_a_later_one() {
+    let launch = Launch::new(1000, "");
+    let mirror = format!("--open --mirror {}/www/", site(&launch));
+    add_release(&launch, 1, &mirror);
+    add_release(&launch, 2, &format!("{mirror} --keys r1"));
+    let key = read_key(&launch.path("r1/publisher.key")).unwrap();
+    for number in 1..=2 {
+        launch.succeed(&promotion(number));
+        let made = channel(&launch, LIVE);
+        let grant = ChannelGrant { id: None, ..made.grant().clone() };
+        let old = Channel::sign(made.lineage().clone(), grant, &key, unix_ms()).unwrap();
+        launch.write(LIVE, old.to_bytes());
+        launch.copy("www", &format!("job{number}"));
+    }
+    let _origin = origin(&launch, "r1/public", "");
+    launch.fail(&RENEW.replace("www", "job1"), 5, "old copy");
+    launch.succeed(&RENEW.replace("www", "job2"));
 }
