@@ -98,6 +98,11 @@ pub(crate) enum Failure {
     )]
     NotAsked(String),
     #[error(
+        "the live release has the move, but {release} lacks it, since its origin at {address} did not answer; \
+         run this again once that does or, if it is retired and nobody else has amended, with --origins-down"
+    )]
+    MovedInPart { release: String, address: String },
+    #[error(
         "the origin at {0} did not answer, and may know of a withdrawal, so the key was told to nobody; \
          run this again, or add --origins-down if nobody can have withdrawn the release"
     )]
@@ -373,6 +378,7 @@ impl Failure {
             | Self::OtherVersion(_)
             | Self::NobodySaved
             | Self::OnlyFormerTold
+            | Self::MovedInPart { .. }
             | Self::NotAsked(_) => Code::Network,
             Self::Unfinished | Self::Cancelled => Code::Stopped,
             Self::NotTheChannelsKey { .. }

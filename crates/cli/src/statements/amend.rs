@@ -73,6 +73,9 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
         match amend_one(&args, Purpose::Move, &mut Vec::new()) {
             Err(Failure::Runtime(Error::Withdrawn(_))) => {}
             Err(Failure::NotThePublisher(_)) => of_another_key.push(release),
+            Err(Failure::NotAsked(address)) => {
+                outcome = outcome.and(Err(Failure::MovedInPart { release, address }));
+            }
             next => outcome = outcome.and(next),
         }
     }

@@ -38,6 +38,8 @@ pub(crate) fn origin_apart(launch: &Launch, index: u8, port: u16) -> Process {
         format!("--state server-{index}/state --no-http --json --listen 127.0.0.1:{port}");
     let mut origin = Process::spawn(launch.command(&format!("{line} {options}")));
     origin.expect("started");
+    // With it, the studio's commands would take this folder for a backup, and write their statements there.
+    fs::remove_file(launch.path(&format!("server-{index}/publisher.key"))).unwrap();
     origin
 }
 

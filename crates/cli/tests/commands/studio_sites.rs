@@ -133,3 +133,20 @@ fn withdraw_says_how_to_tell_an_origin_that_has_moved_since() {
         "{said}"
     );
 }
+
+#[test]
+fn a_move_that_stops_at_a_retired_origin_says_how_far_it_has_come() {
+    let launch = Launch::new(1000, "");
+    add_release(&launch, 1, "--open --origin localhost:2");
+    add_release(&launch, 2, "--open --keys r1");
+    (1..=2).for_each(|it| _ = launch.succeed(&promotion(it)));
+    let mut origin = crate::following::origin(&launch, LIVE, "");
+    origin.expect("started");
+    origin.expect("started");
+    let address = format!("127.0.0.1:{}", launch.port);
+    let line = format!("amend {LIVE} --publisher-key r1/publisher.key --move-origin 0={address}");
+    launch.fail(&line, 7, "the live release has the move, but v1");
+    launch.succeed(&format!("{line} --origins-down"));
+    let first = patchswarm_runtime::load_manifest(&launch.path(FIRST), None).unwrap();
+    assert_eq!(first.terms().origins[0].address, address);
+}

@@ -34,7 +34,10 @@ pub fn vouch_for(manifest: &Manifest, publisher: &Identity) -> Result<Exchange, 
 
 /// Asks the origins as a player would, once. Returns the manifest under all that they hold, and whether
 /// one has said yes before it should `give_up`. Blocks likewise.
-pub fn ask_the_origins(manifest: &Manifest, give_up: &dyn Fn() -> bool) -> Result<(Manifest, bool), Error> {
+pub fn ask_the_origins(
+    manifest: &Manifest,
+    give_up: &dyn Fn() -> bool,
+) -> Result<(Manifest, bool), Error> {
     let machine = |now| {
         let mut machine = Statements::asker(manifest.clone(), Vec::new(), &[], rand::random(), now);
         machine.take(now, Input::Statements(Heard::Question(Act::Keep)));
