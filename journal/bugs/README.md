@@ -130,10 +130,12 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A full disk hides a withdrawal after a restart](a-full-disk-hides-a-withdrawal-after-a-restart.md) | new | mended |
 | S1 | [A game that had been restored from a backup lost a pak while it was called ready](a-restored-game-was-rewritten-while-called-ready.md) | new | mended |
 | S1 | [A handover during an update is forgotten](a-handover-during-an-update-is-forgotten.md) | new | mended |
+| S1 | [A handover of an old copy of a channel rolls all players back](a-handover-of-an-old-copy-asks-no-mirror.md) | new | mended |
 | S1 | [A hit that repeated an inner cache's age said yes](a-hit-with-an-inner-caches-age-says-yes.md) | new | mended |
 | S1 | [A hotfix beside a beta resets every player's settings](a-hotfix-beside-a-beta-resets-every-players-settings.md) | new | mended |
 | S1 | [A hotfix of the old game took over a fetched release, and deleted a part](a-hotfix-takes-a-fetched-betas-parts.md) | new | mended |
 | S1 | [A kept save did not follow its folder to a new spelling](a-kept-save-does-not-follow-its-folder.md) | new | mended |
+| S1 | [A key that lies apart notes no copy, so `withdraw` misses production](a-new-key-apart-notes-no-copy.md) | new | mended |
 | S1 | [A leaked origin key came back by its address](a-leaked-origin-key-comes-back-by-its-address.md) | new | mended |
 | S1 | [A link planted in a state folder made a peer overwrite any file](links-in-a-state-folder-were-written-through.md) | O1 | mended |
 | S1 | [A link that became an empty folder stayed a link, and the game was called ready](link-stayed-where-a-release-has-an-empty-folder.md) | F5 | mended |
@@ -158,6 +160,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A pre-load's choice of parts deleted parts of the live game](a-pre-loads-parts-delete-the-old-games-parts.md) | new | mended |
 | S1 | [A pre-load's old choice deleted a part that was added since](a-pre-loads-old-choice-deletes-a-part-added-since.md) | new | mended |
 | S1 | [A pre-load's parts outranked the player's later choice](a-fetch-outranks-the-players-later-choice.md) | new | mended |
+| S1 | [A private base that was taken off staging goes to production in clear](a-pruned-staging-site-shows-a-sealed-releases-base.md) | new | mended |
 | S1 | [A promotion changed the game after `playable`](a-promotion-changes-the-game-after-playable.md) | new | mended |
 | S1 | [A quick mirror installed a release whose withdrawal lay on that mirror](a-mirror-outran-the-withdrawal.md) | O10 | mended |
 | S1 | [A quick update called an edited file ready](quick-calls-an-edited-file-ready.md) | new | mended |
@@ -182,6 +185,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A rollback from another folder misses an origin](a-rollback-from-another-folder-misses-an-origin.md) | new | mended |
 | S1 | [A rollback in the other order withdraws the good release](a-rollback-in-the-other-order-withdraws-the-good-release.md) | B122 | mended |
 | S1 | [A rollback with no record kept the withdrawn release's files](a-rollback-with-no-record-keeps-the-withdrawn-releases-files.md) | new | mended |
+| S1 | [A rotten manifest in `--out` hides the note of copies from `withdraw`](a-rotten-manifest-hides-the-note-of-copies.md) | new | mended |
 | S1 | [A rotten note let a withdrawn release into an untouched game](a-rotten-note-lets-a-withdrawn-release-in.md) | new | mended |
 | S1 | [A running origin missed a withdrawal behind a link](a-running-origin-missed-a-withdrawal-behind-a-link.md) | new | mended |
 | S1 | [A running origin never saw a withdrawal that was put beside its manifest](a-running-origin-never-looked-beside-its-manifest.md) | new | mended |
@@ -189,6 +193,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A running player never looked beside a manifest that was a file](a-running-player-never-looked-beside-a-manifest-file.md) | new | mended |
 | S1 | [A sealed hotfix deleted the pre-load, and a part of the game](a-sealed-hotfix-deletes-the-pre-load-and-a-part.md) | new | mended |
 | S1 | [A sealed release on a private base is published in clear](a-sealed-release-on-a-private-base-is-published-in-clear.md) | new | mended |
+| S1 | [A sealed release that was copied over its private base shows that base](a-sealed-release-over-its-base-shows-the-base.md) | new | mended |
 | S1 | [A sealed release's `--exclude` leaves out a hotfix's new file](a-sealed-releases-exclude-drops-a-hotfixs-file.md) | new | mended |
 | S1 | [A sealed release's `--keep` holds a hotfix back](a-sealed-releases-keep-stops-a-hotfix.md) | new | mended |
 | S1 | [A second withdrawal hides the first on a mirror](a-second-withdrawal-hides-the-first-on-the-mirror.md) | new | mended |
@@ -328,6 +333,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [Unlocking a copy silently unlocks the public folder](unlocking-a-copy-silently-unlocks-the-public-folder.md) | new | mended |
 | S1 | [Unlocking one sealed release shows another that is its base](a-sealed-release-shows-its-sealed-base.md) | new | mended |
 | S1 | [Vouch misses the withdrawal in the site's copy](vouch-misses-the-withdrawal-in-the-sites-copy.md) | new | mended |
+| S1 | [With a link to the key, `withdraw` misses the release's folder](a-linked-key-withdraws-past-its-folder.md) | new | mended |
 | S1 | [With no record, a file that changed before it was dropped stays in the game](a-file-that-changed-before-it-was-dropped-stays.md) | new | mended |
 | S1 | [With the manifest as a URL, statements overwrote each other and were never read](statements-for-urls-shared-a-file.md) | new | mended |
 | S1 | [Withdraw succeeds while the uploaded channel says yes](withdraw-succeeds-while-the-uploaded-channel-says-yes.md) | new | mended |
@@ -371,6 +377,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`vouch` and `withdraw` pass over a share that comes back while they run](a-share-that-comes-back-is-passed-over.md) | new | mended |
 | S1 | [`vouch` missed a withdrawal that was made with a later release's copy of the key](vouch-misses-a-withdrawal-made-with-the-newest-key.md) | new | mended |
 | S1 | [`withdraw --release NAME` withdraws the fix of that name once the bad release is gone](withdraw-takes-the-fix-of-the-same-name.md) | new | mended |
+| S1 | [`withdraw` misses a release whose folder does not lie beside the key's](release-keys-leaves-no-way-to-its-out.md) | new | mended |
 | S1 | [`withdraw` misses copies that `promote` made](withdraw-misses-copies-that-promote-made.md) | new | mended |
 | S1 | [`withdraw` moved another release's withdrawal away](withdraw-moved-another-releases-withdrawal-away.md) | new | mended |
 | S1 | [`withdraw` skips a public folder that has no statement](withdraw-skips-an-earlier-formats-public-folder.md) | new | mended |
@@ -430,6 +437,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A holder's answer came just after a round of inquiries, and cost an interval](a-holders-late-answer-was-ignored.md) | new | mended |
 | S2 | [A hostile relay made a player keep memory without limit](a-relay-filled-its-client.md) | T7 | mended |
 | S2 | [A hotfix overwrote a stopped fetch's evidence](a-hotfix-overwrites-a-stopped-fetchs-evidence.md) | new | mended |
+| S2 | [A key that was replaced comes back with a restored site](a-replaced-renewal-key-comes-back.md) | new | mended |
 | S2 | [A kill in the repair of a shared object is not resumed](a-kill-in-the-repair-of-a-shared-object-is-not-resumed.md) | new | mended |
 | S2 | [A large server that was killed in a repair took its other rot for an edit](unfound-rot-stopped-a-killed-server.md) | new | mended |
 | S2 | [A late origin made players drop their deltas](a-late-origin-makes-players-drop-their-delta.md) | new | mended |
@@ -510,6 +518,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A short id could shut out an honest peer](a-short-id-could-shut-out-an-honest-peer.md) | B86 | mended |
 | S2 | [A short unmount made a saved folder seem changed](a-short-unmount-makes-a-saved-folder-changed.md) | new | mended |
 | S2 | [A site that is made again after a handover shuts out every launcher](a-rebuilt-site-drops-the-handover.md) | new | mended |
+| S2 | [A site that is made again gets a lower serial than it had](a-rebuilt-site-falls-behind-its-own-serial.md) | new | mended |
 | S2 | [A slow clock renews a channel into the past](a-slow-clock-renews-a-channel-into-the-past.md) | new | mended |
 | S2 | [A slow uplink kept its router's queue full, so evidence took seconds to cross it](a-slow-uplink-never-saw-its-queue.md) | H3 | mended |
 | S2 | [A socket that was once full ended the signals for good](a-full-socket-ended-the-signals.md) | T5 | mended |
@@ -539,6 +548,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [After a handover, `renew` refuses the latest channel](a-handover-stops-renew-for-good.md) | new | mended |
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | mended |
 | S2 | [After a pause a rewrite in place began unchecked, and with its stage gone could never end](a-rewrite-began-on-what-was-seen-before-a-pause.md) | new | mended |
+| S2 | [After a release with all new keys, a seeder never serves the live one](all-new-keys-leave-the-leaked-release-served.md) | new | mended |
 | S2 | [After a rollback, a chosen part's name ended updates with 2](a-rollback-makes-a-parts-name-a-usage-error.md) | new | mended |
 | S2 | [After a run with read errors, a half updated game could not be finished while its URL was down](read-errors-left-a-mixed-game-without-its-manifest.md) | new | mended |
 | S2 | [After one stall, a busy origin never again made a tag page in time](origin-never-catches-up-with-tags.md) | L1 | mended |
@@ -645,6 +655,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Two neighbours could keep a player from its last blocks for ever](colluders-hold-the-last-blocks.md) | L2 | mended |
 | S2 | [Two origins with the same wrong clock got every right clock refused](origins-share-a-wrong-time.md) | C1, K5, H1 | mended |
 | S2 | [Two parents could keep every key from a player](parents-kept-keys-back.md) | J4 | mended |
+| S2 | [Two sites that a job stages at one path stop `renew`](two-sites-at-one-path-stop-renew.md) | new | mended |
 | S2 | [Under `--down-mbit`, one failed request threw a generation away, and a download from a mirror might never finish](one-failed-slice-threw-a-generation-away.md) | new | mended |
 | S2 | [Under a limit, a mirror whose links expired into a page gave nothing](an-expired-link-gave-a-page.md) | new | mended |
 | S2 | [What was staged for one release kept the next from fitting, for good](stale-stage-filled-the-disk.md) | F16 | mended |
@@ -661,7 +672,12 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [`get` called a release saved in an old game's folder](get-calls-a-release-saved-in-an-old-game.md) | new | mended |
 | S2 | [`get` took the player's link for rot, and deleted it](get-took-a-link-for-rot.md) | F18 | mended |
 | S2 | [`installed` ignored damage that `verify` had found](installed-ignores-damage-that-verify-found.md) | new | mended |
+| S2 | [`promote --copy` from a restored site drops an origin's move](promote-copies-a-release-without-its-move.md) | new | mended |
+| S2 | [`promote` does not say that an origin needs another key](promote-does-not-name-an-origin-with-another-key.md) | new | mended |
+| S2 | [`promote` makes a release live that a running origin knows to be withdrawn](promote-asks-no-origin-about-a-withdrawal.md) | new | mended |
+| S2 | [`promote` takes its release from an old copy of another channel](promote-takes-an-old-copy-of-its-source.md) | new | mended |
 | S2 | [`release` gives a new origin the key of one that was retired](release-revives-a-retired-origins-key.md) | new | mended |
+| S2 | [`renew` passes over a later channel of the first format on a mirror](renew-passes-over-a-later-channel-of-the-first-format.md) | new | mended |
 | S2 | [`status` offers a release that `update` refuses](status-offers-a-release-that-update-refuses.md) | new | mended |
 | S2 | [`unlock` succeeds though the web folder was not written](unlock-succeeds-though-the-web-folder-was-not-written.md) | new | mended |
 | S2 | [`withdraw` did not call an origin that had not moved yet](withdraw-missed-an-origin-that-had-not-moved-yet.md) | new | mended |
@@ -716,6 +732,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A housemate's link has an upload limit of its own](a-housemates-link-has-an-upload-limit-of-its-own.md) | new | mended |
 | S3 | [A journal of culprits that one start could not read was never read again](unread-journal-of-culprits-was-never-read-again.md) | new | mended |
 | S3 | [A kept file that may not be read stopped every update](an-unreadable-kept-file-stops-every-update.md) | new | mended |
+| S3 | [A killed `promote --copy` keeps sealed releases from leaving its site](a-killed-promote-blocks-a-sealed-release.md) | new | mended |
 | S3 | [A killed player leaves a port forwarded for good](a-killed-player-leaves-a-port-forwarded-for-good.md) | new | mended |
 | S3 | [A late reader was not told of every file that was set aside](set-aside-files-went-unreported.md) | new | mended |
 | S3 | [A later channel gets another renewal key](a-later-channel-gets-another-renewal-key.md) | new | mended |
@@ -726,6 +743,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | mended |
 | S3 | [A missing key exited with 1, and a new seeder's `--repair` wanted its folder to exist](a-missing-key-gave-the-wrong-code.md) | O16 | mended |
 | S3 | [A mode that could not be set was found out only after a rewrite in place](a-mode-was-found-out-after-the-rewrite.md) | new | mended |
+| S3 | [A move that stops at a retired origin says that nothing was written](a-move-stops-half-way-at-a-retired-origin.md) | new | mended |
 | S3 | [A neighbour that flooded a link with packets of no frame could come straight back](a-frameless-flood-was-not-banned.md) | K19c | mended |
 | S3 | [A new seeder never serves an earlier release](a-new-seeder-never-serves-an-earlier-release.md) | new | mended |
 | S3 | [A part that was fetched of a beta kept the live game out](a-fetched-betas-part-blocks-the-live-game.md) | new | mended |
@@ -810,6 +828,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [After a save on a full disk, later rot needed `--repair`](a-save-on-a-full-disk-was-never-noted.md) | new | mended |
 | S3 | [After a withdrawal, thousands of seeders would keep an origin busy with their calls](seeders-keep-calling-after-a-withdrawal.md) | new | mended |
 | S3 | [An `--exclude` with a space is refused for a clean build](an-idle-exclude-with-a-space-is-refused.md) | new | mended |
+| S3 | [An `amend --add-origin` that has failed cannot be run again](a-cut-short-add-origin-cannot-be-run-again.md) | new | mended |
 | S3 | [An `update` exited without judging a block of another payload](an-update-left-a-spare-unjudged.md) | new | mended |
 | S3 | [An added origin sets off an alert for earlier releases](an-added-origin-sets-off-an-alert-for-earlier-releases.md) | new | mended |
 | S3 | [An early `unlock` does not end the deadline](an-early-unlock-does-not-end-the-deadline.md) | B111 | mended |
@@ -824,6 +843,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An origin at port 0 was signed](an-origin-could-have-port-zero.md) | new | mended |
 | S3 | [An origin named four stranded peers to a newcomer, and left out the one that took calls](an-origin-named-only-the-newest-stranded.md) | new | mended |
 | S3 | [An origin said that its wrong clock was right again when its doubters were cut off](a-doubt-went-unreported-behind-a-cut.md) | new | mended |
+| S3 | [An origin that is added on two sites gets two keys](an-origin-added-on-two-sites-gets-two-keys.md) | new | mended |
 | S3 | [An origin that was still copying had the live manifest called out of date](a-copying-origin-calls-the-live-manifest-out-of-date.md) | new | mended |
 | S3 | [An origin went on handing out a rotten proof over HTTP](a-rotten-proof-was-served-over-http.md) | new | mended |
 | S3 | [An origin with a new key reported that a release had ended](a-new-origin-key-reports-an-ended-release.md) | new | mended |
@@ -866,6 +886,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [No alert fires for an origin that lacks the release](no-alert-fires-for-an-origin-that-lacks-the-release.md) | new | mended |
 | S3 | [No event came while a manifest was fetched](a-slow-manifest-is-fetched-in-silence.md) | new | mended |
 | S3 | [Nothing could stop a job that was fetching its manifest](the-manifests-fetch-could-not-be-stopped.md) | O11 | mended |
+| S3 | [Of two games that hand over to one key, the first loses its old key](one-new-key-for-two-games-loses-an-old-key.md) | new | mended |
 | S3 | [On Windows, `update` misjudged locked files, sparse files and protected folders](windows-update-smaller-faults.md) | W13 | mended |
 | S3 | [On Windows, keys were readable by other users, and three smaller things were wrong](small-faults-of-the-runtime-on-windows.md) | W13 | mended |
 | S3 | [On a disk without modes, `verify` called every plain file wrong](verify-failed-on-a-disk-without-modes.md) | F21 | mended |
@@ -972,6 +993,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`release` made the withdrawn release again](releasing-again-gave-the-withdrawn-release.md) | new | mended |
 | S3 | [`release` signs a product with a stray space, and an address that nobody can call](release-signs-two-slips.md) | new | mended |
 | S3 | [`release` signs with a key that has been handed over](release-signs-with-a-retired-key.md) | new | mended |
+| S3 | [`renew --live-at` calls the latest file old while the web is behind it](renew-calls-the-latest-file-old.md) | new | mended |
 | S3 | [`renew` signs an old copy after the folder has moved](renew-signs-an-old-copy-after-the-folder-moved.md) | new | mended |
 | S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 | mended |
 | S3 | [`status` beside a rewrite left the game half updated](status-beside-a-rewrite-leaves-the-game-half-updated.md) | new | mended |
@@ -984,6 +1006,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`vouch` exits with 1 at a dead share](vouch-exits-with-1-at-a-dead-share.md) | new | mended |
 | S3 | [`withdraw URL` told nobody if an earlier upload was cut short](a-cut-upload-stopped-a-withdrawal.md) | new | mended |
 | S3 | [`withdraw` and `amend` blamed the manifest for a wrong key](a-wrong-key-was-blamed-on-the-manifest.md) | new | mended |
+| S3 | [`withdraw` has no advice for an origin that was replaced after it began](withdraw-cannot-follow-a-replaced-origin.md) | new | mended |
 | S3 | [`withdraw` never succeeds beside a slow mirror](withdraw-fails-beside-a-slow-mirror.md) | new | mended |
 | S3 | [`withdraw` waits out a broken mirror](withdraw-waits-out-a-broken-mirror.md) | new | mended |
 | S4 | [A trickle from withholders passed for a full downlink](a-trickle-passed-for-a-full-downlink.md) | new | mended |

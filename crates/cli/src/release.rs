@@ -92,11 +92,9 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
     if let Some(key) = seal {
         launch.add_secret(args.launch.out.join(bases::UNLOCK_KEY), key.to_text())?;
     }
-    launch
-        .terms
-        .mirrors
-        .iter_mut()
-        .for_each(|url| *url = Release::patch_url(Release::OBJECTS, url));
+    for url in &mut launch.terms.mirrors {
+        *url = Release::patch_url(Release::OBJECTS, url);
+    }
     launch.terms.web_confirms = args.web_confirms;
     let defaults = Recipe::new(args.build.clone());
     let mut recipe = Recipe {
