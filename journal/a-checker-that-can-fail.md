@@ -105,3 +105,12 @@ At `b7326b4`, `scripts/remove-rules` passed, and `scripts/break-builds` caught e
 random rot falls in a generation whose hash it skips. Of seeds 1 to 16 the checker caught it on 12, but not on 1, 2 and 3, which are the script's. The seeds and that
 scenario have been left as they are, and the flaw now meets `rotten-output` too. Its patch is one generation, which the flaw skips, so no rot can fall elsewhere. The rot strikes
 saved outputs whose players are then restarted. All three of its seeds caught the flaw, and held without it, and the script caught all 23 flaws.
+
+## Flaws that the product had outgrown
+
+At `a885a0c9`, `scripts/remove-rules` caught all 40 removals once three stale ones were written again. `scripts/break-builds` missed three of 31 flaws. The checker was sound: those flaws no longer changed what a peer did.
+
+- `lapses-late` and `lapses-early` bend the timer of a running peer, but the scenario's only castaway is restarted, and such a peer now goes by its wall clock. The scenario has gained a player that is not restarted, and two new flaws bend the wall clock's rule.
+- `commits-on-an-old-yes` was hidden, most likely since a commit now waits for the scenario's far mirror, and a fresh stamp comes meanwhile. It now meets a scenario with no mirror.
+
+Each of the five is caught in three launches of three.
