@@ -8,6 +8,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
+| S1 | [A deleted game was finished into a withdrawn release](a-deleted-game-is-finished-into-a-withdrawn-release.md) | B74 | partly mended |
 | S1 | [A first install takes another game's channel](a-first-install-takes-another-games-channel.md) | new | partly mended |
 | S1 | [A first install with no pin takes any publisher](a-first-install-with-no-pin-takes-any-publisher.md) | B80 | partly mended |
 | S1 | [A folder of only the changed files deletes the rest of the game](a-folder-of-changed-files-deletes-the-rest.md) | B64 | partly mended |
@@ -40,7 +41,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A sealed replacement in another channel forgets a pre-load's parts](a-replaced-pre-load-in-the-live-channel-loses-its-parts.md) | new | partly mended |
 | S2 | [A short outage of a volume ended a download or a server](a-short-outage-ends-a-download-or-a-server.md) | new | partly mended |
 | S2 | [A slow bridge sent everyone every proof](a-bridge-sent-everyone-every-proof.md) | new | partly mended |
-| S2 | [After a kill on a short disk, part of a pre-load is fetched again](a-kill-on-a-short-disk-loses-part-of-a-pre-load.md) | new | open |
 | S2 | [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) | K19f | open |
 | S2 | [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) | new | no fix is possible |
 | S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7, B39 | partly mended |
@@ -65,7 +65,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3, B42 | no fix is possible |
 | S2 | [With no origin in reach, an update never installs](an-update-waits-for-an-origin.md) | B107 | no fix is possible |
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16, B43 | partly mended |
-| S3 | [A cancelled fetch of a fix deletes the earlier fetch](a-cancelled-fetch-of-a-fix-deletes-the-earlier-fetch.md) | new | open |
 | S3 | [A channel called `release.manifest` bars every manifest](a-channel-called-release-manifest-bans-every-manifest.md) | new | partly mended |
 | S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
 | S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
@@ -119,7 +118,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A crash after the receipt forgets a withdrawal](a-crash-after-the-receipt-forgets-a-withdrawal.md) | new | mended |
 | S1 | [A damaged withdrawal beside the manifest passes for another patch's](a-damaged-withdrawal-passes-for-another-patchs.md) | new | mended |
 | S1 | [A day-one patch resets the settings that its sealed release keeps](a-day-one-patch-resets-kept-settings.md) | new | mended |
-| S1 | [A deleted game was finished into a withdrawn release](a-deleted-game-is-finished-into-a-withdrawn-release.md) | B74 | mended |
 | S1 | [A delta from a played copy that has no record takes saves from their place](a-played-copy-with-no-record-sets-saves-aside.md) | new | mended |
 | S1 | [A dropped pak that the player had moved to another disk stayed in the game](a-dropped-pak-stayed-behind-a-link.md) | new | mended |
 | S1 | [A file that a killed `update` had just set aside could be lost in a power cut during the next](file-set-aside-was-lost-in-a-later-power-cut.md) | new | mended |
@@ -397,6 +395,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A cancelled fetch takes back the game's choice of parts](a-cancelled-fetch-of-the-same-release-takes-back-parts.md) | new | mended |
 | S2 | [A change of release made a player forget its seeders](a-hotfix-makes-a-player-forget-its-seeders.md) | new | mended |
 | S2 | [A channel on an absent share stranded a half updated game](an-absent-share-strands-a-half-updated-game.md) | new | mended |
+| S2 | [A check of a beta deleted the live release that had been fetched beside it, and took its parts](a-check-of-a-beta-deletes-a-fetched-step-back.md) | new | mended |
 | S2 | [A clock that was wrongly called synchronised outranked all evidence](a-synchronised-clock-was-trusted-too-far.md) | new | mended |
 | S2 | [A colluder could keep a witness from every holder, by giving a forwarder the case first](a-planted-case-swallowed-the-true-one.md) | J9 | mended |
 | S2 | [A copy that could not end kept a following server off the swarm](a-copy-that-cannot-end-keeps-a-follower-off-the-swarm.md) | new | mended |
@@ -414,6 +413,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A dropped release still decides who fits the port](a-dropped-release-still-decides-who-fits-the-port.md) | new | mended |
 | S2 | [A failed fix and a rollback deleted a pre-load](a-failed-fix-and-a-rollback-delete-a-pre-load.md) | new | mended |
 | S2 | [A failed listing of the site gave a new channel another renewal key](a-failed-listing-gives-a-channel-another-renewal-key.md) | new | mended |
+| S2 | [A fetch that was cancelled while it checked the game deleted the earlier, finished fetch](an-early-cancel-deletes-a-finished-fetch.md) | new | mended |
 | S2 | [A file named `public` beside the publisher's key stopped `withdraw`](a-file-named-public-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A finished beta fills a restarted server's disk](a-finished-beta-fills-a-restarted-servers-disk.md) | new | mended |
 | S2 | [A finished pre-load asked no origin before `fetched`](a-pre-load-asks-no-origin-before-fetched.md) | new | mended |
@@ -437,6 +437,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A holder's answer came just after a round of inquiries, and cost an interval](a-holders-late-answer-was-ignored.md) | new | mended |
 | S2 | [A hostile relay made a player keep memory without limit](a-relay-filled-its-client.md) | T7 | mended |
 | S2 | [A hotfix overwrote a stopped fetch's evidence](a-hotfix-overwrites-a-stopped-fetchs-evidence.md) | new | mended |
+| S2 | [A kept file that may not be read stopped every rewrite in place](an-unreadable-kept-file-stops-a-rewrite.md) | new | mended |
 | S2 | [A key that was replaced comes back with a restored site](a-replaced-renewal-key-comes-back.md) | new | mended |
 | S2 | [A kill in the repair of a shared object is not resumed](a-kill-in-the-repair-of-a-shared-object-is-not-resumed.md) | new | mended |
 | S2 | [A large server that was killed in a repair took its other rot for an edit](unfound-rot-stopped-a-killed-server.md) | new | mended |
@@ -546,6 +547,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A wrong origin that only one peer could reach refused the swarm behind it, though it had evidence of its error](a-frozen-origin-with-one-neighbour.md) | new | mended |
 | S2 | [After `amend`, a server with `--also` could not start](also-could-not-restart-after-amend.md) | O3 | mended |
 | S2 | [After a handover, `renew` refuses the latest channel](a-handover-stops-renew-for-good.md) | new | mended |
+| S2 | [After a kill on a short disk, part of a pre-load was fetched again](a-kill-on-a-short-disk-loses-part-of-a-pre-load.md) | new | mended |
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | mended |
 | S2 | [After a pause a rewrite in place began unchecked, and with its stage gone could never end](a-rewrite-began-on-what-was-seen-before-a-pause.md) | new | mended |
 | S2 | [After a release with all new keys, a seeder never serves the live one](all-new-keys-leave-the-leaked-release-served.md) | new | mended |
@@ -586,6 +588,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Blocks that took over five seconds each were all thrown away, and slower senders were banned](slow-blocks-thrown-away.md) | L5 | mended |
 | S2 | [Callers could push out the honest holder before its turn, again and again](callers-push-out-a-waiting-holder.md) | new | mended |
 | S2 | [Cancelling a pre-load took back a part of the live game](cancelling-a-pre-load-takes-back-the-live-games-parts.md) | new | mended |
+| S2 | [Cancelling a pre-load while its channel loaded took back a part of the live game](a-fetch-cancelled-early-takes-back-a-part.md) | new | mended |
 | S2 | [Channels that are begun anew end an origin's yes](channels-begun-anew-end-an-origins-yes.md) | new | mended |
 | S2 | [Dials to dead addresses filled a slow uplink](dead-dials-filled-a-slow-uplink.md) | new | mended |
 | S2 | [Earlier dials held up the search for a route](calm-dials-held-up-the-search-for-a-route.md) | B90 | mended |
@@ -604,6 +607,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Neighbours that passed for slow could hold all the room for requests for nine minutes](sitters-passed-for-slow.md) | new | mended |
 | S2 | [Of two servers on one copy, one ends when the other repairs it](two-servers-cannot-share-a-copy.md) | new | mended |
 | S2 | [Old and new programs linked as one version, and then cut each other off](old-and-new-peers-cut-each-other-off.md) | new | mended |
+| S2 | [On Windows, a kept file that the running game held stopped `--fetch-only`, `status` and `verify`](a-held-kept-file-stops-a-fetch-on-windows.md) | new | mended |
 | S2 | [On Windows, a shell in a dropped folder left the game half updated, and a briefly held file ended the run](windows-held-folder-stopped-the-commit.md) | W12 | mended |
 | S2 | [On Windows, one read-only file left every `update` half done](windows-read-only-file-stopped-the-commit.md) | W10 | mended |
 | S2 | [On a disk without modes, every `get --repair` took a sound folder away](a-repair-of-modes-took-a-sound-folder-away.md) | new | mended |
@@ -658,6 +662,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Two sites that a job stages at one path stop `renew`](two-sites-at-one-path-stop-renew.md) | new | mended |
 | S2 | [Under `--down-mbit`, one failed request threw a generation away, and a download from a mirror might never finish](one-failed-slice-threw-a-generation-away.md) | new | mended |
 | S2 | [Under a limit, a mirror whose links expired into a page gave nothing](an-expired-link-gave-a-page.md) | new | mended |
+| S2 | [What blocked a new spelling was met only in the commit, and left the game half updated](a-new-spelling-strands-a-half-updated-game.md) | new | mended |
 | S2 | [What was staged for one release kept the next from fitting, for good](stale-stage-filled-the-disk.md) | F16 | mended |
 | S2 | [While no origin could be reached, a polluter beside a seeder stayed for up to 21 key intervals](no-deadline-without-keys.md) | C2, K9, H2 | mended |
 | S2 | [Whoever had many tickets could fill a holder's memory with suspects](suspects-filled-a-holder.md) | new | mended |
@@ -687,6 +692,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A backup's note keeps `withdraw` waiting for a site that is gone](a-backups-note-waits-for-a-site-that-is-gone.md) | new | mended |
 | S3 | [A cancel freed nothing on a full disk](cancel-frees-nothing-on-a-full-disk.md) | new | mended |
 | S3 | [A cancel while the manifest was still being fetched deleted nothing](cancel-during-the-manifests-fetch.md) | new | mended |
+| S3 | [A cancelled fetch of a fix deleted the earlier fetch](a-cancelled-fetch-of-a-fix-deletes-the-earlier-fetch.md) | new | mended |
 | S3 | [A changed setting spoiled a pre-load](a-changed-setting-spoils-a-pre-load.md) | new | mended |
 | S3 | [A channel behind links with a token in the path installed nothing](a-channel-behind-opaque-links-installs-nothing.md) | new | mended |
 | S3 | [A channel behind signed links installed nothing](a-channel-behind-signed-links-installs-nothing.md) | new | mended |
@@ -732,6 +738,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A housemate's link has an upload limit of its own](a-housemates-link-has-an-upload-limit-of-its-own.md) | new | mended |
 | S3 | [A journal of culprits that one start could not read was never read again](unread-journal-of-culprits-was-never-read-again.md) | new | mended |
 | S3 | [A kept file that may not be read stopped every update](an-unreadable-kept-file-stops-every-update.md) | new | mended |
+| S3 | [A kill and a rollback left a file executable that no release marks so](a-rollback-leaves-a-killed-updates-modes.md) | new | mended |
 | S3 | [A killed `promote --copy` keeps sealed releases from leaving its site](a-killed-promote-blocks-a-sealed-release.md) | new | mended |
 | S3 | [A killed player leaves a port forwarded for good](a-killed-player-leaves-a-port-forwarded-for-good.md) | new | mended |
 | S3 | [A late reader was not told of every file that was set aside](set-aside-files-went-unreported.md) | new | mended |
@@ -749,6 +756,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A part that was fetched of a beta kept the live game out](a-fetched-betas-part-blocks-the-live-game.md) | new | mended |
 | S3 | [A password in a URL was printed in errors](passwords-in-urls-were-printed.md) | O16 | mended |
 | S3 | [A peer said `withdrawn` before that was on its disk](withdrawn-was-said-before-it-was-kept.md) | new | mended |
+| S3 | [A peer that was cut off forgot its contacts if one reading of their note failed](an-unread-note-of-contacts-forgets-them.md) | new | mended |
 | S3 | [A pipe in a proof's place hung an origin's web pages](a-pipe-hung-the-dashboard.md) | new | mended |
 | S3 | [A playable game was refused a fetch](a-playable-game-is-refused-a-fetch.md) | new | mended |
 | S3 | [A player blamed its firewall for a cut that had just healed](udp-was-blamed-for-a-cut.md) | new | mended |
@@ -868,6 +876,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Finishing a mix set files aside without a word](finishing-a-mix-sets-files-aside-unreported.md) | new | mended |
 | S3 | [Finishing a withdrawn release said nothing of the withdrawal](finishing-a-withdrawn-release-says-nothing-of-it.md) | new | mended |
 | S3 | [Five sentences about options were false](options-did-not-work-as-documented.md) | O16 | mended |
+| S3 | [For a half updated game, `status` named other parts than `update` then gave](status-names-other-parts-than-the-update-of-a-mix.md) | new | mended |
 | S3 | [Friends that a caller named as stranded passed for our own choice](friends-named-as-stranded-passed-for-our-choice.md) | new | mended |
 | S3 | [HTTPS to an IPv6 address fails through a proxy](an-ipv6-address-fails-through-a-proxy.md) | new | mended |
 | S3 | [Honest neighbours' departures made a player ask in turn, which slowed it beside a slow origin](honest-misses-started-turns.md) | new | mended |
@@ -888,6 +897,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Nothing could stop a job that was fetching its manifest](the-manifests-fetch-could-not-be-stopped.md) | O11 | mended |
 | S3 | [Of two games that hand over to one key, the first loses its old key](one-new-key-for-two-games-loses-an-old-key.md) | new | mended |
 | S3 | [On Windows, `update` misjudged locked files, sparse files and protected folders](windows-update-smaller-faults.md) | W13 | mended |
+| S3 | [On Windows, a held folder that the release drops stopped the update in its commit](a-held-dropped-folder-strands-a-commit-on-windows.md) | new | mended |
 | S3 | [On Windows, keys were readable by other users, and three smaller things were wrong](small-faults-of-the-runtime-on-windows.md) | W13 | mended |
 | S3 | [On a disk without modes, `verify` called every plain file wrong](verify-failed-on-a-disk-without-modes.md) | F21 | mended |
 | S3 | [On a line that lost packets, acknowledgements to a mirror passed `--up-mbit`](acknowledgements-after-a-loss-passed-the-limit.md) | new | mended |

@@ -1,6 +1,8 @@
 # A deleted game was finished into a withdrawn release
 
-Found as B74. Severity S1. Mended.
+Found as B74. Severity S1. Partly mended.
+
+**Promises.** Z37.
 
 **Found by.** A review of the project's own caveats.
 
@@ -8,8 +10,12 @@ Found as B74. Severity S1. Mended.
 
 **Cause.** Whatever was not a whole version counted as a mix, which is finished without a yes.
 
-**Fix.** A folder with no file of the game needs a yes. A commit that could itself take every file away, as in a game of one pak, first says so in the note `emptying`, and is finished as before.
+**Fix.** A folder with no file of the game needs a yes. A commit that could itself take every file away, as in a game of one pak, first says so in the note `emptying`. Its empty folder counts as a mix only while all the new files are in the stage. If one has left it, the update had put that in place, and somebody else has deleted it.
 
-**Test.** `a_mix_that_the_player_has_deleted_does_not_become_a_withdrawn_release`.
+**Test.** `a_mix_that_the_player_has_deleted_does_not_become_a_withdrawn_release`, and `nor_does_one_whose_update_had_emptied_it_on_the_way`, which failed without the rule about the stage.
 
-**Cost.** One more note for such a commit. There, a deletion by the player still cannot be told from the update's own work.
+**Cost.** One more note for such a commit. If it is killed while the folder is empty, and a staged file is then lost, the next run needs a yes.
+
+For the rest no fix is possible. The update deletes the old files one by one, and may be killed after any of them. So the player's deleting the others leaves a disk that a later kill leaves too, and that one must be finished with no network.
+
+**Still open.** If an update that replaces every file is killed after it has removed some and before it has put any in place, and the player deletes the others, the next run finishes it even if the release is withdrawn. It reports the withdrawal. The expected failure is `nor_does_one_of_which_the_player_has_deleted_only_what_was_about_to_go`.

@@ -1,16 +1,15 @@
-# After a kill on a short disk, part of a pre-load is fetched again
+# After a kill on a short disk, part of a pre-load was fetched again
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent test of installs and pre-loads.
 
-**Promises.** P3.
+**How it showed.** The update at the unlock copied a pak, and deleted each object once it was applied. It was killed. The next run rewrote that pak in place, and downloaded its changes again.
 
-**How it showed.** With 0.8 MB free, the update at the unlock copied a pak, and deleted each object once it was applied. It was killed. The next run rewrote that pak in place, and downloaded 1.2 MB again.
+**Cause.** A plan that keeps its objects was preferred to any that deletes them. Halfway through, little was left to make, so such a plan fitted if it rewrote the pak in place. But a rewrite makes no use of the staged copy, which stood in for the deleted objects.
 
-**Cause.** Not traced. By the two plans, `fit_beside` chooses anew what to rewrite in place, and so gives up a staged copy that stood in for deleted objects.
+**Fix.** Of two plans that fit, the one that deletes its objects wins if it fetches less.
 
-**Still open.** If an update is killed on a disk that barely fits it, the next run may download part of a pre-load again.
+**Test.** `a_restart_keeps_the_copy_of_a_pak_that_stands_in_for_a_preload`, which failed without the fix.
 
-**Test.** None yet. A unit test that killed such an update on 19 sizes of disk did not show it.
-Nor did another, with three shapes of game on disks from the least upwards. So a fix that spared staged copies could not be shown to help, and was left out.
+**Cost.** Such a run has no objects left to share, as the killed one would have had none.

@@ -8,8 +8,8 @@ Found as new. Severity S2. Mended.
 
 **Cause.** The [fix for a lost delta](a-lost-delta-stalls-an-update-beside-the-whole-build.md) turned to the whole build after a long stall, without asking whether anybody had that, or whether it fitted.
 
-**Fix.** A stalled update turns only if neighbours who are serving offer all of the whole build, and none offers the delta. It turns back after another stall if the delta is offered. If the whole build does not fit, it goes on waiting for the delta.
+**Fix.** A stalled update turns only if neighbours who are serving offer all that it would need of the whole build, and none offers the delta. It turns back after another stall if the delta is offered. If the whole build does not fit, it goes on waiting for the delta.
 
-**Test.** `an_update_keeps_to_its_delta_while_nobody_offers_the_whole_build_either` and `an_update_waits_for_its_delta_if_the_whole_build_does_not_fit`.
+**Test.** `an_update_keeps_to_its_delta_while_nobody_offers_the_whole_build_either` and `an_update_waits_for_its_delta_if_the_whole_build_does_not_fit`. The first fix asked for all of the whole build, so one lost piece that the player had no use for kept it waiting: `so_it_does_if_a_piece_of_that_is_lost_which_it_does_not_need`.
 
-**Cost.** If every copy of both a delta and some of the whole build is lost, the update waits, even if it does not need that piece.
+**Cost.** None.

@@ -16,4 +16,4 @@ Found as new. Severity S2. Partly mended.
 
 **Cost.** An update to a sealed release reads one more channel while another channel's pre-load is kept. It waits 2 s each time, since a silent one held up the launch in an independent test.
 
-**Still open.** If a pre-load's own channel lies in another folder than the live one, or does not answer during the update, its sealed replacement does not get the pre-load's `--parts`. Name them again. It has no expected failure yet.
+**Still open.** If a pre-load's own channel lies in another folder than the live one, or does not answer during the update, its sealed replacement does not get the pre-load's `--parts`. Name them again. The expected failure is `so_it_does_from_a_channel_in_another_folder`.

@@ -1,9 +1,9 @@
 """Runs a program, and sees each system call that it makes on anything under one folder. For x86-64 Linux.
 
-    gate.py FOLDER LOG ACTION CALL PROGRAM...
+    gate.py FOLDER LOG ACTION CALL PAUSE PROGRAM...
 
 LOG gets a line for each, such as `fsync game/data 2` for the second sync of FOLDER/game/data. At the one whose line is CALL, the
-ACTION `fail` gives EIO, and `kill` kills the program. strace cannot do this: it counts for each thread, and does not join a name to
+ACTION `fail` gives EIO, and `kill` kills the program. Each waits PAUSE seconds first. strace cannot do this: it counts for each thread, and does not join a name to
 the open folder that it is in.
 """
 
@@ -18,6 +18,7 @@ import signal
 import socket
 import struct
 import sys
+import time
 
 # By how they name a file: with a descriptor, a path, or a folder's descriptor and a path.
 BY_DESCRIPTOR = dict(read=0, write=1, fstat=5, lseek=8, pread=17, pwrite=18, flock=73, fsync=74, fdatasync=75, ftruncate=77, fchmod=91)
@@ -50,7 +51,7 @@ def path_of(thread, name, args):
     return os.path.normpath(path)
 
 
-def watch(child, calls, folder, log, action, chosen):
+def watch(child, calls, folder, log, action, chosen, pause):
     counts, ended = collections.Counter(), os.pidfd_open(child)
     while ended not in select.select([calls, ended], [], [])[0]:
         try:
@@ -68,6 +69,8 @@ def watch(child, calls, folder, log, action, chosen):
             name = re.sub("[0-9a-f]{16,}", "PATCH", os.path.relpath(path, folder))
             counts[kind := f"{NAMES[number]} {name}"] += 1
             print(line := f"{kind} {counts[kind]}", file=log, flush=True)
+            if pause:
+                time.sleep(pause)
             if line == chosen:
                 answer = -errno.EIO, 0
                 if action == "kill":
@@ -78,7 +81,7 @@ def watch(child, calls, folder, log, action, chosen):
             pass
 
 
-folder, log, action, chosen, *command = sys.argv[1:]
+folder, log, action, chosen, pause, *command = sys.argv[1:]
 ours, theirs = socket.socketpair()
 if not (child := os.fork()):
     socket.send_fds(theirs, [b"."], [hold_calls()])
@@ -86,7 +89,7 @@ if not (child := os.fork()):
 signal.signal(signal.SIGTERM, lambda *_: os.kill(child, signal.SIGTERM))
 signal.signal(signal.SIGUSR1, lambda *_: os.kill(child, signal.SIGKILL))
 with open(log, "w") as log:
-    watch(child, socket.recv_fds(ours, 1, 1)[1][0], folder, log, action, chosen)
+    watch(child, socket.recv_fds(ours, 1, 1)[1][0], folder, log, action, chosen, float(pause))
 # Once the program has been waited for, there is nobody to pass a signal on to.
 signal.signal(signal.SIGTERM, signal.SIG_IGN)
 signal.signal(signal.SIGUSR1, signal.SIG_IGN)

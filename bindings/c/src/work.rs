@@ -107,7 +107,7 @@ fn update_options(
     let (early, tell) = (owner.controls(), |report| owner.tell_if_room(Told::of_peer(&report)));
     let loaded =
         match update::load_manifest_unless_stopped(manifest, *publisher, path, &early, &tell) {
-            Err(update::Error::Stopped) => {
+            Err(update::Error::Stopped | update::Error::CancelledButKept) => {
                 return Err(stopped(&early, || Ok(update::cancel_run(path, fetch_only)?)));
             }
             Err(error) if !fetch_only => return Err(finish_after(error.into(), &request, owner)),

@@ -158,7 +158,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     crate::serve::tune_process(patchswarm_protocol::Role::Player);
     let steering = Steering::start(&args.peer)?;
     let told = |error| match error {
-        Error::Stopped if steering.controls().is_cancelled() => {
+        Error::Stopped | Error::CancelledButKept if steering.controls().is_cancelled() => {
             patchswarm_update::cancel_run(install, args.fetch_only)
                 .map_or_else(Failure::from, |()| Failure::Cancelled)
         }

@@ -22,7 +22,8 @@ pub fn load_manifest(
 }
 
 /// The same, but a fetch from the web ends once `controls` are stopped. If they are cancelled, what
-/// earlier runs have fetched is deleted, and the error is [`Error::Stopped`].
+/// earlier runs have fetched is deleted, and the error is [`Error::Stopped`]. The run may have been only to fetch, so
+/// the parts that stopped updates have chosen stay until [`cancel`](crate::cancel).
 pub fn load_manifest_unless_stopped(
     location: &Path,
     pinned: Option<PeerId>,
@@ -82,7 +83,7 @@ fn load(
     }
     loaded.map_err(|error| match error {
         runtime::Error::Stopped if controls.is_cancelled() => {
-            updater::cancel(install).err().unwrap_or(Error::Stopped)
+            updater::cancel_run(install, true).err().unwrap_or(Error::Stopped)
         }
         runtime::Error::WrongPublisher { signer, pinned: recorded } if pinned.is_none() => {
             Error::OtherPublisher { signer, pinned: recorded }

@@ -29,7 +29,7 @@ pub(crate) fn preload(
     while release.is_sealed() {
         pace.go_on()?;
         if swarm.news(true)?.is_saved {
-            settle_fetch(disk, release.manifest())?;
+            settle_fetch(disk, release)?;
             if patience.is_none() {
                 return Ok(());
             }

@@ -63,7 +63,7 @@ pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
         (Error::Superseded(later), Some(read)) => {
             Error::OlderChannel { seen: later.grant().serial, offered: read.grant().serial }
         }
-        (error, _) => error,
+        (error, _) => error.told_as_in_use(),
     })
 }
 
@@ -72,12 +72,16 @@ fn weigh(options: &Options, controls: &Controls) -> Result<Status, Error> {
     let manifest = &runtime::amended_manifest(&peer.state, &peer.manifest)?;
     ensure_unexpired(peer, controls)?;
     let disk = Disk::existing(install)?;
-    let choice = disk.as_ref().map(Choice::read).transpose()?.unwrap_or_default();
+    let mut choice = disk.as_ref().map(Choice::read).transpose()?.unwrap_or_default();
     let (release, (found, build)) = (choice.open(manifest)?, recorded(install)?.unzip());
     release.ensure_product(options.product.as_deref())?;
     let wishes = options.wishes(controls);
     let seen = disk.as_ref().map(Seen::read).transpose()?.unwrap_or_default();
     seen.check(&release, peer, &wishes)?;
+    let pace = Pace::new(controls.clone(), Arc::new(drop));
+    if let Some(disk) = &disk {
+        choice = choice.once_finished(disk, &release, &pace)?;
+    }
     let chosen = choice.parts(disk.as_ref(), &release, parts.as_ref(), controls)?;
     let (release, whole) = (release.with_parts(&chosen), release.whole());
     let up_to_date = build.as_ref() == Some(&release.index().build)
@@ -89,12 +93,7 @@ fn weigh(options: &Options, controls: &Controls) -> Result<Status, Error> {
     };
     let (download_bytes, disk_bytes) = match up_to_date {
         true => (0, 0),
-        false => cost(
-            &release,
-            (&chosen, &wishes),
-            install,
-            &Pace::new(controls.clone(), Arc::new(drop)),
-        )?,
+        false => cost(&release, (&chosen, &wishes), install, &pace)?,
     };
     Ok(Status {
         condition: found.as_ref().map(|it| it.condition),

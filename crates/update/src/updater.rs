@@ -251,7 +251,7 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
         };
         match next.and_then(peer_for) {
             Err(Error::Stopped) if pace.controls.is_cancelled() => {
-                return cancel(&options.install).and(Err(Error::Stopped));
+                return cancel_run(&options.install, options.fetch_only).and(Err(Error::Stopped));
             }
             peer => options.peer = peer?,
         }
@@ -428,8 +428,11 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
         // The game is ready all the same, and the next run tries again.
         clear_away().inspect_err(|error| tracing::warn!("{error}")).ok();
     } else if pace.controls.is_cancelled() && updated.is_err() {
-        let is_cleared =
-            crate::install::clear_cancelled(&disk, Some(release.manifest()), options.fetch_only)?;
+        // An earlier fetch that has ended is not this one's to delete.
+        let is_spared =
+            options.fetch_only && crate::install::is_fetched(&disk, release.manifest())?;
+        let own = Some(release.manifest()).filter(|_| !is_spared);
+        let is_cleared = crate::install::clear_cancelled(&disk, own, options.fetch_only)?;
         if matches!(updated, Err(Error::Stopped)) {
             ensure_nothing_kept(&disk, is_cleared)?;
         }

@@ -1,9 +1,12 @@
 //! A choice of parts is kept under its own release until that release commits.
 
+use std::io::Write;
+
 use crate::channels::{LIVE, origin, promote, promotion, update, withdraw};
 use crate::harness::{Launch, Process};
 use crate::later_runs::add;
 use crate::orders::Steered;
+use crate::update_faults::{can_run, under, wrapped};
 
 fn serve(launch: &Launch) -> Process {
     origin(launch, "r2/public", "--also r1/public --state origin")
@@ -51,6 +54,24 @@ fn a_cancelled_fetch_leaves_the_parts_of_a_stopped_update_of_its_release() {
     interrupt(&launch, "--parts en,hd", "stop");
     interrupt(&launch, "--fetch-only", "cancel");
     assert!(has_hd_after_a_plain_update(&launch));
+}
+
+#[test]
+fn so_does_one_that_is_cancelled_before_its_channel_has_come() {
+    for (options, has_hd) in [("--fetch-only", true), ("", false)] {
+        let launch = installed("en");
+        let origin = serve(&launch);
+        // What this keeps must not cut the cancel short.
+        update(&launch, LIVE, "--fetch-only").expect_success();
+        drop(origin);
+        interrupt(&launch, "--parts en,hd", "stop");
+        let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let line = format!("update https://{}/next.channel", mute.local_addr().unwrap());
+        let mut run =
+            Steered::spawn(&launch, &format!("{line} --install game --json --commands {options}"));
+        assert_eq!(run.order("cancel", "").end().0, Some(9));
+        assert_eq!(has_hd_after_a_plain_update(&launch), has_hd);
+    }
 }
 
 #[test]
@@ -138,11 +159,53 @@ fn a_stopped_fetch_of_a_fix_keeps_the_earlier_fetch() {
     assert!(outlasts_a_fetch_of_its_fix("stop"));
 }
 
-/// See journal/bugs/a-cancelled-fetch-of-a-fix-deletes-the-earlier-fetch.md.
 #[test]
-#[should_panic(expected = "known issue: the earlier fetch is deleted")]
 fn a_cancelled_fetch_of_a_fix_keeps_the_earlier_fetch() {
-    assert!(outlasts_a_fetch_of_its_fix("cancel"), "known issue: the earlier fetch is deleted");
+    assert!(outlasts_a_fetch_of_its_fix("cancel"));
+}
+
+#[test]
+fn a_fetch_that_is_cancelled_before_its_plan_keeps_the_earlier_one() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = installed("en");
+    let origin = serve(&launch);
+    update(&launch, LIVE, "--fetch-only").expect_success();
+    drop(origin);
+    let data = launch.path("game/data").canonicalize().unwrap();
+    let slow = format!("strace -f -o trace -P {} -e inject=pread64:delay_enter=1s", data.display());
+    let line = format!(
+        "update {LIVE} --install game --json --commands --fetch-only --parts en,hd --listen 127.0.0.1:0"
+    );
+    let (input, mut orders) = std::io::pipe().unwrap();
+    let mut command = wrapped(&Vec::from_iter(slow.split(' ')), &launch.command(&line));
+    command.stdin(input);
+    let mut run = Process::spawn(command);
+    run.expect("phase");
+    writeln!(orders, r#"{{"command":"cancel"}}"#).unwrap();
+    run.expect_failure(9, "is kept");
+    assert_eq!(run.count("planned"), 0);
+    assert_eq!(update(&launch, LIVE, "--fetch-only").expect("planned")["download_bytes"], 0);
+}
+
+#[test]
+fn status_names_the_parts_that_a_mix_will_have_once_it_is_finished() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = installed("en,hd");
+    let _origin = serve(&launch);
+    update(&launch, LIVE, "--fetch-only --parts en").expect_success();
+    let fault = "strace -f -o trace -P game -e renameat2 -e inject=renameat2:error=EIO";
+    let line = launch.command(&format!("update {LIVE} --install game --listen 127.0.0.1:0"));
+    under(&Vec::from_iter(fault.split(' ')), &line).end();
+    launch.fail("installed --install game", 5, "half updated");
+    promote(&launch, 1, "");
+    let status = launch.succeed(&format!("status {LIVE} --install game --json"));
+    let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+    update(&launch, LIVE, "").expect_success();
+    assert_eq!(status["parts"][1]["chosen"], launch.has("game/hd"));
 }
 
 #[test]

@@ -10,7 +10,7 @@ static BOOL hold(const char *path, const char *how) {
         return SetCurrentDirectoryA(path);
     }
     DWORD sharing = strcmp(how, "alone") ? FILE_SHARE_READ : 0;
-    HANDLE file = CreateFileA(path, GENERIC_READ, sharing, NULL, OPEN_EXISTING, 0, NULL);
+    HANDLE file = CreateFileA(path, GENERIC_READ, sharing, NULL, OPEN_EXISTING, FILE_FLAG_BACKUP_SEMANTICS, NULL);
     if (strcmp(how, "map")) {
         return file != INVALID_HANDLE_VALUE;
     }

@@ -160,33 +160,42 @@ fn a_fix_with_no_base_takes_over_from_a_preload_without_a_channel() {
 
 #[test]
 fn a_sealed_replacement_takes_over_from_another_channels_preload() {
-    assert_a_replacement_takes_over(true, true);
+    assert!(a_replacement_takes_over("next.channel", true, true));
 }
 
 #[test]
 fn so_it_does_if_it_is_only_live_or_is_first_seen_after_its_unlock() {
-    assert_a_replacement_takes_over(false, true);
-    assert_a_replacement_takes_over(true, false);
+    assert!(a_replacement_takes_over("next.channel", false, true));
+    assert!(a_replacement_takes_over("next.channel", true, false));
 }
 
-fn assert_a_replacement_takes_over(is_in_both_channels: bool, is_preloaded: bool) {
+/// See journal/bugs/a-replaced-pre-load-in-the-live-channel-loses-its-parts.md.
+#[test]
+#[should_panic(expected = "known issue: the pre-load's parts are forgotten")]
+fn so_it_does_from_a_channel_in_another_folder() {
+    let has_taken_over = a_replacement_takes_over("elsewhere/next.channel", true, true);
+    assert!(has_taken_over, "known issue: the pre-load's parts are forgotten");
+}
+
+fn a_replacement_takes_over(next: &str, is_in_both_channels: bool, is_preloaded: bool) -> bool {
     let launch = Launch::new(300_000, "");
+    fs::create_dir(launch.path("elsewhere")).unwrap();
     add(&launch, 1, "--part en=en --part hd=hd");
     for number in [2, 3] {
         add(&launch, number, "--keys r1 --from v1 --sealed --part en=en --part hd=hd");
     }
     promote(&launch, 1, "");
-    launch.succeed(&crate::channels::promotion(2, "next.channel"));
+    launch.succeed(&crate::channels::promotion(2, next));
     let _origin = origin(&launch, "r3/public", "--also r2/public --also r1/public --state origin");
     update(&launch, LIVE, "--parts en").expect_success();
-    update(&launch, "next.channel", "--fetch-only --parts en,hd").expect_success();
+    update(&launch, next, "--fetch-only --parts en,hd").expect_success();
     crate::channels::withdraw(&launch, 2);
-    is_in_both_channels.then(|| launch.succeed(&crate::channels::promotion(3, "next.channel")));
+    is_in_both_channels.then(|| launch.succeed(&crate::channels::promotion(3, next)));
     promote(&launch, 3, "");
     is_preloaded.then(|| update(&launch, LIVE, "--fetch-only").expect_success());
     launch.succeed(&format!("unlock {LIVE} --key r3/unlock.key --publisher-key r1/publisher.key"));
     update(&launch, LIVE, "").expect_success();
-    assert!(launch.has("game/hd") && !launch.has("game/.patchswarm/download"));
+    launch.has("game/hd") && !launch.has("game/.patchswarm/download")
 }
 
 #[test]

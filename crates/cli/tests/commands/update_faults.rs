@@ -22,6 +22,10 @@ pub(crate) fn can_run(line: &str) -> bool {
 
 /// Has another program run the command.
 pub(crate) fn under(program: &[&str], command: &Command) -> Process {
+    Process::spawn(wrapped(program, command))
+}
+
+pub(crate) fn wrapped(program: &[&str], command: &Command) -> Command {
     let mut outer = Command::new(program[0]);
     outer.args(&program[1..]).arg(command.get_program()).args(command.get_args());
     outer.current_dir(command.get_current_dir().unwrap());
@@ -31,7 +35,7 @@ pub(crate) fn under(program: &[&str], command: &Command) -> Process {
             None => outer.env_remove(name),
         };
     }
-    Process::spawn(outer)
+    outer
 }
 
 pub(crate) fn update(launch: &Launch, options: &str) -> Command {
@@ -234,6 +238,35 @@ fn a_folder_or_a_file_that_is_mounted_into_the_game_is_refused_before_anything_c
         let script = format!("mount --bind v1/{path} game/{path} && exec \"$@\"");
         let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", &script, "-"];
         under(&unshare, &update(&launch, "")).expect_failure(5, advice);
+        assert_holds(&launch, "game", "v1");
+    }
+}
+
+#[test]
+fn so_is_whatever_keeps_a_folder_or_a_kept_file_from_taking_a_new_spelling() {
+    if !can_run("unshare --map-root-user --mount mount --bind /tmp /tmp") {
+        return;
+    }
+    let launch = Launch::new(1, "");
+    for (build, saves, config) in [("v1", "saves", "a.cfg"), ("v2", "Saves", "A.cfg")] {
+        fs::create_dir_all(launch.path(&format!("{build}/{saves}"))).unwrap();
+        launch.write(&format!("{build}/{config}"), "defaults");
+        launch.write(&format!("{build}/data"), "the same");
+        launch.write(&format!("{build}/version"), build);
+    }
+    updates::release(&launch, "v2", "--from v1 --out pub2 --open --keep *.cfg");
+    launch.copy("v1", "game");
+    let _origin = updates::origin(&launch, "");
+    let unprivileged = "unshare --map-user=1000 --map-group=1000";
+    for (obstacle, user, code, advice) in [
+        ("mount --bind v1/saves game/saves", "", 5, "a mount point"),
+        ("mount --bind v1/a.cfg game/a.cfg", "", 5, "a mount point"),
+        ("mkdir -m 0 game/saves/cache", unprivileged, 1, "may not be read"),
+    ] {
+        let script = format!("{obstacle} && exec {user} \"$@\"");
+        let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", &script, "-"];
+        under(&unshare, &update(&launch, "")).expect_failure(code, advice);
+        fs::remove_dir(launch.path("game/saves/cache")).ok();
         assert_holds(&launch, "game", "v1");
     }
 }

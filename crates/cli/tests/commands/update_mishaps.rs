@@ -133,15 +133,21 @@ pub(crate) fn update_beside_status(
     (has_waited, player.end().0)
 }
 
-fn origin_with_a_rotten_delta(launch: &Launch) -> Process {
+/// Spoils the object that has the first segment of this payload.
+fn rot_the_start_of(launch: &Launch, payload: usize) {
     let manifest = patchswarm_runtime::files::read_manifest(&launch.path(MANIFEST)).unwrap();
     let release = patchswarm_update::Release::new(manifest.clone()).unwrap();
-    let delta = manifest.layout().generation_at(release.index().payloads[1].segments[0].offset);
-    let path = launch.path("pub2/public/objects").join(manifest.object(delta).unwrap().path());
-    let origin = updates::origin(launch, "");
+    let first =
+        manifest.layout().generation_at(release.index().payloads[payload].segments[0].offset);
+    let path = launch.path("pub2/public/objects").join(manifest.object(first).unwrap().path());
     let (mut object, time) =
         (File::options().write(true).open(&path).unwrap(), path.metadata().unwrap().modified());
     object.write_all(b"rot").and_then(|()| object.set_modified(time?)).unwrap();
+}
+
+fn origin_with_a_rotten_delta(launch: &Launch) -> Process {
+    let origin = updates::origin(launch, "");
+    rot_the_start_of(launch, 1);
     origin
 }
 
@@ -214,6 +220,27 @@ fn an_update_whose_delta_nobody_has_takes_the_whole_build() {
     player.expect("planned");
     player.expect_success();
     assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn so_it_does_if_a_piece_of_that_is_lost_which_it_does_not_need() {
+    let launch = Launch::new(6 * MIB, "");
+    let (same, code) = launch.bytes.split_at(5 * MIB);
+    let mut relinked = code.to_vec();
+    relinked.iter_mut().step_by(20_000).for_each(|byte| *byte ^= 1);
+    for (build, code) in [("v1", code), ("game", code), ("v2", &relinked)] {
+        fs::create_dir(launch.path(build)).unwrap();
+        launch.write(&format!("{build}/data"), same);
+        launch.write(&format!("{build}/program"), code);
+    }
+    updates::release(&launch, "v2", "--from v1 --out pub2 --open");
+    rot_the_start_of(&launch, 0);
+    let _origin = origin_with_a_rotten_delta(&launch);
+    let mut player = Process::spawn(update(&launch, "--json"));
+    assert_eq!(player.expect("planned")["from"], "v1");
+    player.expect("planned");
+    player.expect_success();
+    assert_eq!(launch.read("game/program"), relinked);
 }
 
 /// The peer's notes on so many small blocks take over a tenth of their size.

@@ -129,7 +129,7 @@ fn a_kept_file_that_may_not_be_read_stops_nothing() {
     launch.write("game/added", "my settings");
     let closed = std::os::unix::fs::PermissionsExt::from_mode(0o000);
     std::fs::set_permissions(launch.path("game/added"), closed).unwrap();
-    for command in ["status", "update --listen 127.0.0.1:0", "verify"] {
+    for command in ["status", "update --listen 127.0.0.1:0 --max-disk 5MiB", "verify"] {
         let line =
             launch.command(&format!("{command} {} --install game", crate::updates::MANIFEST));
         let unprivileged = ["unshare", "--map-user=1000", "--map-group=1000"];

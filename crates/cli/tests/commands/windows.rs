@@ -243,3 +243,30 @@ fn the_c_launcher_works_from_the_archive() {
     launcher.assert_gets_a_patch_and_obeys_the_keyboard();
     launcher.assert_updates_a_game_of_its_own_publisher(&launch);
 }
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_kept_file_that_the_game_shares_with_nobody_stops_no_fetch() {
+    let launch = released_without_links();
+    fs::remove_dir_all(launch.path("pub2")).unwrap();
+    updates::release(&launch, "v2", "--from v1 --out pub2 --open --keep added");
+    launch.write("game/added", "my settings");
+    let (_origin, _game) = (updates::origin(&launch, ""), hold_open(&launch, "game/added alone"));
+    let line = format!("update {} --install game --fetch-only", updates::MANIFEST);
+    start(&launch, &line).expect_success();
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_held_folder_that_the_release_drops_stops_the_update_before_anything_changes() {
+    let launch = released_without_links();
+    for build in ["v1", "game"] {
+        fs::create_dir(launch.path(&format!("{build}/event"))).unwrap();
+        launch.write(&format!("{build}/event/map"), "a map");
+    }
+    updates::release_both(&launch);
+    let (_origin, _other) = (updates::origin(&launch, ""), hold_open(&launch, "game/event"));
+    let line = format!("update {} --install game", updates::MANIFEST);
+    start(&launch, &line).expect_failure(6, "event");
+    assert!(launch.has("game/event/map"));
+}

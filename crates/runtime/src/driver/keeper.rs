@@ -35,6 +35,8 @@ pub(super) struct Keeper {
     pub(super) memos: Memos,
     /// For this patch, in all runs.
     pub(super) sent_bytes: u64,
+    /// Whom it last knew. A peer that is cut off for now should not forget them.
+    known: Contacts,
     file: Arc<dyn Storage>,
     /// The wait before this run, and when this run began.
     waited: (Duration, Time),
@@ -55,6 +57,7 @@ impl Keeper {
         settings: &Settings,
         now: Now,
     ) -> Self {
+        let resumed = state.resume();
         Self {
             statements: KeptStatements::new(state.clone()),
             state,
@@ -63,6 +66,7 @@ impl Keeper {
             proofs: Proofs::new(evidence, floods, settings.role, &settings.convicted),
             memos: Memos::new(memos),
             sent_bytes: 0,
+            known: (resumed.contacts, resumed.unproven),
             file: patch.file.clone(),
             waited: (settings.waited, now.monotonic),
             next_resume: now.monotonic,
@@ -132,7 +136,11 @@ impl Keeper {
         self.resume.settle().await
     }
 
-    fn keep_resume(&mut self, (mut contacts, mut unproven): Contacts, now: Now) {
+    fn keep_resume(&mut self, contacts: Contacts, now: Now) {
+        if !contacts.0.is_empty() {
+            self.known = contacts;
+        }
+        let (contacts, unproven) = self.known.clone();
         let (state, waited) = (self.state.clone(), self.waited.0 + (now.monotonic - self.waited.1));
         let sent_bytes = self.sent_bytes;
         let with_spare = self.next_spare_resume <= now.monotonic;
@@ -140,10 +148,6 @@ impl Keeper {
             self.next_spare_resume = now.monotonic + SYNC_EVERY;
         }
         self.resume.start(move || {
-            // A peer that is cut off for now should not forget whom it knew.
-            if contacts.is_empty() {
-                Resume { contacts, unproven, .. } = state.resume();
-            }
             let resume =
                 Resume { sent_bytes, unproven, ..Resume::new(contacts, waited, now.wall_ms) };
             let spare = || if with_spare { state.keep_spare_resume(&resume) } else { Ok(()) };

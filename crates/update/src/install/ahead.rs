@@ -9,11 +9,13 @@ use patchswarm_trust::{Manifest, Object};
 use super::choice::Choice;
 use super::disk::Disk;
 use super::download::{Download, Supply};
+use super::fetched::Fetched;
 use super::finding::Finding;
 use super::known::Presume;
 use super::measuring::Fitted;
 use super::pace::{Pace, Phase, Report};
 use super::reading::{children, is_present};
+use super::record::Record;
 use super::reserved::Reserved;
 use super::rewrite::Rewrite;
 use super::{Job, Wishes, faults};
@@ -63,9 +65,21 @@ pub(crate) fn cost(
     Ok((plan.download_bytes, disk_bytes))
 }
 
-/// For a fetch that is done. Deletes what an earlier one has brought for other parts of its release.
-pub(crate) fn settle_fetch(disk: &Disk, manifest: &Manifest) -> Result<(), Error> {
-    Download::after_reserving(disk, [], || Reserved::settle(disk, manifest))
+/// For a fetch that is done. Deletes what an earlier one has brought for other parts of its release, or for the
+/// release before it.
+pub(crate) fn settle_fetch(disk: &Disk, release: &Release) -> Result<(), Error> {
+    let installed = Record::read(disk)?.and_then(|it| Some(it.state.version()?.release));
+    Download::after_reserving(disk, [], || Reserved::settle(disk, (release, installed)))
+}
+
+/// Whether the last fetch of this release has brought all that it wanted.
+pub(crate) fn is_fetched(disk: &Disk, manifest: &Manifest) -> Result<bool, Error> {
+    Ok(Reserved::read(disk)?.last_fetch_of(manifest).is_some_and(|it| are_saved(disk, &it.objects)))
+}
+
+fn are_saved(disk: &Disk, objects: &[Object]) -> bool {
+    let is_saved = |&it| is_present(&Download::path_of(disk, it)).unwrap_or(true);
+    !objects.is_empty() && objects.iter().all(is_saved)
 }
 
 impl Job<'_> {
@@ -104,7 +118,7 @@ impl Job<'_> {
             if fitted.plan.generations.is_empty() || self.fetch_all(&fitted, supply)? {
                 self.sync_stage()?;
                 supply.ensure_current()?;
-                return settle_fetch(self.disk, self.release.manifest());
+                return settle_fetch(self.disk, self.release);
             }
         }
     }
@@ -126,7 +140,7 @@ impl Job<'_> {
                 return Ok(true);
             } else if news
                 .offered_instead
-                .is_some_and(|it| self.go_round(&Vec::from_iter(to_come.clone()), &it))
+                .is_some_and(|it| self.go_round(plan, &Vec::from_iter(to_come.clone()), &it))
             {
                 supply.end();
                 return Download::unselect(self.disk).map(|()| false);
@@ -148,18 +162,27 @@ impl Job<'_> {
             true => &Vec::from_iter(self.release.manifest().object(0)),
             false => &download.objects,
         };
-        let is_finished = |objects: &[Object]| {
-            objects.iter().all(|&it| is_present(&Download::path_of(self.disk, it)).unwrap_or(true))
-        };
+        let is_finished = |objects: &[Object]| are_saved(self.disk, objects);
         let (choice, reserved) = (Choice::read(self.disk)?, Reserved::read(self.disk)?);
         let asked = wishes.parts.as_ref().or(choice.fetched_for(self.release, &reserved));
         if let Some(named) = wishes.parts.clone() {
             Choice::yield_to(self.disk, &(self.release.manifest().id(), named))?;
         }
+        let mut fetched = Fetched::new(self.release, objects, (parts, asked));
+        if self.is_a_step_back()? {
+            fetched.forget_its_build();
+        }
         Download::after_reserving(self.disk, [], || {
-            Reserved::add(self.disk, releases, is_finished, objects, (parts, asked))
+            Reserved::add(self.disk, releases, is_finished, fetched)
         })?;
         self.disk.make_own_folder(&self.disk.own(super::download::FOLDER))
+    }
+
+    /// Whether the game's own release builds on this one.
+    fn is_a_step_back(&self) -> Result<bool, Error> {
+        let index = self.release.whole();
+        let later = self.record.state.version().filter(|it| it.number > index.number);
+        later.map_or(Ok(false), |it| self.descends_from(it, [&index.build]))
     }
 
     /// The pre-load that this one replaces is deleted only once this one is known to fit.
@@ -183,7 +206,7 @@ impl Job<'_> {
         }?;
         self.reserve(download, parts, wishes)?;
         match self.check_room_for(to_come, download.size()) {
-            Err(Error::NoSpace { .. }) => settle_fetch(self.disk, self.release.manifest()),
+            Err(Error::NoSpace { .. }) => settle_fetch(self.disk, self.release),
             checked => checked,
         }
     }

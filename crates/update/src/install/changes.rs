@@ -239,30 +239,6 @@ impl<'a> Job<'a> {
         Ok(Trust::Full)
     }
 
-    /// The paths, folded, of the game's files that are executable though no build says so. A build
-    /// that was made on Windows has no such marks, and its players must set them.
-    fn made_runnable(&self, survey: &Survey) -> BTreeSet<String> {
-        let (state, new) = (&self.record.state, &self.release.index().build);
-        let builds = match state {
-            State::Unrecorded(_) => self.versions(),
-            _ => state.builds().into_iter().chain([new]).collect(),
-        };
-        let mut paths = state.commit().map(|commit| commit.runnable.clone()).unwrap_or_default();
-        for (path, found) in &survey.installed {
-            let marks =
-                builds.iter().filter_map(|build| match survey.entry_at(path, build)?.kind {
-                    Kind::File { executable, .. } => Some(executable),
-                    _ => None,
-                });
-            if found.as_file().is_some_and(|it| it.executable == Some(true))
-                && marks.max() == Some(false)
-            {
-                paths.insert(folded(path));
-            }
-        }
-        paths
-    }
-
     /// The builds that may be installed: those on record, or else the one that the files are most like.
     pub(super) fn earlier_builds(&self, survey: &Survey) -> Vec<&Build> {
         if !matches!(self.record.state, State::Unrecorded(_)) {

@@ -100,8 +100,7 @@ impl Choice {
             && let Some(record) = Record::read(disk)?
             && let Some(held) = record.state.playable()
         {
-            let game = Game::of(&held.version, &held.build);
-            choice.adopt(|it| it.release == game.0 && it.found != Some(game));
+            choice.adopt_for(&held.version, &held.build);
         }
         Ok(choice)
     }
@@ -124,6 +123,12 @@ impl Choice {
         // First, since only the note that this one replaces can tell of them again.
         Reserved::forget_choices(disk, &self.ended)?;
         disk.keep_twice(COPIES, &(FORMAT, Self { ended: Asked::new(), is_lost: false, ..self }))
+    }
+
+    /// For a game that has become this.
+    pub(super) fn adopt_for(&mut self, version: &Version, build: &Build) {
+        let game = Game::of(version, build);
+        self.adopt(|it| it.release == game.0 && it.found != Some(game));
     }
 
     /// The last choice that has committed becomes the game's, and ends those before it.

@@ -47,10 +47,17 @@ impl Job<'_> {
         let begun = self.record.state.version().map(|it| it.release);
         Ok(is_bare(survey)
             && match self.disk.read_note::<PatchId>(NOTE)? {
-                Note::Present(release) => Some(release) != begun,
+                Note::Present(release) if Some(release) != begun => true,
                 Note::Absent => true,
-                Note::Unknown => false,
+                Note::Present(_) | Note::Unknown => self.has_placed_any(survey),
             })
+    }
+
+    /// Whether one of the commit's files has left the stage. The update had then begun to fill the folder again.
+    fn has_placed_any(&self, survey: &Survey) -> bool {
+        let entries = self.record.state.commit().into_iter().flat_map(|it| it.to.build.entries());
+        let mut files = entries.filter(|it| it.size() > 0 && !survey.kept.contains(&it.path));
+        files.any(|it| !survey.staged.contains_key(&it.path))
     }
 }
 

@@ -2,12 +2,15 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use patchswarm_runtime::Controls;
+use patchswarm_runtime::{Controls, unix_ms};
 use patchswarm_trust::{Digest, Manifest, Object, PatchId};
 use serde::{Deserialize, Serialize};
 
 use crate::format::Prints;
 use crate::{Parts, Release};
+
+/// No release has a delta from this.
+const NO_BUILD: Digest = Digest([0; 32]);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Fetched {
@@ -90,6 +93,36 @@ impl Open {
 }
 
 impl Fetched {
+    pub(super) fn new(
+        release: &Release,
+        objects: &[Object],
+        (parts, asked): (&BTreeSet<u8>, Option<&Parts>),
+    ) -> Self {
+        let manifest = release.manifest();
+        let known = match release.is_sealed() {
+            true => Known::Sealed { number: release.whole().number, channel: Home::of(manifest) },
+            false if release.key().is_some() => Known::Open(Open::of_unlocked(release)),
+            false => Known::Open(Open::of(release)),
+        };
+        Self {
+            release: Some(manifest.id()),
+            since_ms: unix_ms().max(signed_ms(manifest).unwrap_or(0)),
+            objects: objects.into(),
+            new_objects: new_objects(release),
+            known,
+            asked: asked.cloned(),
+            awaited: parts.clone(),
+        }
+    }
+
+    /// For a step back. The game's own release builds on it, and yet must not take it over as a fix would.
+    pub(super) fn forget_its_build(&mut self) {
+        if let Known::Open(open) = &mut self.known {
+            open.build = NO_BUILD;
+            self.new_objects.clear();
+        }
+    }
+
     pub(super) fn is_of(&self, manifest: &Manifest) -> bool {
         let lists_all = || listed(&self.objects, manifest) == self.objects.len();
         self.release.map_or_else(lists_all, |it| it == manifest.id())
@@ -120,6 +153,11 @@ impl Fetched {
         })
     }
 
+    /// Whether a finished fetch of this release ends it. One for the `installed` release has parts for the game.
+    pub(super) fn yields_to(&self, release: &Release, installed: Option<PatchId>) -> bool {
+        self.release != installed && self.is_succeeded_by(release)
+    }
+
     pub(super) fn is_followed_by(&self, release: &Release) -> bool {
         self.is_succeeded_by(release) || self.is_built_on_by(release)
     }
@@ -132,8 +170,10 @@ impl Fetched {
     fn is_built_on_by(&self, release: &Release) -> bool {
         let (manifest, index) = (release.manifest(), release.whole());
         let is_older = self.open().is_some_and(|it| index.number < it.number);
+        let is_forgotten = |it: &Open| it.build == NO_BUILD && self.new_objects.is_empty();
         !self.is_of(manifest)
             && !is_older
+            && !self.open().is_some_and(is_forgotten)
             && (2 * listed(&self.new_objects, manifest) > self.new_objects.len()
                 || self.release.is_some_and(|it| index.mends.contains(&it))
                 || self.open().is_some_and(|it| it.has_a_delta_to(release)))
@@ -193,13 +233,13 @@ impl Fetched {
         is_replaced.then(|| match release.is_sealed() {
             true => Known::Sealed { number, channel },
             // Its build was never shown.
-            false => Known::Open(Open { number, channel, build: Digest([0; 32]) }),
+            false => Known::Open(Open { number, channel, build: NO_BUILD }),
         })
     }
 }
 
 /// Those that a player of the nearest old version needs. With no delta, only sealing sets them apart from the old game's.
-pub(super) fn new_objects(release: &Release) -> Vec<Object> {
+fn new_objects(release: &Release) -> Vec<Object> {
     let old_versions = 1..release.whole().payloads.len();
     let whole = (release.is_sealed() || release.key().is_some()).then_some(0);
     let nearest = old_versions.min_by_key(|&it| release.chain_size(it)).or(whole);
@@ -210,4 +250,9 @@ pub(super) fn new_objects(release: &Release) -> Vec<Object> {
 fn listed(objects: &[Object], manifest: &Manifest) -> usize {
     let listed: HashSet<_> = manifest.objects().collect();
     objects.iter().filter(|it| listed.contains(it)).count()
+}
+
+/// When its channel was last signed.
+pub(super) fn signed_ms(manifest: &Manifest) -> Option<u64> {
+    manifest.channel().map(|it| it.expires_ms().saturating_sub(it.grant().valid_ms))
 }

@@ -11,7 +11,7 @@ use patchswarm_trust::{Manifest, PatchId};
 
 use super::download::{Cleared, Download, News, Supply};
 use super::record::Record;
-use super::state::{Commit, Held, Start, State};
+use super::state::{Held, Start, State, Target};
 use super::{Choice, Disk, Job, Pace, Report, Wishes};
 use crate::{Error, Release};
 
@@ -62,21 +62,40 @@ fn may_pass(error: &Error) -> bool {
     }
 }
 
+impl Choice {
+    /// As an update to this release finds it, once it has finished a mix.
+    pub(crate) fn once_finished(
+        mut self,
+        disk: &Disk,
+        release: &Release,
+        pace: &Pace,
+    ) -> Result<Self, Error> {
+        if !self.pending.is_empty() {
+            let (job, _looking) = (Job::new(disk, release, pace)?, disk.look_on(pace));
+            job.mix_to_finish()?.inspect(|to| self.adopt_for(&to.version, &to.build));
+        }
+        Ok(self)
+    }
+}
+
 impl Job<'_> {
     pub(super) fn is_where_the_mix_began(&self) -> bool {
         let from = self.record.state.commit().map(|it| &it.from);
         matches!(from, Some(Start::Held(it)) if it.version.release == self.release.manifest().id())
     }
 
+    /// The other release that an update to this one would finish first. This writes nothing.
+    fn mix_to_finish(&self) -> Result<Option<&Target>, Error> {
+        let mix = self.record.state.commit().filter(|it| !it.only_adds() && !self.is_committing());
+        let Some(to) = mix.map(|it| &it.to).filter(|it| it.manifest.is_some()) else {
+            return Ok(None);
+        };
+        Ok(self.is_mixed(&self.survey_for(&to.build)?)?.then_some(to))
+    }
+
     /// An update judges the release by the game as it is once a mix has been finished.
     pub(super) fn would_admit_once_finished(&self, wishes: &Wishes) -> Result<(), Error> {
-        let mix = self.record.state.commit().filter(|it| !it.only_adds() && !self.is_committing());
-        let Some(Commit { to, .. }) = mix.filter(|it| it.to.manifest.is_some()) else {
-            return self.would_admit(wishes);
-        };
-        if !self.is_mixed(&self.survey_for(&to.build)?)? {
-            return self.would_admit(wishes);
-        }
+        let Some(to) = self.mix_to_finish()? else { return self.would_admit(wishes) };
         let (version, build, (times, kept)) =
             (to.version.clone(), to.build.clone(), Default::default());
         let mut finished =

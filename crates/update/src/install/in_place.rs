@@ -78,6 +78,8 @@ impl Job<'_> {
     /// The files that stay, and those that the rewrite reads.
     fn is_rest_unchanged(&self, rewrite: &Rewrite, survey: &Survey) -> Result<bool, Error> {
         let staying = self.release.index().build.entries().iter().filter(|it| survey.has(it));
+        // Nothing is known of those that are left to the game.
+        let staying = staying.filter(|it| !survey.in_play.contains(survey.spelled(&it.path)));
         for path in staying.map(|entry| &*entry.path).chain(rewrite.sources()) {
             if !self.is_unchanged(path, survey)? {
                 return Ok(false);

@@ -47,6 +47,7 @@ mod mapping;
 mod marks;
 mod measuring;
 mod migration;
+mod modes;
 mod notes;
 mod obstacles;
 mod onlookers;
@@ -87,7 +88,7 @@ mod written;
 
 use std::collections::BTreeSet;
 
-pub(crate) use ahead::{cost, settle_fetch};
+pub(crate) use ahead::{cost, is_fetched, settle_fetch};
 pub(crate) use channels::{Seen, ensure_unexpired};
 pub(crate) use choice::Choice;
 pub(crate) use condition::recorded;

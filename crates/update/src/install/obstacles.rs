@@ -43,11 +43,8 @@ impl Job<'_> {
             }
         }
         self.check_folders(changes)?;
-        for path in changes.vacated.iter().map(|path| disk.listed(path)) {
-            if !platform::can_move(&path).to("read", &path)? {
-                return Err(Error::Immovable(path));
-            }
-        }
+        changes.vacated.iter().try_for_each(|path| check_movable(&disk.listed(path)))?;
+        self.check_respelling(changes)?;
         match changes.placed.iter().find(|entry| matches!(entry.kind, Kind::Link { .. })) {
             Some(link) if !self.can_link()? => Err(Error::NoLinks(disk.listed(&link.path))),
             _ => Ok(()),
@@ -64,21 +61,26 @@ impl Job<'_> {
         let left: BTreeSet<_> = leaving.copied().filter_map(parent).chain(ours.clone()).collect();
         check_readable(disk.root())?;
         for folder in changes.paths().filter_map(parent).chain(ours).collect::<BTreeSet<_>>() {
-            if !is_folder(&folder)? {
-                continue;
-            }
-            check_readable(&folder)?;
-            if !platform::can_write_in(&folder).to("read", &folder)?
-                || (left.contains(&folder) && !platform::can_change(&folder).to("read", &folder)?)
-            {
-                return Err(Error::ReadOnly(folder));
-            }
-            let (own, place) = (disk.place(&disk.own("")), disk.place(&folder));
-            if !platform::are_on_one_mount(&own, &place).to("read", &folder)? {
-                return Err(Error::OtherDisk(folder));
+            if is_folder(&folder)? {
+                self.check_folder(&folder, left.contains(&folder))?;
             }
         }
         Ok(())
+    }
+
+    /// For a folder that gains a name, or that `is_left` by one.
+    pub(super) fn check_folder(&self, folder: &Path, is_left: bool) -> Result<(), Error> {
+        check_readable(folder)?;
+        if !platform::can_write_in(folder).to("read", folder)?
+            || (is_left && !platform::can_change(folder).to("read", folder)?)
+        {
+            return Err(Error::ReadOnly(folder.into()));
+        }
+        let (own, place) = (self.disk.place(&self.disk.own("")), self.disk.place(folder));
+        match platform::are_on_one_mount(&own, &place).to("read", folder)? {
+            true => Ok(()),
+            false => Err(Error::OtherDisk(folder.into())),
+        }
     }
 
     /// To be asked once the disk is known to have modes.
@@ -95,7 +97,14 @@ impl Job<'_> {
 
     /// A game that is running must not have its files changed under it.
     pub(super) fn check_unused(&self, changes: &Changes) -> Result<(), Error> {
-        self.check_paths_unused(changes.vacated.iter().copied())
+        self.check_paths_unused(changes.vacated.iter().copied())?;
+        // There a program can keep a folder from being synced, as a dropped one is once its files have left.
+        let mut dropped = BTreeSet::new();
+        for path in changes.cleared.keys().filter(|_| cfg!(windows)) {
+            let is_there = self.disk.reaches(&format!("{path}/"))?;
+            dropped.extend(is_there.then(|| self.disk.listed(path)));
+        }
+        if dropped.is_empty() { Ok(()) } else { self.disk.sync_all(&dropped) }
     }
 
     pub(super) fn check_paths_unused<'p>(
@@ -152,10 +161,9 @@ impl Job<'_> {
             if let Some(Found::Folder) = survey.installed.get(&entry.path) {
                 folders.push(entry.path.clone());
             }
-            // It comes into the way when its parent takes the new spelling.
-            let (parent, name) = entry.path.rsplit_once('/').unwrap_or_default();
-            for old in changes.respelled.get(parent).into_iter().flatten() {
-                let path = format!("{old}/{name}");
+            // It comes into the way when a folder above it takes the new spelling.
+            let is_free = !survey.installed.contains_key(&entry.path);
+            for path in changes.old_spellings_of(&entry.path).into_iter().filter(|_| is_free) {
                 if is_folder(&self.disk.listed(&path))? && self.disk.reaches(&path)? {
                     folders.push(path);
                 }
@@ -214,8 +222,13 @@ impl Job<'_> {
     }
 }
 
+pub(super) fn check_movable(path: &Path) -> Result<(), Error> {
+    let can_move = platform::can_move(path).to("read", path)?;
+    if can_move { Ok(()) } else { Err(Error::Immovable(path.into())) }
+}
+
 /// A folder that may only be entered can be changed, but not opened to be synced.
-fn check_readable(folder: &Path) -> Result<(), Error> {
+pub(super) fn check_readable(folder: &Path) -> Result<(), Error> {
     match folder.read_dir() {
         Err(error) if error.kind() == ErrorKind::PermissionDenied => {
             Err(Error::Unreadable(folder.into()))

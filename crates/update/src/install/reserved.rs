@@ -3,14 +3,14 @@
 //! Its objects lie in the download's folder, and outlast updates to other releases, since the old game goes on
 //! getting its checks and hotfixes until the day. Its choice of parts counts only for that release.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::time::Duration;
 
 use patchswarm_runtime::{Controls, unix_ms};
 use patchswarm_trust::{Manifest, Object, PatchId};
 
 use super::disk::Disk;
-use super::fetched::{Fetched, Home, Known, Open, new_objects};
+use super::fetched::{Fetched, signed_ms};
 use super::found::time_of;
 use super::notes::Note;
 use super::reading::{is_present, metadata};
@@ -20,7 +20,7 @@ use crate::{Error, Parts, Release};
 const COPIES: [&str; 2] = ["fetched", "fetched.copy"];
 const FORMAT: u8 = 2;
 
-/// It has no [`Known::Sealed`], and is otherwise the same.
+/// It has no [`Known::Sealed`](super::fetched::Known::Sealed), and is otherwise the same.
 const EARLIER_FORMAT: u8 = 1;
 
 /// Earlier programs noted one sealed pre-load here: its time and its objects, but not its release.
@@ -130,46 +130,27 @@ impl Reserved {
         })
     }
 
-    /// Reserves these objects. That ends what was fetched for a release that this one has succeeded in its channel,
-    /// and if it is sealed for any other sealed one. The release's own fetch of other objects stays
-    /// [for now](Self::settle), if it `is_finished`.
+    /// Reserves its objects. If the release is sealed, that ends what was fetched for any other sealed one. Its own
+    /// fetch of other objects, and that of a release which it has succeeded in its channel, stay
+    /// [for now](Self::settle), if each `is_finished`.
     pub(super) fn add(
         disk: &Disk,
         (release, installed): (&Release, Option<PatchId>),
         is_finished: impl Fn(&[Object]) -> bool,
-        objects: &[Object],
-        (parts, asked): (&BTreeSet<u8>, Option<&Parts>),
+        fetched: Fetched,
     ) -> Result<(), Error> {
-        let manifest = release.manifest();
-        let known = match release.is_sealed() {
-            true => Known::Sealed { number: release.whole().number, channel: Home::of(manifest) },
-            false if release.key().is_some() => Known::Open(Open::of_unlocked(release)),
-            false => Known::Open(Open::of(release)),
-        };
+        let (manifest, objects) = (release.manifest(), fetched.objects.clone());
         Self::change(disk, |reserved| {
-            let fetched = Fetched {
-                release: Some(manifest.id()),
-                since_ms: unix_ms().max(signed_ms(manifest).unwrap_or(0)),
-                objects: objects.into(),
-                new_objects: new_objects(release),
-                known,
-                asked: asked.cloned(),
-                awaited: parts.clone(),
-            };
             // The order is that of the choices, so a fetch that repeats one keeps its place.
             let last = reserved.all.iter().rposition(|it| it.leads_to(release));
             let place = last.filter(|&it| reserved.all[it].asked == fetched.asked);
             let later = reserved.all.split_off(place.map_or(reserved.all.len(), |it| it + 1));
+            let stays_for_now = |it: &Fetched| !objects.is_empty() && is_finished(&it.objects);
             let stays = |it: &Fetched| match it.is_of(manifest) {
-                true => {
-                    it.objects != objects
-                        && !it.objects.is_empty()
-                        && !objects.is_empty()
-                        && is_finished(&it.objects)
-                }
+                true => it.objects != objects && stays_for_now(it),
                 false => {
                     !it.is_replaced_by(release)
-                        && (it.release == installed || !it.is_succeeded_by(release))
+                        && (!it.yields_to(release, installed) || stays_for_now(it))
                 }
             };
             reserved.all.retain(stays);
@@ -181,9 +162,14 @@ impl Reserved {
         })
     }
 
-    /// For a fetch that is done, and so takes the place of the release's earlier one.
-    pub(super) fn settle(disk: &Disk, manifest: &Manifest) -> Result<(), Error> {
+    /// For a fetch that is done, and so takes the place of those.
+    pub(super) fn settle(
+        disk: &Disk,
+        (release, installed): (&Release, Option<PatchId>),
+    ) -> Result<(), Error> {
+        let manifest = release.manifest();
         Self::change(disk, |reserved| {
+            reserved.all.retain(|it| it.is_of(manifest) || !it.yields_to(release, installed));
             let own = Vec::from_iter(reserved.all.extract_if(.., |it| it.is_of(manifest)));
             reserved.all.extend(own.into_iter().next_back());
         })
@@ -194,8 +180,12 @@ impl Reserved {
         self.only_for(|it| it.is_replaced_by(release))
     }
 
+    pub(super) fn last_fetch_of(&self, manifest: &Manifest) -> Option<&Fetched> {
+        self.all.iter().rfind(|it| it.is_of(manifest))
+    }
+
     pub(super) fn only_for_the_last_fetch_of(&self, manifest: &Manifest) -> HashSet<Object> {
-        let last = self.all.iter().rfind(|it| it.is_of(manifest));
+        let last = self.last_fetch_of(manifest);
         self.only_for(|it| last == Some(it))
     }
 
@@ -331,9 +321,4 @@ impl Reserved {
         }
         Ok(())
     }
-}
-
-/// When its channel was last signed.
-fn signed_ms(manifest: &Manifest) -> Option<u64> {
-    manifest.channel().map(|it| it.expires_ms().saturating_sub(it.grant().valid_ms))
 }

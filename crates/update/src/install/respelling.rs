@@ -12,13 +12,74 @@ use super::Job;
 use super::aside::walk;
 use super::changes::Changes;
 use super::found::Found;
+use super::obstacles::{check_movable, check_readable};
 use super::pace::Report;
 use super::reading::{children, is_folder, is_present, metadata};
 use super::survey::Survey;
 use crate::Error;
 use crate::format::{Build, Entry, Kind};
 
+impl Changes<'_> {
+    /// Where whatever lies that will come to this path along with a folder above it.
+    pub(super) fn old_spellings_of(&self, path: &str) -> BTreeSet<String> {
+        let mut spellings = BTreeSet::new();
+        for (folder, rest) in path.match_indices('/').map(|(at, _)| path.split_at(at)) {
+            let renamed = self.respelled.get(folder).into_iter().flatten().map(String::as_str);
+            let merged = self.merged.iter().filter(|it| *it.1 == folder).map(|it| *it.0);
+            spellings.extend(renamed.chain(merged).map(|old| format!("{old}{rest}")));
+        }
+        spellings
+    }
+}
+
 impl Job<'_> {
+    /// Fails if one of the renames would, and so leave the game half updated.
+    pub(super) fn check_respelling(&self, changes: &Changes) -> Result<(), Error> {
+        let disk = self.disk;
+        for (new, spellings) in &changes.respelled {
+            // An earlier run may have renamed its parent.
+            let parent = &new[..new.rfind('/').map_or(0, |at| at + 1)];
+            let names = spellings.iter().filter_map(|old| old.rsplit('/').next());
+            let moved = names.map(|name| format!("{parent}{name}"));
+            for old in BTreeSet::from_iter(moved.chain(spellings.iter().cloned())) {
+                let (path, name) = (disk.listed(&old), old.rsplit('/').next());
+                // With the same name, it only comes along with its parent.
+                if name != new.rsplit('/').next() && disk.reaches(&old)? && is_present(&path)? {
+                    check_movable(&path)?;
+                    self.check_folder(path.parent().unwrap_or(disk.root()), true)?;
+                    check_all_readable(&path)?;
+                }
+            }
+        }
+        for (old, new) in &changes.merged {
+            check_movable(&disk.listed(old))?;
+            check_all_readable(&disk.listed(old))?;
+            self.check_merge(&disk.listed(old), &disk.listed(new))?;
+        }
+        Ok(())
+    }
+
+    /// See [`merge`](Self::merge).
+    fn check_merge(&self, old: &Path, new: &Path) -> Result<(), Error> {
+        let held = children(old)?;
+        check_readable(new)?;
+        if !held.is_empty() {
+            self.check_folder(old, true)?;
+            self.check_folder(new, false)?;
+        }
+        for child in held {
+            let to = new.join(child.file_name().unwrap_or_default());
+            check_movable(&child)?;
+            match (is_folder(&child)?, is_folder(&to)?) {
+                (true, true) => self.check_merge(&child, &to)?,
+                // A folder that gets another parent is written to.
+                (true, false) => self.check_folder(&child, false)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     /// For each folder and kept file that is to be made, the paths under which earlier builds had it.
     pub(super) fn respelled<'e>(
         placed: &[&'e Entry],
@@ -142,4 +203,16 @@ impl Job<'_> {
         self.leave_folder(&old)?;
         disk.try_rename(&old, &new)
     }
+}
+
+/// If this is a folder, it and all below it are synced before they are left.
+fn check_all_readable(path: &Path) -> Result<(), Error> {
+    let mut unread = vec![path.to_path_buf()];
+    while let Some(path) = unread.pop() {
+        if is_folder(&path)? {
+            check_readable(&path)?;
+            unread.extend(children(&path)?);
+        }
+    }
+    Ok(())
 }

@@ -109,7 +109,11 @@ impl Job<'_> {
                 fitted.download.generations.iter().filter(|it| held.binary_search(it).is_err());
             need.free += to_come.count() as u64 * self.file_overhead();
             let mut short = shortfall(need);
-            if short == 0 {
+            // A rewrite makes no use of a staged copy, which may stand in for objects that are deleted.
+            let fetches_less = |it: &Fitted| it.plan.download_bytes < fitted.plan.download_bytes;
+            if short == 0 && freeing.as_ref().is_some_and(fetches_less) {
+                break;
+            } else if short == 0 {
                 return self.check_inodes(fitted.inodes).map(|()| fitted);
             }
             needs.push(need);

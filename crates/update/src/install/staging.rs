@@ -1,6 +1,6 @@
 //! Runs a plan's steps while their segments arrive. The game's own files are only read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,7 @@ use super::freeing::Readers;
 use super::known::Presume;
 use super::measuring::Fitted;
 use super::pace::{POLL, Phase};
+use super::plan::Plan;
 use super::queue::Queue;
 use super::reading;
 use super::reserved::Reserved;
@@ -110,7 +111,7 @@ impl Job<'_> {
                         meter = self.pace.start(Phase::Applying, left);
                     } else if news
                         .offered_instead
-                        .is_some_and(|it| self.go_round(&queue.generations_to_come(), &it))
+                        .is_some_and(|it| self.go_round(plan, &queue.generations_to_come(), &it))
                     {
                         return Ok(true);
                     }
@@ -146,17 +147,23 @@ impl Job<'_> {
 
     /// The `lacking` generations do not come. If the other route is `offered`, has the next plan take from the whole
     /// build what deltas in them would make, or else try the deltas again. Both lists rise. Says whether it did.
-    pub(super) fn go_round(&mut self, lacking: &[u32], offered: &[u32]) -> bool {
+    pub(super) fn go_round(&mut self, plan: &Plan, lacking: &[u32], offered: &[u32]) -> bool {
         let (layout, payloads) = (self.release.manifest().layout(), &self.release.index().payloads);
         let is_offered =
             |it: &Segment| it.generations(layout).all(|it| offered.binary_search(&it).is_ok());
         let is_lacking =
             |it: &&Segment| it.generations(layout).any(|it| lacking.binary_search(&it).is_ok());
         let deltas = || payloads.iter().skip(1).flat_map(|it| &it.segments);
+        let waits = |step: &&Step| {
+            let mut read = step.body.iter().flat_map(|it| it.generations(layout));
+            step.round > 0 || read.any(|it| lacking.binary_search(&it).is_ok())
+        };
+        let to_make = plan.steps.iter().filter(waits).flat_map(|it| &it.writes);
+        let to_make: HashSet<_> = to_make.map(|it| it.hash).collect();
+        let is_needed = |it: &&Segment| it.makes.iter().any(|it| to_make.contains(&it.hash));
+        let whole = payloads.iter().take(1).flat_map(|it| &it.segments);
         let before = self.lost.len();
-        if !self.is_whole_too_large
-            && payloads.iter().take(1).flat_map(|it| &it.segments).all(is_offered)
-        {
+        if !self.is_whole_too_large && whole.filter(is_needed).all(is_offered) {
             let lost = deltas().filter(is_lacking).filter(|it| !is_offered(it));
             self.lost.extend(lost.map(|it| it.offset));
         } else {

@@ -59,6 +59,7 @@ impl Job<'_> {
             Some((place.unwrap_or(WebPlace::NOWHERE), self.release.manifest().to_bytes()));
         self.note_if_emptying(changes, paks, survey)?;
         commit.runnable.extend(changes.runnable.iter().map(|path| folded(path)));
+        commit.runnable.extend(self.marked_by_the_player_first(survey));
         self.set_state(State::Committing(Box::new(commit)))
     }
 

@@ -106,6 +106,7 @@ impl Job<'_> {
             }
         }
         self.judge_taken()?;
+        self.put_back_modes(build, &commit, survey)?;
         self.sync_folders(survey, [])?;
 
         let mut leftovers = self.record.leftovers.clone();

@@ -108,3 +108,63 @@ fn finishing_a_mix_keeps_to_the_players_limit() {
     player.update(&third).unwrap_err();
     player.assert_holds(&[&with(4)]);
 }
+
+#[test]
+fn nor_does_one_whose_update_had_emptied_it_on_the_way() {
+    let (first, mut player) =
+        (release(&tree([("a", file(1, 9))]), &[]), Player::with(&Tree::new()));
+    let second = on(&first, &tree([("b", file(2, 9)), ("c", file(3, 9))]));
+    player.update(&first).unwrap();
+    for _ in 0..2 {
+        player.kill_at("c");
+        player.update(&second).unwrap_err();
+    }
+    fs::remove_file(player.path("b")).unwrap();
+    let error = player.refusal(&Made { is_withdrawn: true, ..second });
+    assert!(error.to_string().contains("withdrawn"), "{error}");
+}
+
+/// See journal/bugs/a-deleted-game-is-finished-into-a-withdrawn-release.md.
+#[test]
+#[should_panic(expected = "known issue: the withdrawn release is installed")]
+fn nor_does_one_of_which_the_player_has_deleted_only_what_was_about_to_go() {
+    let old = tree([("a", file(1, 9)), ("b", file(2, 9))]);
+    let (first, mut player) = (release(&old, &[]), Player::with(&Tree::new()));
+    let second = on(&first, &tree([("c", file(3, 9))]));
+    player.update(&first).unwrap();
+    for _ in 0..2 {
+        player.kill_at("a");
+        player.update(&second).unwrap_err();
+    }
+    fs::remove_file(player.path("a")).unwrap();
+    let ended = player.update(&Made { is_withdrawn: true, ..second });
+    assert!(ended.is_err(), "known issue: the withdrawn release is installed");
+}
+
+#[test]
+fn a_rollback_takes_back_the_modes_that_a_killed_update_has_set() {
+    let with = |[a, b]: [fn(Vec<u8>) -> Node; 2]| tree([("a", a(vec![1])), ("b", b(vec![2]))]);
+    let (old, new) = (with([Node::File, Node::Program]), with([Node::Program, Node::File]));
+    let first = release(&old, &[]);
+    let second = on(&first, &new);
+    // A bit that the player had set stays.
+    let runnable = with([Node::Program, Node::Program]);
+    for (is_withdrawn, before) in [(false, &old), (true, &old), (false, &runnable)] {
+        let mut player = Player::with(&Tree::new());
+        player.update(&first).unwrap();
+        lay_out(player.root(), before);
+        let (root, new) = (player.root().to_owned(), new.clone());
+        player.gate = Some(Box::new(move |_, _| match read_tree(&root) == new {
+            true => Err(io::Error::other("killed")),
+            false => Ok(()),
+        }));
+        player.update(&second).unwrap_err();
+        player.wishes.allow_older = true;
+        match is_withdrawn {
+            true => _ = player.update(&Made { is_withdrawn, ..second.clone() }).unwrap_err(),
+            false => _ = player.update(&first).unwrap(),
+        }
+        player.assert_holds(&[before]);
+        assert_eq!(player.condition(), Some(Condition::Ready));
+    }
+}

@@ -156,3 +156,30 @@ fn a_note_of_fetches_in_format_1_is_read() {
     assert_eq!(player.update(&next).unwrap().bytes, 0);
     assert!(player.path("hd").exists());
 }
+
+/// A player of a beta, who has fetched these parts of the release that it builds on.
+fn with_a_fetched_step_back(parts: Option<&str>) -> (Player, Made, Made) {
+    let (live, mut player) =
+        (release_as(&game(0, 20), &[], 1, in_parts), Player::with(&Tree::new()));
+    let beta = on(&live, &game(1, 20));
+    player.choose("linux,hd", &beta).unwrap();
+    player.wishes.allow_older = true;
+    player.fetch(parts, &live).unwrap();
+    (player, live, beta)
+}
+
+#[test]
+fn a_check_of_the_game_keeps_a_fetched_step_back() {
+    let (mut player, live, beta) = with_a_fetched_step_back(None);
+    player.update(&beta).unwrap();
+    assert_eq!(player.update(&live).unwrap().bytes, 0);
+}
+
+#[test]
+fn and_does_not_take_its_parts() {
+    let (mut player, live, beta) = with_a_fetched_step_back(Some("linux"));
+    player.update(&beta).unwrap();
+    player.assert_holds(&[&only(&game(1, 20), "linux,hd")]);
+    player.update(&live).unwrap();
+    player.assert_holds(&[&only(&game(0, 20), "linux")]);
+}

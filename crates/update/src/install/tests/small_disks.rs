@@ -164,3 +164,23 @@ fn status_counts_no_download_after_a_killed_rewrite() {
     }
     assert_eq!(told, [0; 3]);
 }
+
+#[test]
+fn a_restart_keeps_the_copy_of_a_pak_that_stands_in_for_a_preload() {
+    // The notes on smaller pieces would take most of the disk.
+    let (piece, in_large_pieces) = (16 * PIECE, |it: &mut Recipe| it.block_len = Some(1024));
+    let pak = |start| Node::File([noise(start, 10 * piece), noise(1, 90 * piece)].concat());
+    let new = tree([("pak", pak(3)), ("world", file(4, 300 * piece))]);
+    let first = release_as(&tree([("pak", pak(2))]), &[], 1, in_large_pieces);
+    let seal = |it: &mut Recipe| [in_large_pieces, super::sealed::seal].iter().for_each(|f| f(it));
+    let sealed = super::bases::adjusted_on(&first, &new, |_| true, seal);
+    let mut player = Player::with(&Tree::new());
+    player.update(&first).unwrap();
+    player.update(&sealed.locked()).unwrap();
+    player.leave_free(170 * piece);
+    player.kill_once_staged(220 * piece);
+    let error = player.update(&sealed).unwrap_err();
+    assert!(error.to_string().contains("killed"), "{error}");
+    assert_eq!(player.update(&sealed).unwrap().bytes, 0);
+    player.assert_holds(&[&new]);
+}

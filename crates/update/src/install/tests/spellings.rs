@@ -36,3 +36,17 @@ fn a_link_to_saves_elsewhere_follows_the_new_spelling() {
     assert!(player.path("Saves/slot").exists() && !player.path("saves").exists());
     assert_eq!(player.condition(), Some(Condition::Ready));
 }
+
+#[test]
+fn a_players_folder_that_would_come_into_a_files_way_is_refused_before_anything_changes() {
+    for has_both in [false, true] {
+        let old = tree([("game", file(1, 9)), ("maps/a", file(2, 9))]);
+        let new = tree([("game", file(3, 9)), ("Maps/a", file(2, 9)), ("Maps/b/town", file(4, 9))]);
+        let (first, mut player) = (release(&old, &[]), Player::with(&Tree::new()));
+        player.update(&first).unwrap();
+        lay_out(player.root(), &tree([("maps/b/town/mine", file(5, 9))]));
+        has_both.then(|| fs::create_dir(player.path("Maps")).unwrap());
+        assert!(matches!(player.refusal(&on(&first, &new)), Error::InTheWay(_)));
+        assert_eq!(player.condition(), Some(Condition::Ready));
+    }
+}

@@ -1,0 +1,15 @@
+# A kill and a rollback left a file executable that no release marks so
+
+Found as new. Severity S3. Mended.
+
+**Found by.** A lead of an independent test of installs.
+
+**How it showed.** A release only added files and changed modes. Its update was killed after it had set them, and the studio rolled back. The file stayed executable through all later updates.
+
+**Cause.** The old version's bytes were whole, so the commit was taken back, but its modes were not. A bit that no build on record has counts as the player's own.
+
+**Fix.** Taking a commit back also puts back the modes that it has changed. The record notes the bits that the player had set before, and those stay.
+
+**Test.** `a_rollback_takes_back_the_modes_that_a_killed_update_has_set`, which failed without the fix.
+
+**Cost.** A game that had no record keeps the bit, since nothing shows who set it.
