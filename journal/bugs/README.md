@@ -118,6 +118,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A crash after the receipt forgets a withdrawal](a-crash-after-the-receipt-forgets-a-withdrawal.md) | new | mended |
 | S1 | [A damaged withdrawal beside the manifest passes for another patch's](a-damaged-withdrawal-passes-for-another-patchs.md) | new | mended |
 | S1 | [A day-one patch resets the settings that its sealed release keeps](a-day-one-patch-resets-kept-settings.md) | new | mended |
+| S1 | [A dead link hid an origin's withdrawal](a-dead-link-hid-an-origins-withdrawal.md) | new | mended |
 | S1 | [A delta from a played copy that has no record takes saves from their place](a-played-copy-with-no-record-sets-saves-aside.md) | new | mended |
 | S1 | [A dropped pak that the player had moved to another disk stayed in the game](a-dropped-pak-stayed-behind-a-link.md) | new | mended |
 | S1 | [A file that a killed `update` had just set aside could be lost in a power cut during the next](file-set-aside-was-lost-in-a-later-power-cut.md) | new | mended |

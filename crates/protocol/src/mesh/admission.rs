@@ -22,6 +22,10 @@ const CALLS_PER_KEY: usize = 4;
 /// On long paths it is the time that their handshakes take.
 const CROSSED_DIALS: Duration = Duration::from_secs(1);
 
+/// A link that may be dead keeps a new one out for a key interval, but no longer than this. A question
+/// about a withdrawal must get through to an origin within the time that it gives it.
+const OLD_LINKS_GRACE: Duration = Duration::from_secs(5);
+
 impl Mesh {
     pub(crate) fn opened(
         &mut self,
@@ -74,9 +78,10 @@ impl Mesh {
         if self.ticket.is_none() && !is_origin(&cx.id) && !is_origin(&peer) {
             return Some(CloseReason::Rewiring);
         }
+        let grace = cx.interval.min(OLD_LINKS_GRACE);
         // We dial again while a path is down, and all those dials get through when it returns.
         let got_through = |link: &Link| {
-            let fresh = if link.role.is_some() { cx.interval } else { cx.interval / 2 };
+            let fresh = if link.role.is_some() { grace } else { grace / 2 };
             link.dialled && !link.is_given_up && cx.now - link.heard_at < fresh
         };
         if dialled && self.links_to(&peer).any(|(_, link)| got_through(link)) {
@@ -85,7 +90,7 @@ impl Mesh {
         // It dialled us meanwhile, and has a hello on that link only. Changing would lose what is
         // under way there.
         let is_new = |link: &Link| {
-            link.role.is_some() && !link.is_given_up && cx.now - link.opened_at < cx.interval
+            link.role.is_some() && !link.is_given_up && cx.now - link.opened_at < grace
         };
         let crossed = self.links_to(&peer).find(|(_, link)| dialled && is_new(link));
         if let Some(id) = crossed.map(|(id, _)| id) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use patchswarm_protocol::wire::{Address, CloseReason, Contact, Hello, Home, Message, Status};
 use patchswarm_protocol::{Input, Role};
+use patchswarm_trust::Terms;
 
 use crate::ATTACKER;
 use crate::pairs::claim_route;
@@ -250,4 +251,22 @@ fn a_burst_of_calm_dials_does_not_hold_up_the_search_for_a_route() {
     assert!(dials_within(&mut rig, 4) >= 12);
     rig.hang_up(ORIGIN);
     assert!(dials_within(&mut rig, 6) > 0);
+}
+
+/// A question gives an origin some seconds, however long the key interval is.
+#[test]
+fn a_link_that_has_fallen_silent_keeps_no_new_one_out_for_a_long_key_interval() {
+    for dialled in [true, false] {
+        let launch = Launch::of_generations(1);
+        let terms = Terms { key_interval: INTERVAL * 30, ..launch.manifest.terms().clone() };
+        let mut rig = Rig::new(&launch.under(terms), Role::Player);
+        rig.connect(ORIGIN, dialled);
+        rig.greet(ORIGIN);
+        let old = rig.link_to(ORIGIN);
+        for (silence, is_replaced) in [(1, false), (5, true)] {
+            rig.pause(Duration::from_secs(silence));
+            rig.connect(ORIGIN, true);
+            assert_eq!(rig.link_to(ORIGIN) != old, is_replaced, "{dialled} {silence}");
+        }
+    }
 }
