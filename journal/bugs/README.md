@@ -857,6 +857,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An origin went on handing out a rotten proof over HTTP](a-rotten-proof-was-served-over-http.md) | new | mended |
 | S3 | [An origin with a new key reported that a release had ended](a-new-origin-key-reports-an-ended-release.md) | new | mended |
 | S3 | [An update said `saved` and then failed, and `saved` left bytes out](an-update-failed-after-saved.md) | new | mended |
+| S3 | [An update that has a mirror did not say that the origins speak another version](an-update-with-a-mirror-hides-another-version.md) | new | mended |
 | S3 | [An update that was aimed at the wrong folder left its pin there](the-wrong-folder-got-a-pin.md) | new | mended |
 | S3 | [An update that was stopped while it asked about a withdrawal began to rewrite the game](a-stop-while-asking-began-a-rewrite.md) | new | mended |
 | S3 | [An update was silent while it waited for a ticket](an-update-is-silent-while-it-waits-for-a-ticket.md) | new | mended |

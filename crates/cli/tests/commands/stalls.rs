@@ -3,7 +3,9 @@
 use std::io::{Read, Write};
 use std::net::{TcpListener, UdpSocket};
 
+use crate::channels::add_release;
 use crate::harness::{Launch, MIB, Process};
+use crate::uploads::site;
 
 /// Progress is reported once a second by the peer's own clock, however slow the machine is.
 fn expect_stall(player: &mut Process, reason: &str, advice: &str) {
@@ -57,9 +59,7 @@ fn another_patchs_origin_on_the_port() {
 }
 
 /// It answers each call as RFC 8999 has it.
-#[test]
-fn an_origin_of_another_version_is_named_as_such_to_a_player_and_to_the_publisher() {
-    let launch = Launch::new(MIB, "--open");
+fn start_an_origin_of_another_version(launch: &Launch) {
     let origin = UdpSocket::bind(("127.0.0.1", launch.port)).unwrap();
     std::thread::spawn(move || {
         let mut call = [0; 1500];
@@ -67,10 +67,29 @@ fn an_origin_of_another_version_is_named_as_such_to_a_player_and_to_the_publishe
             origin.send_to(&[b"\x80\0\0\0\0\0", &call[5..14], b"ps\0\x63"].concat(), caller).ok();
         }
     });
+}
+
+#[test]
+fn an_origin_of_another_version_is_named_as_such_to_a_player_and_to_the_publisher() {
+    let launch = Launch::new(MIB, "--open");
+    start_an_origin_of_another_version(&launch);
     expect_stall(&mut launch.get("out", ""), "other_patch", "another version of the protocol");
     for command in ["amend --add-mirror http://localhost/patch", "withdraw"] {
         let line = format!("{command} pub/patch.manifest --publisher-key pub/publisher.key");
         launch.fail(&line, 7, "another version of the protocol");
+    }
+}
+
+/// The second run has its download, and so asks with no peer.
+#[test]
+fn and_to_an_update_that_a_mirror_has_spared_any_stall() {
+    let launch = Launch::new(1_000, "");
+    add_release(&launch, 1, &format!("--open --mirror {}/r1/public", site(&launch)));
+    start_an_origin_of_another_version(&launch);
+    for _ in 0..2 {
+        let mut player = launch.start("update r1/public/release.manifest --install game");
+        let said = player.expect("unconfirmed")["message"].to_string();
+        assert!(said.contains("another version of the protocol"), "{said}");
     }
 }
 

@@ -172,7 +172,9 @@ impl Turns for Caller<'_> {
                 Output::Statements(Order::LookUp(origin)) => {
                     self.lookups.look_up(origin, self.links.local_addr());
                 }
-                Output::Statements(Order::Unconfirmed(why)) => tell(unconfirmed(why)),
+                Output::Statements(Order::Unconfirmed(why)) => {
+                    tell(unconfirmed(why, self.links.has_met_an_origin_of_another_version()))
+                }
                 Output::Statements(Order::Superseded(channel)) => tell(superseded(channel)),
                 Output::Statements(Order::Changed(_)) => {}
                 Output::Statements(last) => self.last = Some(last),

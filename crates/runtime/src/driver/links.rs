@@ -136,6 +136,10 @@ impl Links {
         self.network.speaks_another_version(peer.0)
     }
 
+    pub(super) fn has_met_an_origin_of_another_version(&self) -> bool {
+        self.manifest().terms().origins.iter().any(|it| self.speaks_another_version(&it.key))
+    }
+
     /// The bytes of every frame so far.
     pub(super) fn sent(&self) -> u64 {
         self.sent

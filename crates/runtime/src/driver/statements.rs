@@ -57,7 +57,9 @@ impl Driver {
                     answer.send(cleared).ok();
                 }
             }
-            Order::Unconfirmed(why) => self.news.push(unconfirmed(why)),
+            Order::Unconfirmed(why) => {
+                self.news.push(unconfirmed(why, self.links.has_met_an_origin_of_another_version()))
+            }
             Order::Superseded(channel) if self.needs_a_live_release() => {
                 let live = channel.live().patch;
                 self.news

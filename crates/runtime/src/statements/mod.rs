@@ -36,8 +36,12 @@ pub(crate) fn superseded(channel: Channel) -> Report {
 }
 
 /// What the user is told while there is no yes.
-pub(crate) fn unconfirmed(reason: Why) -> Report {
+pub(crate) fn unconfirmed(reason: Why, has_met_another_version: bool) -> Report {
     let cause = match reason {
+        Why::NoAnswer | Why::NotCurrent | Why::Cached | Why::Damaged if has_met_another_version => {
+            "an origin speaks another version of the protocol, so this program or the publisher's \
+             servers must be upgraded"
+        }
         Why::NoAnswer => "no origin answers, nor any other server that may confirm it",
         Why::NotCurrent => "no origin answers, and no mirror has the publisher's statement",
         Why::Cached => {
