@@ -60,5 +60,4 @@ A real origin and a real player both ran under a filter that kills for `adjtimex
 No test has run beside a real time service. Real processes take the answer from [a file](../docs/protocol/files.md), and a unit test covers the reading of the kernel's.
 Only Linux is asked.
 
-One more rule mends 90001147, and is not in the product: a discredited origin notes the time that its doubters told, and lets a lone neighbour count only if it tells that time too.
-It passed the 400 pinned launches, but has not run with the tests of a thawed origin, or with [the later rule on freezes](bugs/a-synchronised-clock-was-trusted-too-far.md).
+Later rules [mend 77001638, 90001147, 90002807 and 90003931](bugs/a-wrong-clock-alone-with-a-doubted-origin.md) as they were drawn.

@@ -18,12 +18,19 @@ Found as B46. Severity S3. Partly mended.
 **Seen since.** The scenario of seed 236 breaks 5f in 2 of 12 other random streams at `4c31069c`. In the one that we traced, a cut leaves a right origin with two liars for neighbours. They outvote it, it drops one, and
 its doubt lasts for as long as the other stays. [Seven fresh launches](some-late-launches-are-untraced.md) also ended with a doubt beside one wrong neighbour, for up to 11.5 s. In 44015209 that neighbour's `Seconded` began it.
 
-Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). Such an origin takes no votes, and remembers no doubt. For any other, the two histories above remain.
-That is tested by `no_crowd_moves_a_synchronised_origins_time` and `one_player_refutes_any_number_that_feign_a_freeze` in `crates/protocol/tests/rules/synchronised_clocks.rs`.
+Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). Such an origin takes no votes, and remembers no doubt. That is tested by `no_crowd_moves_a_synchronised_origins_time` and `one_player_refutes_any_number_that_feign_a_freeze` in `crates/protocol/tests/rules/synchronised_clocks.rs`.
 
-**Test.** The expected failures below, in `crates/protocol/tests/rules/origin_clocks.rs` and `lab/sim/tests/wrong_origins.rs`.
+Any other origin forgot the neighbours that had borne it out, and remembered its doubters but not the time that they told. It now remembers both:
 
-**Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md).
+- Doubters that have left speak only for the time that they told.
+- If most of the players that have left told the origin's time, and two at least, they refute a lone neighbour. One that is ahead may be showing a freeze, so against it only those count that spoke well after it.
 
-**Still open.** If no time service keeps an origin's clock, peers that lie or have wrong clocks can make it doubt its own right clock, even through its only neighbour. It then serves players with wrong clocks, and may go on reporting the doubt, until some neighbour agrees with it. No bad block passes because of this.
+That mends eight of the nine launches of this kind that [we traced](../ten-thousand-launches.md#what-still-fails-by-cause). In 90006954 the origin never had two such players, so the two histories above remain.
+
+**Test.** `doubters_that_have_gone_lend_their_votes_only_to_the_time_that_they_told`, `players_that_have_gone_still_refute_a_lone_clock_that_is_behind` and `they_refute_one_that_is_ahead_if_they_spoke_well_after_it`.
+`one_wrong_neighbour_raises_no_doubt_against_those_who_have_gone` has five launches that failed before. The expected failures below are in `crates/protocol/tests/rules/origin_clocks.rs` and `lab/sim/tests/wrong_origins.rs`.
+
+**Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md). [A lone right clock](a-lone-right-clock-beside-a-wrong-crowd.md) that a wrong origin would refuse beside a wrong crowd is now refused after that crowd has left, too.
+
+**Still open.** If no time service keeps an origin's clock, peers that lie or have wrong clocks can make it doubt its own right clock, even through its only neighbour, unless the players that have left refute that one. It then serves players with those wrong clocks, and may go on reporting the doubt, until some neighbour agrees with it. No bad block passes because of this.
 The expected failures are `a_wrong_clock_is_refused_by_a_right_origin_that_only_wrong_ones_have_called` and `a_right_origin_stops_doubting_once_only_one_liar_is_left`.

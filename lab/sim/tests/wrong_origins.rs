@@ -187,6 +187,15 @@ fn doubts_a_right_clock(scenario: Scenario) -> bool {
     })
 }
 
+/// In each, a right origin is left with one wrong neighbour.
+#[test]
+fn one_wrong_neighbour_raises_no_doubt_against_those_who_have_gone() {
+    [90_001_147, 90_002_807, 90_003_931, 90_009_106, 90_009_230].into_par_iter().for_each(|seed| {
+        let report = simulate(&random::scenario(seed), Options::stressed(seed)).unwrap();
+        assert!(report.held(), "seed {seed}: {report}");
+    });
+}
+
 /// It thaws behind a cut, reads the votes that waited, and is put right. No newer vote can come.
 #[test]
 #[should_panic(expected = "known issue: a repaired origin doubted its clock on old votes")]

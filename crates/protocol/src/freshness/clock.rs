@@ -8,6 +8,7 @@
 //! A wrong clock that is served harms nothing, and a right one that is refused strands a player. So
 //! where the evidence leaves two times open, a clock that fits either is served.
 
+mod departed;
 mod poll;
 mod tally;
 mod vote;

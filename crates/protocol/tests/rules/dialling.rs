@@ -270,3 +270,21 @@ fn a_link_that_has_fallen_silent_keeps_no_new_one_out_for_a_long_key_interval() 
         }
     }
 }
+
+/// The origin has long given that link up, so no hello comes.
+#[test]
+#[should_panic(expected = "known issue: a pause was taken for a slow handshake")]
+fn a_handshake_that_waited_out_our_pause_does_not_put_off_the_next_dial() {
+    let dials_again = |pause| {
+        let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+        rig.idle(INTERVAL / 20);
+        rig.pause(pause);
+        rig.connect(ORIGIN, true);
+        rig.idle(INTERVAL / 20);
+        rig.dials.clear();
+        rig.idle(INTERVAL);
+        rig.dials.contains_key(&id(ORIGIN))
+    };
+    assert!(dials_again(Duration::ZERO));
+    assert!(dials_again(INTERVAL * 20), "known issue: a pause was taken for a slow handshake");
+}

@@ -312,3 +312,55 @@ fn neighbours_that_were_seen_to_be_frozen_have_no_vote_until_their_clocks_are_se
     [10, 11].into_iter().for_each(|name| rig.vote(name, -FAR_MS));
     assert!(doubts(&mut rig));
 }
+
+#[test]
+fn doubters_that_have_gone_lend_their_votes_only_to_the_time_that_they_told() {
+    for (ahead_ms, is_doubted) in [(FAR_MS + SKEW_MS, true), (3 * FAR_MS, false), (-FAR_MS, false)]
+    {
+        let mut rig = origin_among(&players(&[FAR_MS; 2]));
+        assert!(rig.link(12) && rig.link(13));
+        rig.vote(12, ahead_ms);
+        rig.vote(13, 9 * FAR_MS);
+        for names in [&[10][..], &[11, 13]] {
+            assert!(doubts(&mut rig));
+            names.iter().for_each(|&name| rig.hang_up(name));
+        }
+        assert_eq!(doubts(&mut rig), is_doubted, "{ahead_ms}");
+    }
+}
+
+/// Only a freeze could have made the origin wrong since, and that would have left it behind.
+#[test]
+fn players_that_have_gone_still_refute_a_lone_clock_that_is_behind() {
+    for (gone, ahead_ms, is_doubted) in [
+        (&[0, 0][..], -FAR_MS, false),
+        (&[0, 0], FAR_MS, true),
+        (&[0], -FAR_MS, true),
+        (&[0, 0, -FAR_MS, -FAR_MS], -FAR_MS, true),
+    ] {
+        let mut rig = origin_among(&players(gone));
+        players(gone).into_iter().rev().for_each(|(name, _)| rig.hang_up(name));
+        assert!(rig.link(20));
+        rig.vote(20, ahead_ms);
+        rig.say(20, Message::Seconded);
+        assert_eq!(doubts(&mut rig), is_doubted, "{gone:?} {ahead_ms}");
+    }
+}
+
+/// Words that come straight after its dissent may have waited out a freeze.
+#[test]
+fn they_refute_one_that_is_ahead_if_they_spoke_well_after_it() {
+    for (later, is_doubted) in [(INTERVAL * 3 / 4, false), (INTERVAL / 50, true)] {
+        let mut rig = origin_among(&players(&[0; 2]));
+        assert!(rig.link(20));
+        rig.vote(20, FAR_MS);
+        rig.idle(later);
+        for name in [10, 11] {
+            rig.vote(name, 0);
+            rig.hang_up(name);
+        }
+        rig.vote(20, FAR_MS);
+        rig.say(20, Message::Seconded);
+        assert_eq!(doubts(&mut rig), is_doubted, "{later:?}");
+    }
+}
