@@ -72,21 +72,22 @@ impl Channels {
         self.newest.insert(0, (GrantMark::of(channel), channel.clone()));
     }
 
-    /// Says whether it is a later grant of a channel that we have.
+    /// Says whether it is a renewal or a later grant of a channel that we have.
     fn take(&mut self, channel: &Channel) -> bool {
         let mark = GrantMark::of(channel);
-        let outgrown = match self.newest.iter_mut().find(|(it, _)| it.channel == mark.channel) {
-            Some(held) if channel.outranks(&held.1) => {
-                std::mem::replace(held, (mark, channel.clone())).0
-            }
-            Some((_, held)) if held.follows(channel) => mark,
-            _ => return false,
-        };
+        let (outgrown, is_later) =
+            match self.newest.iter_mut().find(|(it, _)| it.channel == mark.channel) {
+                Some(held) if channel.outranks(&held.1) => {
+                    (std::mem::replace(held, (mark, channel.clone())).0, true)
+                }
+                Some((_, held)) if held.follows(channel) => (mark, false),
+                _ => return false,
+            };
         if self.is_unknown(&outgrown) {
             self.outgrown.push_front(outgrown);
             self.outgrown.truncate(OUTGROWN_MAX);
         }
-        outgrown != mark
+        is_later
     }
 }
 
@@ -110,7 +111,7 @@ pub(super) fn meaning(manifest: &Manifest, answer: &Answer, wall_ms: u64) -> Mea
 }
 
 impl Shared {
-    /// Takes a renewal or a later grant, and says whether it was the latter. It must have been read
+    /// Takes a renewal or a later grant, and says whether it was one. It must have been read
     /// where our manifest's lies.
     pub(super) fn follow_channel(&mut self, channel: &Channel) -> bool {
         let mut is_begun_anew = false;
@@ -132,7 +133,7 @@ impl Shared {
     }
 
     /// Takes all that our server follows, and forgets any others but our manifest's. Says whether there
-    /// is a later grant among them.
+    /// is a renewal or a later grant among them.
     pub(super) fn follow_servers_channels(&mut self, followed: Vec<Channel>) -> bool {
         let ours = self.manifest.channel();
         let is_kept = |held: &Channel| followed.iter().chain(ours).any(|it| it.is_same_as(held));

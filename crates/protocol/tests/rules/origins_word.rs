@@ -188,16 +188,22 @@ fn a_caller_hears_of_a_promotion_that_comes_before_its_stamp() {
 
 /// A second call of that player's would be closed unread, since it has a link.
 #[test]
-fn a_player_that_has_long_been_linked_hears_of_a_promotion() {
-    let (mut rig, held) = following(Role::Origin, HOUR_MS);
-    let later = channel(6, &[OTHER, held.live().patch], u64::MAX);
-    rig.link(HONEST);
-    rig.wait(Duration::from_secs(4));
-    assert!(rig.link_to(HONEST).is_some());
-    rig.hear(Heard::Channels(vec![later.clone()]));
-    let told = rig.take(HONEST, |it| match it {
-        Message::Channel(_, file) => held.decrypt(file),
-        _ => None,
-    });
-    assert_eq!(told.last(), Some(&later));
+fn a_player_that_has_long_been_linked_hears_once_of_a_promotion_or_a_renewal() {
+    for is_renewal in [false, true] {
+        let (mut rig, held) = following(Role::Origin, HOUR_MS);
+        let later = match is_renewal {
+            true => held.renewed(&identity(PUBLISHER), HOUR_MS).unwrap(),
+            false => channel(6, &[OTHER, held.live().patch], u64::MAX),
+        };
+        rig.link(HONEST);
+        rig.wait(Duration::from_secs(4));
+        for followed in [&later, &later, &held] {
+            rig.hear(Heard::Channels(vec![followed.clone()]));
+        }
+        let told = rig.take(HONEST, |it| match it {
+            Message::Channel(_, file) => held.decrypt(file),
+            _ => None,
+        });
+        assert_eq!(told, [held, later]);
+    }
 }
