@@ -1,15 +1,17 @@
 //! Looks over what a folder holds, and keeps what is not ours from being lost.
 
 use std::fs::{File, Metadata};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use patchswarm_trust::{Entry, EntryKind};
 
 use super::bytes::Piece;
 use super::{PatchFolder, shape};
-use crate::Error;
 use crate::files::{self, FileContext};
 use crate::patch::aside::{Aside, Span};
+use crate::patch::storage::unrepairable;
+use crate::{Error, platform};
 
 impl PatchFolder {
     /// Shows `visit` each entry's place and what is there. Nothing is found through a link.
@@ -45,6 +47,37 @@ impl PatchFolder {
             let is_listed_as_file = self.listing.entries()[index].kind != EntryKind::Folder;
             let file = found.filter(|found| is_listed_as_file && found.is_file());
             file.map_or(Ok(()), |file| visit(index, path, file))
+        })
+    }
+
+    /// Fails if a repair could not sync a folder, or could not make, replace or set aside something in one.
+    pub(super) fn check_folders(
+        &self,
+        root: &Path,
+        is_written: impl Fn(usize, &Metadata) -> bool,
+    ) -> Result<(), Error> {
+        let check = |path: &Path, asked: io::Result<()>| asked.or_else(|it| unrepairable(path, it));
+        let mut is_folder = vec![false; self.ends.len()];
+        self.each_entry(root, |index, path, found| {
+            let fits = found.is_some_and(|it| shape::is_a(it, self.listing.entries()[index].kind));
+            let gets_a_new_name = match found {
+                None => self.parent(index).is_none_or(|parent| is_folder[parent]),
+                Some(file) if fits && file.is_file() && is_written(index, file) => {
+                    platform::marks_at(path, file).to("read", path)?.names > 1
+                }
+                Some(_) => !fits,
+            };
+            if gets_a_new_name {
+                let folder = files::folder_of(path);
+                check(folder, platform::check_changeable(folder, found))?;
+            }
+            is_folder[index] = fits && found.is_some_and(Metadata::is_dir);
+            match found.is_some_and(Metadata::is_dir) {
+                true if fits => check(path, platform::check_readable(path)),
+                // A folder that is moved to another is written to.
+                true => check(path, platform::check_changeable(path, None)),
+                false => Ok(()),
+            }
         })
     }
 

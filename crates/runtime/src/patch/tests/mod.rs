@@ -228,6 +228,7 @@ fn heed_modes() {
     {
         let mut powers = rustix::thread::capabilities(None).unwrap();
         powers.effective -= rustix::thread::CapabilitySet::DAC_OVERRIDE;
+        powers.effective -= rustix::thread::CapabilitySet::DAC_READ_SEARCH;
         rustix::thread::set_capabilities(None, powers).unwrap();
     }
 }

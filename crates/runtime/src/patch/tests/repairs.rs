@@ -161,6 +161,37 @@ fn an_output_that_cannot_be_repaired_stays_where_it_is() {
 }
 
 #[test]
+fn so_does_one_whose_folders_forbid_the_repair() {
+    type Change = fn(&Home);
+    let cases: [(Change, _, _, _); 4] = [
+        (
+            |it| fs::hard_link(it.path("game/data/pak"), it.path("backup")).unwrap(),
+            "data",
+            0o555,
+            false,
+        ),
+        (|it| fs::remove_file(it.path("game/data/pak")).unwrap(), "data", 0o555, true),
+        (|_| {}, "saves", 0o300, false),
+        // This repair changes no name.
+        (|_| {}, "data", 0o555, false),
+    ];
+    heed_modes();
+    for (number, (change, folder, mode, repair)) in cases.into_iter().enumerate() {
+        let patch = game();
+        let home = saved(&patch);
+        let folder = home.path(GAME).join(folder);
+        home.edit("game/data/pak", 0, b"rot", true);
+        change(&home);
+        fs::set_permissions(&folder, fs::Permissions::from_mode(mode)).unwrap();
+        let is_refused =
+            matches!(home.get(&patch, repair, &mut || false), Err(Error::Unrepairable { .. }));
+        assert_eq!((is_refused, home.path(GAME).exists()), (number < 3, true), "{number}");
+        fs::set_permissions(&folder, fs::Permissions::from_mode(0o755)).unwrap();
+        assert_eq!(home.get(&patch, repair, &mut || false).unwrap(), Ended::Whole, "{number}");
+    }
+}
+
+#[test]
 fn a_repair_to_another_patch_changes_no_hard_linked_backup() {
     let (first, next) = (game(), game());
     let home = saved(&first);

@@ -1,0 +1,15 @@
+# `get` took a saved folder away for a repair that could not work
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent test of installs and launchers.
+
+**How it showed.** A saved folder had rotted. A folder in it was read-only where a file had to be made or replaced, or could not be read. Each `get` then exited with 1, and the game lay at `OUTPUT.partial`.
+
+**Cause.** Before it renamed the output, `get` asked only whether the damaged files could be written.
+
+**Fix.** On Unix it also asks about each folder that must be synced, or in which a name must be made or taken away. A refusal exits with 5, names the folder, and leaves the output in its place.
+
+**Test.** `so_does_one_whose_folders_forbid_the_repair`, and the tester's script.
+
+**Cost.** One more look at each listed path before a repair.
