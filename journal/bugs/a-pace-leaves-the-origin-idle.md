@@ -10,6 +10,6 @@ Found as new. Severity S3. Mended.
 
 **Fix.** Once the download is halfway to needing a mirror, only the pace's shortfall holds.
 
-**Test.** `nor_does_it_keep_a_player_behind_its_pace`. The script's players now save after 10.3 and 11.7 s. Its case with a mirror belongs to the other page.
+**Test.** `nor_does_it_keep_a_player_behind_its_pace`, which was seen to fail without the fix. The script's players now save after 10.3 and 11.7 s. Its case with a mirror belongs to the other page.
 
 **Cost.** A player whose line really is too slow for its pace takes more from sources, and less from other players.

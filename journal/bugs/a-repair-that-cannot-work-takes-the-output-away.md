@@ -10,6 +10,6 @@ Found as new. Severity S2. Mended.
 
 **Fix.** On Unix it also asks about each folder that must be synced, or in which a name must be made or taken away. A refusal exits with 5, names the folder, and leaves the output in its place.
 
-**Test.** `so_does_one_whose_folders_forbid_the_repair`, and the tester's script.
+**Test.** `so_does_one_whose_folders_forbid_the_repair`, which was seen to fail without the fix. The script says mended.
 
 **Cost.** One more look at each listed path before a repair.

@@ -41,6 +41,13 @@ pub(crate) struct Wishes {
     pub(crate) discard: bool,
 }
 
+impl Wishes {
+    /// Whether the peer may ask for blocks, and serve them.
+    pub(crate) fn trades(&self) -> bool {
+        !self.paused && !self.leave
+    }
+}
+
 impl Default for Controls {
     fn default() -> Self {
         Self::new(Limits::default(), Manners::default(), Goal::default())

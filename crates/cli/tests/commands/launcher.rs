@@ -43,6 +43,25 @@ fn a_paused_peer_fetches_nothing_until_it_is_resumed() {
     launch.assert_is_the_patch("out");
 }
 
+/// It asks for no more blocks, and stays for the key of those that it has.
+#[test]
+fn a_peer_that_is_leaving_is_not_stalled() {
+    let launch = Launch::new(16 * MIB, "");
+    std::fs::remove_dir_all(launch.path("pub")).unwrap();
+    let origin = format!("--origin localhost:{} --key-interval 30s", launch.port);
+    launch.succeed(&format!("publish patch {origin} --out pub --open"));
+    let (origin, mut seeder) = (launch.origin(), launch.seed("patch", ""));
+    seeder.wait_until(|it| it["links"] == 1).unwrap();
+    let mut peer = start(&launch, Limits { down: Some(2_000_000), up: None });
+    status_when(&mut peer, |status| status.detail.links == 2).unwrap();
+    drop(origin);
+    let before = status_when(&mut peer, |status| status.detail.links == 1).unwrap().done_bytes;
+    status_when(&mut peer, |status| status.done_bytes > before).unwrap();
+    peer.controls().leave();
+    let stalls = std::iter::from_fn(|| status_when(&mut peer, |_| true)).map(|it| it.stalled);
+    assert_eq!(stalls.take(12).flatten().next(), None);
+}
+
 #[test]
 fn a_limit_can_be_lifted() {
     // At the first rate this patch would take longer than the test waits.

@@ -38,8 +38,8 @@ impl Driver {
 
     /// Tells the machine what the owner's wishes and the budget allow.
     pub(super) fn allow(&mut self) -> Input {
-        let Wishes { paused, leave, uploading, manners, .. } = *self.wishes.borrow();
-        let trades = !paused && !leave;
+        let wishes @ Wishes { uploading, manners, .. } = *self.wishes.borrow();
+        let trades = wishes.trades();
         self.budget.limit = manners.upload_budget;
         let (sent_bytes, is_spent) = (self.sent_in_all(), self.has_reached_budget());
         if !std::mem::replace(&mut self.budget.is_spent, is_spent) && is_spent {

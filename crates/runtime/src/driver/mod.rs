@@ -389,7 +389,9 @@ impl Driver {
         let situation = Situation {
             now: self.at.now.monotonic,
             progress,
-            is_waiting: !self.mirrors.has_delivered() && is_waiting && !self.wishes.borrow().paused,
+            is_waiting: !self.mirrors.has_delivered()
+                && is_waiting
+                && self.wishes.borrow().trades(),
             turned_away: self.turned_away,
             terms: self.links.manifest().terms(),
         };
