@@ -85,6 +85,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [After a hotfix, a pre-load with the default number was refused as older](a-hotfix-makes-a-pre-load-older.md) | B113 | partly mended |
 | S3 | [After the upgrade, one look at a stale server makes a game refuse its own channel](a-stale-server-takes-an-upgraded-games-home.md) | new | open |
 | S3 | [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) | new | no fix is possible |
+| S3 | [An obstacle in a later part was met only after the game had been changed](a-later-parts-obstacle-is-met-after-the-change.md) | new | partly mended |
 | S3 | [An origin of a very large patch needs more memory than was promised](an-origin-of-a-very-large-patch-needs-more-memory.md) | B115 | open |
 | S3 | [An origin whose clock is wrong is not refused](a-wrong-origin-goes-on-serving.md) | B50 | partly mended |
 | S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | B51 | partly mended |
@@ -509,6 +510,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A rollback with no withdrawal misses those who pre-loaded](a-rollback-misses-those-who-pre-loaded.md) | new | mended |
 | S2 | [A rotten origin took so long to mend itself that polluters went unnoticed](rotten-origin-mends-slowly.md) | C5 | mended |
 | S2 | [A rotten proof let its culprit in at once](a-rotten-proof-lets-a-culprit-in-at-once.md) | new | mended |
+| S2 | [A routine `--fetch-only` of the live game ended a pre-load's new part](a-routine-fetch-forgets-a-pre-loaded-part.md) | new | mended |
 | S2 | [A running origin's address got another key](a-running-origins-address-gets-another-key.md) | new | mended |
 | S2 | [A running player never looked beside its manifest again](a-running-player-never-looked-beside-its-manifest.md) | new | mended |
 | S2 | [A running server read the amendment beside its manifest, and threw it away](a-running-server-ignored-an-amendment-beside-it.md) | new | mended |
@@ -583,6 +585,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An update took its yes, and left with the only proof](an-update-takes-its-yes-and-leaves-with-the-only-proof.md) | new | mended |
 | S2 | [An upgraded player misses its own channel's rollback](an-upgraded-player-misses-its-own-channels-rollback.md) | new | mended |
 | S2 | [An upgraded seeder did not go on with a repair](an-upgrade-ended-a-killed-repair.md) | new | mended |
+| S2 | [Another account's files left a game half updated, or stopped every update](another-accounts-files-are-met-only-in-the-commit.md) | new | mended |
 | S2 | [Any device in the home could hang a player that maps a port](a-device-hung-a-player.md) | A5 | mended |
 | S2 | [Any device in the home could make a player that maps a port take all memory](a-device-filled-a-player.md) | A4 | mended |
 | S2 | [Asking again and again for a short log filled a source's control lane](repeated-requests-for-a-log.md) | K13 | mended |
@@ -654,6 +657,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [The only way out for stranded players filled its line with blocks](a-new-bridge-filled-its-line-with-blocks.md) | new | mended |
 | S2 | [The pin remembered a release that was never installed](a-pin-kept-a-release-that-was-taken-back.md) | new | mended |
 | S2 | [The room for handshakes made expulsions late among slow players](room-for-handshakes-slows-a-slow-witness.md) | B92 | mended |
+| S2 | [The same parts in another order counted as a new choice, and ended a pre-load's](parts-in-another-order-count-as-a-new-choice.md) | new | mended |
 | S2 | [Three hotfixes let a beta's culprit back in](three-hotfixes-let-a-betas-culprit-back-in.md) | new | mended |
 | S2 | [Throttled UDP keeps a player from TCP](throttled-udp-keeps-a-player-from-tcp.md) | new | mended |
 | S2 | [Two copies of one game closed each other's links, and crawled](copies-of-a-game-closed-each-others-links.md) | new | mended |
@@ -904,6 +908,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Of two games that hand over to one key, the first loses its old key](one-new-key-for-two-games-loses-an-old-key.md) | new | mended |
 | S3 | [On Windows, `update` misjudged locked files, sparse files and protected folders](windows-update-smaller-faults.md) | W13 | mended |
 | S3 | [On Windows, a held folder that the release drops stopped the update in its commit](a-held-dropped-folder-strands-a-commit-on-windows.md) | new | mended |
+| S3 | [On Windows, a later part made the install forget that it had flushed its kept files](a-later-part-forgets-a-flush-on-windows.md) | new | mended |
 | S3 | [On Windows, keys were readable by other users, and three smaller things were wrong](small-faults-of-the-runtime-on-windows.md) | W13 | mended |
 | S3 | [On a disk without modes, `verify` called every plain file wrong](verify-failed-on-a-disk-without-modes.md) | F21 | mended |
 | S3 | [On a line that lost packets, acknowledgements to a mirror passed `--up-mbit`](acknowledgements-after-a-loss-passed-the-limit.md) | new | mended |
@@ -1013,6 +1018,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 | mended |
 | S3 | [`status` beside a rewrite left the game half updated](status-beside-a-rewrite-leaves-the-game-half-updated.md) | new | mended |
 | S3 | [`status` cannot correct a clock](status-cannot-correct-a-clock.md) | new | mended |
+| S3 | [`status` counted on another release's staged files, which `update` puts away unread](status-counts-on-a-stage-that-update-parks.md) | new | mended |
 | S3 | [`status` ignored the limit on disk](status-ignored-the-limit-on-disk.md) | new | mended |
 | S3 | [`status` offered a half updated game what `update` refused](status-still-offers-what-update-refuses.md) | new | mended |
 | S3 | [`status` overstated the download after a killed rewrite](status-overstates-after-a-killed-rewrite.md) | new | mended |

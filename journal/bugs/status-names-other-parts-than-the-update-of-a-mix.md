@@ -8,7 +8,7 @@ Found as new. Severity S3. Mended.
 
 **Cause.** An update first finishes the mix, whose choice of parts then becomes the game's. `status` read the choice as it was before that.
 
-**Fix.** It reads the choice as the finished mix would leave it.
+**Fix.** It reads the choice as the finished mix would leave it. A game counts as mixed there too if the killed run had only taken files out.
 
 **Test.** `status_names_the_parts_that_a_mix_will_have_once_it_is_finished`.
 

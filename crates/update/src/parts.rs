@@ -1,16 +1,17 @@
 //! A player's choice among a release's parts.
 
+use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
 /// Which parts an install has, besides the files that are in none.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Eq, Serialize, Deserialize)]
 pub enum Parts {
     /// Also those that later releases add.
     #[default]
     All,
-    /// Those of these names. There may be none.
+    /// Those of these names. There may be none, and their order does not count.
     Only(Vec<String>),
 }
 
@@ -22,6 +23,17 @@ impl Parts {
         match self {
             Self::All => &[],
             Self::Only(names) => names,
+        }
+    }
+}
+
+impl PartialEq for Parts {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Only(ours), Self::Only(theirs)) => {
+                BTreeSet::from_iter(ours) == BTreeSet::from_iter(theirs)
+            }
+            _ => matches!((self, other), (Self::All, Self::All)),
         }
     }
 }

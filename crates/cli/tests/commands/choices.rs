@@ -174,7 +174,7 @@ fn a_fetch_that_is_cancelled_before_its_plan_keeps_the_earlier_one() {
     update(&launch, LIVE, "--fetch-only").expect_success();
     drop(origin);
     let data = launch.path("game/data").canonicalize().unwrap();
-    let slow = format!("strace -f -o trace -P {} -e inject=pread64:delay_enter=1s", data.display());
+    let slow = format!("strace -f -o trace -P {} -e inject=read:delay_enter=600s", data.display());
     let line = format!(
         "update {LIVE} --install game --json --commands --fetch-only --parts en,hd --listen 127.0.0.1:0"
     );
@@ -184,20 +184,26 @@ fn a_fetch_that_is_cancelled_before_its_plan_keeps_the_earlier_one() {
     let mut run = Process::spawn(command);
     run.expect("phase");
     writeln!(orders, r#"{{"command":"cancel"}}"#).unwrap();
-    run.expect_failure(9, "is kept");
+    run.expect("accepted");
+    // That ends only strace, and so the wait.
+    assert!(run.kill().expect("error")["message"].as_str().unwrap().contains("is kept"));
+    run.end();
     assert_eq!(run.count("planned"), 0);
     assert_eq!(update(&launch, LIVE, "--fetch-only").expect("planned")["download_bytes"], 0);
 }
 
 #[test]
 fn status_names_the_parts_that_a_mix_will_have_once_it_is_finished() {
-    if !can_run("strace true") {
-        return;
-    }
+    // By then it has only taken a file out, or has put one in too.
+    ["en", "game"].into_iter().filter(|_| can_run("strace true")).for_each(assert_status_agrees_at);
+}
+
+fn assert_status_agrees_at(file: &str) {
     let launch = installed("en,hd");
     let _origin = serve(&launch);
     update(&launch, LIVE, "--fetch-only --parts en").expect_success();
-    let fault = "strace -f -o trace -P game -e renameat2 -e inject=renameat2:error=EIO";
+    let fault =
+        format!("strace -f -o trace -P {file} -e renameat2 -e inject=renameat2:signal=KILL");
     let line = launch.command(&format!("update {LIVE} --install game --listen 127.0.0.1:0"));
     under(&Vec::from_iter(fault.split(' ')), &line).end();
     launch.fail("installed --install game", 5, "half updated");

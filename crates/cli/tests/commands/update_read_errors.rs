@@ -136,3 +136,51 @@ fn a_kept_file_that_may_not_be_read_stops_nothing() {
         crate::update_faults::under(&unprivileged, &line).expect_success();
     }
 }
+
+/// Updates as an ordinary user, once this script of root's has run in the game. Gives the exit code, and what
+/// `installed` then says.
+fn update_after(script: &str) -> Option<(Option<i32>, String)> {
+    let player = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"];
+    crate::update_faults::can_run(&format!("{} true", player.join(" "))).then_some(())?;
+    let launch = crate::updates::released("--open");
+    for folder in ["v1/saves", "v2/saves", "v1/event/empty"] {
+        std::fs::create_dir_all(launch.path(folder)).unwrap();
+    }
+    crate::updates::release_both(&launch);
+    let _origin = crate::updates::origin(&launch, "--also pub1/public");
+    // The program may lie where that user cannot reach it.
+    std::fs::copy(launch.command("").get_program(), launch.path("patchswarm")).unwrap();
+    let shell = |line: &str| {
+        let mut command = std::process::Command::new("sh");
+        assert!(
+            command.args(["-c", line]).current_dir(launch.path("")).status().unwrap().success()
+        );
+    };
+    let run = |line: &str| {
+        let mut command = std::process::Command::new(player[0]);
+        command.args(&player[1..]).arg("./patchswarm").args(line.split(' '));
+        command.current_dir(launch.path("")).output().unwrap()
+    };
+    let update = |from| run(&format!("update {from} --install new --listen 127.0.0.1:0")).status;
+    shell("chmod 777 . && chmod -R a+rX pub1 pub2");
+    assert!(update("pub1/public/release.manifest").success());
+    shell(&format!("cd new && {script}"));
+    let code = update(crate::updates::MANIFEST).code();
+    let said = run("installed --install new --json").stdout;
+    let said: serde_json::Value =
+        serde_json::from_slice(said.split(|&it| it == b'\n').next()?).unwrap();
+    Some((code, format!("{} {}", said["version"], said["condition"]).replace('"', "")))
+}
+
+#[test]
+fn what_belongs_to_another_account_leaves_no_game_half_updated() {
+    for (script, code, game) in [
+        ("chown root saves && chmod 700 saves", 0, "v2 ready"),
+        ("chown -R root event && chmod 1777 event", 0, "v2 ready"),
+        ("chown -R root data && chmod 1777 data", 5, "v1 ready"),
+        ("chown root dropped && chmod 600 dropped && ln dropped ../backup", 1, "v1 ready"),
+    ] {
+        let Some(ended) = update_after(script) else { return };
+        assert_eq!(ended, (Some(code), game.into()), "after {script}");
+    }
+}

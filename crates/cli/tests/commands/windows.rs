@@ -249,7 +249,7 @@ fn the_c_launcher_works_from_the_archive() {
 fn a_kept_file_that_the_game_shares_with_nobody_stops_no_fetch() {
     let launch = released_without_links();
     fs::remove_dir_all(launch.path("pub2")).unwrap();
-    updates::release(&launch, "v2", "--from v1 --out pub2 --open --keep added");
+    updates::release(&launch, "v2", "--from v1 --out pub2 --open --keep added --force");
     launch.write("game/added", "my settings");
     let (_origin, _game) = (updates::origin(&launch, ""), hold_open(&launch, "game/added alone"));
     let line = format!("update {} --install game --fetch-only", updates::MANIFEST);
@@ -269,4 +269,19 @@ fn a_held_folder_that_the_release_drops_stops_the_update_before_anything_changes
     let line = format!("update {} --install game", updates::MANIFEST);
     start(&launch, &line).expect_failure(6, "event");
     assert!(launch.has("game/event/map"));
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_later_part_forgets_no_flush_of_a_kept_file() {
+    let launch = released_without_links();
+    fs::remove_dir_all(launch.path("pub2")).unwrap();
+    launch.write("v2/hd", "textures");
+    let parts = "--part data=data --part hd=hd";
+    updates::release(&launch, "v2", &format!("--out pub2 --open --keep added {parts}"));
+    let _origin = updates::origin(&launch, "");
+    let line = format!("update {} --install new", updates::MANIFEST);
+    start(&launch, &line).expect_success();
+    let _game = hold_open(&launch, "new/added");
+    start(&launch, &line).expect_success();
 }

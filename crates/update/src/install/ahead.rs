@@ -44,7 +44,7 @@ pub(crate) fn cost(
         Ok::<_, Error>(Disk::of(root.join(OWN_FOLDER), root))
     };
     let disk = Disk::existing(install)?.map_or_else(absent, Ok)?;
-    let disk = disk.with_the_stage_of(release.manifest().id())?;
+    let disk = disk.with_the_stage_of(release)?;
     let (applies, disk_max) = (!release.is_sealed(), wishes.disk_max);
     let job = Job { applies, disk_max, ..Job::new(&disk, release, pace)? };
     let _looking = disk.look_on(pace);
@@ -164,7 +164,14 @@ impl Job<'_> {
         };
         let is_finished = |objects: &[Object]| are_saved(self.disk, objects);
         let (choice, reserved) = (Choice::read(self.disk)?, Reserved::read(self.disk)?);
-        let asked = wishes.parts.as_ref().or(choice.fetched_for(self.release, &reserved));
+        let mut asked = wishes.parts.as_ref().or(choice.fetched_for(self.release, &reserved));
+        // To repeat the game's choice says nothing of a part that only another fetched release has.
+        if let Some(named) = asked.filter(|_| releases.1 == Some(self.release.manifest().id()))
+            && named == choice.remembered_for(Some(self.disk), self.release)?
+            && reserved.choices().all(|it| self.release.numbers(it) == self.release.numbers(named))
+        {
+            asked = None;
+        }
         if let Some(named) = wishes.parts.clone() {
             Choice::yield_to(self.disk, &(self.release.manifest().id(), named))?;
         }

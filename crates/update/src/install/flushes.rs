@@ -25,9 +25,15 @@ pub(super) struct Flushes<'a> {
 
 impl<'a> Flushes<'a> {
     /// Syncs these listed paths. Fails if a file is in use, and we have not flushed it as it is.
-    pub(super) fn sync(disk: &'a Disk, paths: &BTreeSet<PathBuf>) -> Result<Self, Error> {
-        let earlier = disk.recall(NOTE)?.unwrap_or_default();
-        let mut flushes = Self { disk, earlier, now: BTreeSet::new() };
+    /// If they `are_only_some` of the game's, what is noted of the others stays.
+    pub(super) fn sync(
+        disk: &'a Disk,
+        paths: &BTreeSet<PathBuf>,
+        are_only_some: bool,
+    ) -> Result<Self, Error> {
+        let earlier: BTreeSet<_> = disk.recall(NOTE)?.unwrap_or_default();
+        let now = if are_only_some { earlier.clone() } else { BTreeSet::new() };
+        let mut flushes = Self { disk, earlier, now };
         if cfg!(unix) {
             return disk.sync_all(paths).map(|()| flushes);
         }

@@ -13,7 +13,7 @@ use super::disk::Disk;
 use super::disk::{SET_ASIDE, UNJUDGED};
 use super::found::Found;
 use super::litter::is_litter;
-use super::reading::{children, is_folder, is_present, metadata};
+use super::reading::{children, is_folder, is_present, metadata, open};
 use super::survey::Survey;
 use crate::format::Kind;
 use crate::{Error, platform};
@@ -43,7 +43,13 @@ impl Job<'_> {
             }
         }
         self.check_folders(changes)?;
-        changes.vacated.iter().try_for_each(|path| check_movable(&disk.listed(path)))?;
+        for path in changes.vacated.iter().copied().chain(changes.litter.iter().map(|it| &**it)) {
+            check_movable(&disk.listed(path))?;
+            // It is hashed once it has been moved, and the search for its users does not open it.
+            if survey.installed.get(path).is_some_and(Found::has_other_names) {
+                open(&disk.listed(path)).to("read", &disk.listed(path))?;
+            }
+        }
         self.check_respelling(changes)?;
         match changes.placed.iter().find(|entry| matches!(entry.kind, Kind::Link { .. })) {
             Some(link) if !self.can_link()? => Err(Error::NoLinks(disk.listed(&link.path))),
@@ -223,7 +229,8 @@ impl Job<'_> {
 }
 
 pub(super) fn check_movable(path: &Path) -> Result<(), Error> {
-    let can_move = platform::can_move(path).to("read", path)?;
+    let can_move =
+        platform::can_move(path).to("read", path)? && !platform::is_stuck(path).to("read", path)?;
     if can_move { Ok(()) } else { Err(Error::Immovable(path.into())) }
 }
 

@@ -11,8 +11,9 @@ use patchswarm_trust::PatchId;
 use super::Job;
 use super::disk::{Disk, PARKED};
 use super::reading::{children, is_folder, is_present};
+use super::record::Record;
 use super::reserved::Reserved;
-use crate::Error;
+use crate::{Error, Release};
 
 const NOTE: &str = "staged-for";
 
@@ -35,10 +36,18 @@ impl Disk {
         Ok(self.stages_owner()? == Some(release) || is_folder(&self.parked(release))?)
     }
 
-    /// For a reader, which must not move anything.
-    pub(super) fn with_the_stage_of(mut self, release: PatchId) -> Result<Self, Error> {
-        if is_folder(&self.parked(release))? {
-            self.stage = self.parked(release);
+    /// For a reader, which must not move anything. It sees the stage that an update would [take](Job::take_the_stage).
+    pub(super) fn with_the_stage_of(mut self, release: &Release) -> Result<Self, Error> {
+        let id = release.manifest().id();
+        let is_anothers = match self.stages_owner()?.filter(|&it| it != id) {
+            Some(owner) => {
+                Reserved::read(&self)?.keeps_despite(release, owner)
+                    && Record::read(&self)?.is_none_or(|it| it.state.half_done().is_none())
+            }
+            None => false,
+        };
+        if is_anothers || is_folder(&self.parked(id))? {
+            self.stage = self.parked(id);
         }
         Ok(self)
     }

@@ -88,6 +88,12 @@ impl Reserved {
             || self.all.iter().any(|it| !it.objects.is_empty() && it.release.is_some_and(&is_it))
     }
 
+    /// The same for the `owner` of staged files, once an update to this release has [made way](Self::make_way_for).
+    pub(super) fn keeps_despite(&self, release: &Release, owner: PatchId) -> bool {
+        let is_taken_over = |it: &Fetched| it.release == Some(owner) && it.is_followed_by(release);
+        self.keeps(|it| it == owner) && !self.all.iter().any(is_taken_over)
+    }
+
     /// The parts that were named for fetching this release, or one that it mends or replaces.
     /// A release that has merely come next in the channel may be a hotfix of the old game, so it takes no choice that
     /// lacks one of the `installed` parts.
@@ -104,7 +110,11 @@ impl Reserved {
         last.release.zip(last.asked.as_ref().filter(counts))
     }
 
-    /// All such choices, and any other that `is_outranked`. That is also told whether it was made before the last such one.
+    pub(super) fn choices(&self) -> impl Iterator<Item = &Parts> {
+        self.all.iter().filter_map(|it| it.asked.as_ref())
+    }
+
+    /// The choices that count for this release, and any other that `is_outranked`. That is also told whether it was made before the last such one.
     pub(super) fn choices_ended_by(
         &self,
         release: &Release,
@@ -170,8 +180,8 @@ impl Reserved {
         let manifest = release.manifest();
         Self::change(disk, |reserved| {
             reserved.all.retain(|it| it.is_of(manifest) || !it.yields_to(release, installed));
-            let own = Vec::from_iter(reserved.all.extract_if(.., |it| it.is_of(manifest)));
-            reserved.all.extend(own.into_iter().next_back());
+            let last = reserved.all.iter().rposition(|it| it.is_of(manifest)).unwrap_or(0);
+            reserved.all.extract_if(..last, |it| it.is_of(manifest)).for_each(drop);
         })
     }
 

@@ -10,10 +10,13 @@ use patchswarm_runtime::{self as runtime, Code};
 use super::choice::Choice;
 use super::disk::Disk;
 use super::download::{Download, Supply};
+use super::known::{Known, Presume};
 use super::pace::{Pace, Report};
 use super::reading::{is_present, metadata};
 use super::reserved::Reserved;
 use super::room::staged_bytes;
+use super::state::State;
+use super::survey::Survey;
 use super::{Job, Wishes, finish_mixed};
 use crate::format::Kind;
 use crate::{Error, Release};
@@ -187,15 +190,19 @@ impl Job<'_> {
         Ok(first)
     }
 
-    /// Fails unless all the stages fit, before the first has changed anything.
+    /// Fails unless all the stages fit and meet no obstacle, before the first has changed anything.
     fn weigh(&mut self, wishes: &Wishes, supply: &mut dyn Supply) -> Result<(), Error> {
         (self.disk_max, self.is_weighed) = (wishes.disk_max, true);
         self.disk.check_own_folders()?;
         self.admit(wishes)?;
+        if supply.withdrawal()?.is_some() {
+            return Ok(());
+        }
+        self.check_way_by_the_record()?;
         let build = &self.release.index().build;
         // A copy, a download and their notes take less than this, so the game need not be read to know.
         let plenty = 3 * (build.size() + build.entries().len() as u64 * self.file_overhead());
-        if plenty <= self.free_bytes()? || supply.withdrawal()?.is_some() {
+        if plenty <= self.free_bytes()? {
             return Ok(());
         }
         self.disk.sync_aside()?;
@@ -203,6 +210,19 @@ impl Job<'_> {
         let mut survey =
             if self.hashes_first(wishes)? { self.survey()? } else { self.survey_for_a_plan()? };
         self.make_room(&mut survey).map(drop)
+    }
+
+    /// It reads only the files that have changed since they were verified.
+    fn check_way_by_the_record(&self) -> Result<(), Error> {
+        let State::Holds(held) = &self.record.state else { return Ok(()) };
+        let known = Known { presume: Presume::AllForAPlan, record: Some(held), last: None };
+        let builds = (&self.release.index().build, &self.known_builds()[..]);
+        let fill_in = |it: &mut Survey| {
+            it.staged.clear();
+            known.fill_in(it, builds.0);
+        };
+        let survey = Survey::take(self.disk, builds, &self.kept, fill_in, self.pace)?;
+        self.check_way(&self.changes(&survey)?, &survey)
     }
 
     /// Of the files and links of any version.

@@ -161,7 +161,18 @@ impl Job<'_> {
         let state = &self.record.state;
         let Some(commit) = state.commit().filter(|it| !it.only_adds()) else { return Ok(false) };
         let sign = state.intent().map(|it| self.first_sign(commit, it, survey)).transpose()?;
-        Ok(sign != Some(None) && !self.is_deleted(survey)? && self.whole_build(survey)?.is_none())
+        Ok((sign != Some(None) || self.has_taken_any(survey)?)
+            && !self.is_deleted(survey)?
+            && self.whole_build(survey)?.is_none())
+    }
+
+    /// Whether the next run will [note](Self::note_taking) that a path has lost its file.
+    fn has_taken_any(&self, survey: &Survey) -> Result<bool, Error> {
+        let planned = self.record.state.intent().into_iter().flat_map(|it| &it.paths);
+        let mut empty = planned.map(|it| &it.path).filter(|it| !survey.installed.contains_key(*it));
+        empty.try_fold(false, |any, path| {
+            Ok(any || is_listable(path) && is_present(&self.disk.unjudged(path))?)
+        })
     }
 
     /// A path that the update has changed.

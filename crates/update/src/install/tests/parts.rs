@@ -261,3 +261,27 @@ fn no_crash_leaves_a_mixed_game_called_playable_or_a_partial_one_called_ready() 
         });
     }
 }
+
+/// Whether an update leaves the old game alone if a link has the place of a new part's folder.
+fn is_refused_at_once_for_a_later_part(has_a_record: bool) -> bool {
+    let (old, elsewhere) = (only(&game(0, 20), "linux"), scratch());
+    let (first, mut player) = (release_as(&game(0, 20), &[], 1, in_parts), Player::with(&old));
+    has_a_record.then(|| player.choose("linux", &first).unwrap());
+    symlink(elsewhere.path(), player.path("hd")).unwrap();
+    let before = read_tree(player.root());
+    let ended = player.choose("linux,hd", &super::bases::on(&first, &game(1, 20)));
+    assert!(matches!(ended, Err(Error::InTheWay(_))));
+    read_tree(player.root()) == before
+}
+
+#[test]
+fn an_obstacle_in_a_later_part_is_met_before_anything_changes() {
+    assert!(is_refused_at_once_for_a_later_part(true));
+}
+
+/// See journal/bugs/a-later-parts-obstacle-is-met-after-the-change.md.
+#[test]
+#[should_panic(expected = "known issue: the first parts are updated")]
+fn so_it_is_in_a_game_with_no_record() {
+    assert!(is_refused_at_once_for_a_later_part(false), "known issue: the first parts are updated");
+}

@@ -152,19 +152,49 @@ fn the_first_choice_for_a_copy_outlasts_a_rollback_unless_it_takes_a_part_away()
     }
 }
 
-#[test]
-fn resuming_an_update_leaves_a_later_fetch_its_new_part() {
-    let (mut player, first) = installed("linux");
+fn with_a_new_part(first: &Made) -> Made {
     let new = game(1, 20).into_iter().chain(tree([("dlc", file(9, 9))])).collect();
-    let next = adjusted_on(
-        &first,
+    adjusted_on(
+        first,
         &new,
         |_| true,
         |recipe| {
             super::parts::in_parts(recipe);
             recipe.parts.push(("dlc".into(), "dlc".into()));
         },
-    );
+    )
+}
+
+#[test]
+fn a_check_that_repeats_the_games_parts_leaves_a_fetch_its_new_part() {
+    for (parts, only_fetches) in [("hd,linux", false), ("linux,hd", true)] {
+        let (mut player, first) = installed("linux,hd");
+        let next = with_a_new_part(&first);
+        player.fetch(Some("linux,hd,dlc"), &next).unwrap();
+        match only_fetches {
+            true => player.fetch(Some(parts), &first).unwrap(),
+            false => player.choose(parts, &first).unwrap(),
+        };
+        player.update(&next).unwrap();
+        assert!(player.path("dlc").exists(), "after {parts}");
+    }
+}
+
+#[test]
+fn so_does_a_plain_fetch_that_repeats_an_earlier_one() {
+    let (mut player, first) = installed("linux,hd");
+    let next = with_a_new_part(&first);
+    player.fetch(Some("linux"), &first).unwrap();
+    player.fetch(Some("linux,dlc"), &next).unwrap();
+    player.fetch(None, &first).unwrap();
+    player.update(&next).unwrap();
+    assert!(player.path("dlc").exists());
+}
+
+#[test]
+fn resuming_an_update_leaves_a_later_fetch_its_new_part() {
+    let (mut player, first) = installed("linux");
+    let next = with_a_new_part(&first);
     choose_and_stop(&mut player, "linux,hd", &first);
     player.fetch(Some("linux,hd,dlc"), &next).unwrap();
     player.choose("linux,hd", &first).unwrap();

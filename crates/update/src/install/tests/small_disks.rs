@@ -165,14 +165,21 @@ fn status_counts_no_download_after_a_killed_rewrite() {
     assert_eq!(told, [0; 3]);
 }
 
-#[test]
-fn a_restart_keeps_the_copy_of_a_pak_that_stands_in_for_a_preload() {
-    // The notes on smaller pieces would take most of the disk.
-    let (piece, in_large_pieces) = (16 * PIECE, |it: &mut Recipe| it.block_len = Some(1024));
+/// The notes on smaller ones would take most of the disk.
+fn in_large_pieces(recipe: &mut Recipe) {
+    recipe.block_len = Some(1024);
+}
+
+/// A player whose update has turned most of a pre-load into staged files, the two releases, and the second's build.
+fn killed_while_draining() -> (Player, [Made; 2], Tree) {
+    let piece = 16 * PIECE;
     let pak = |start| Node::File([noise(start, 10 * piece), noise(1, 90 * piece)].concat());
     let new = tree([("pak", pak(3)), ("world", file(4, 300 * piece))]);
     let first = release_as(&tree([("pak", pak(2))]), &[], 1, in_large_pieces);
-    let seal = |it: &mut Recipe| [in_large_pieces, super::sealed::seal].iter().for_each(|f| f(it));
+    let seal = |it: &mut Recipe| {
+        in_large_pieces(it);
+        super::sealed::seal(it);
+    };
     let sealed = super::bases::adjusted_on(&first, &new, |_| true, seal);
     let mut player = Player::with(&Tree::new());
     player.update(&first).unwrap();
@@ -181,6 +188,23 @@ fn a_restart_keeps_the_copy_of_a_pak_that_stands_in_for_a_preload() {
     player.kill_once_staged(220 * piece);
     let error = player.update(&sealed).unwrap_err();
     assert!(error.to_string().contains("killed"), "{error}");
+    (player, [first, sealed], new)
+}
+
+#[test]
+fn a_restart_keeps_the_copy_of_a_pak_that_stands_in_for_a_preload() {
+    let (mut player, [_, sealed], new) = killed_while_draining();
     assert_eq!(player.update(&sealed).unwrap().bytes, 0);
     player.assert_holds(&[&new]);
+}
+
+#[test]
+fn status_counts_on_no_staged_file_that_is_kept_for_another_release() {
+    let (mut player, [first, _], mut new) = killed_while_draining();
+    new.insert("fix".into(), file(5, 9));
+    let hotfix = super::bases::adjusted_on(&first, &new, |_| true, in_large_pieces);
+    player.leave_free(1 << 30);
+    let (wishes, pace) = ((&[].into(), &player.wishes), Pace::unwatched());
+    let told = crate::install::cost(&hotfix.release, wishes, player.root(), &pace).unwrap().0;
+    assert_eq!(player.update(&hotfix).unwrap().bytes as u64, told);
 }
