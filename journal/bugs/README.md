@@ -65,6 +65,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3, B42 | no fix is possible |
 | S2 | [With no origin in reach, an update never installs](an-update-waits-for-an-origin.md) | B107 | no fix is possible |
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16, B43 | partly mended |
+| S2 | [`get` took a saved folder away for a repair that could not work](a-repair-that-cannot-work-takes-the-output-away.md) | new | partly mended |
 | S3 | [A channel called `release.manifest` bars every manifest](a-channel-called-release-manifest-bans-every-manifest.md) | new | partly mended |
 | S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
 | S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
@@ -682,7 +683,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [`cancel` said that it had deleted a pre-load that it kept](cancel-says-deleted-and-keeps-the-pre-load.md) | new | mended |
 | S2 | [`get --repair` took a game apart for a patch that was withdrawn](a-repair-took-a-game-apart-for-a-withdrawn-patch.md) | new | mended |
 | S2 | [`get` called a release saved in an old game's folder](get-calls-a-release-saved-in-an-old-game.md) | new | mended |
-| S2 | [`get` took a saved folder away for a repair that could not work](a-repair-that-cannot-work-takes-the-output-away.md) | new | mended |
 | S2 | [`get` took the player's link for rot, and deleted it](get-took-a-link-for-rot.md) | F18 | mended |
 | S2 | [`installed` ignored damage that `verify` had found](installed-ignores-damage-that-verify-found.md) | new | mended |
 | S2 | [`promote --copy` from a restored site drops an origin's move](promote-copies-a-release-without-its-move.md) | new | mended |

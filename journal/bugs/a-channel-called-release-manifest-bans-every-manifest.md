@@ -10,7 +10,7 @@ Found as new. Severity S3. Partly mended.
 
 **Cause.** `update` [refuses a manifest](a-manifest-passes-for-a-channel-with-no-suffix.md) under a followed channel's name, and every release's manifest has this one.
 
-**Fix.** The manifest of the release that is live on that channel passes, since the channel would give the same. Any other may have been uploaded over the channel, and a player cannot tell.
+**Fix.** The manifest of the release that is live on that channel passes, since the channel would give the same. Any other may have been uploaded over the channel, and a player cannot tell. To let it pass would bring back that bug, which is worse.
 
 **Test.** `a_channel_that_is_named_as_a_manifest_lets_its_live_releases_pass`.
 

@@ -17,6 +17,7 @@ Found as B70. Severity S1. Partly mended.
 **Cost.** None.
 
 Without such an origin, a first install has the same options, bytes and answers as one that was rightly given that manifest at that URL, so it cannot tell.
+To refuse both would bar every manifest whose URL does not end in `.manifest`, and a channel may have that ending too. So no fix is possible on the player's side.
 
 **Still open.** If an existing channel's name does not end in `.channel`, and no origin in reach follows it, a web server can put an old manifest in its place, and a new player installs that release. Move launchers to a channel that has the suffix.
 The expected failure is `nor_can_it_if_no_origin_follows_it`.

@@ -1,8 +1,10 @@
 # `get` took a saved folder away for a repair that could not work
 
-Found as new. Severity S2. Mended.
+Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent test of installs and launchers.
+
+**Promises.** Z80.
 
 **How it showed.** A saved folder had rotted. A folder in it was read-only where a file had to be made or replaced, or could not be read. Each `get` then exited with 1, and the game lay at `OUTPUT.partial`.
 
@@ -13,3 +15,5 @@ Found as new. Severity S2. Mended.
 **Test.** `so_does_one_whose_folders_forbid_the_repair`, which was seen to fail without the fix. The script says mended.
 
 **Cost.** One more look at each listed path before a repair.
+
+**Still open.** On Windows a folder's rights are not asked for ahead. If they forbid a repair, `get` exits with 1 and leaves the saved folder at `OUTPUT.partial`. Correct the rights, and run it again. No test shows it, since that takes a real Windows.

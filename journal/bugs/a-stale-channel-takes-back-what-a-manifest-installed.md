@@ -19,7 +19,10 @@ Found as new. Severity S1. Partly mended.
 The hotfix has the higher number. A channel that has not had the game, and names a release with no delta from it, now waits for an origin. If that one follows nothing, the release is refused if it has a delta from one of the game's ancestors, since it was then made past the game.
 The tests are `a_stale_copy_that_names_a_later_hotfix_leaves_a_game_that_came_by_a_manifest` and `so_it_does_beside_an_origin_that_follows_nothing`. A studio that moves from manifests to a channel, and whose deltas skip a player's version, now needs origins that follow.
 
-A hotfix with no such delta is made by the same commands as a studio's first release for a channel, which `a_studios_first_channel_updates_a_game_that_came_by_a_manifest` must install. Nothing that the player reaches has seen the later promotion, so no fix is possible for it.
+A hotfix with no such delta is made by the same commands as a studio's first release for a channel, which `a_studios_first_channel_updates_a_game_that_came_by_a_manifest` must install. Nothing that the player reaches has seen the later promotion, so the player can only take both or neither.
+
+**What was tried.** Taking neither, unless an origin follows the channel. The expected failure then held. But a studio's first channel exited with 3 for every player whose version had no delta, and `status` failed while no origin answered.
+That is plain use, so the change was dropped.
 
 **Still open.** If an origin that follows no channel still serves a late hotfix of the old game, and that has no delta from the old game, a stale channel that names it can replace a new game that was installed by its manifest. Have the origins follow the channel.
 The expected failure is `a_stale_hotfix_with_no_delta_leaves_such_a_game_too`.
