@@ -113,4 +113,4 @@ At `a885a0c9`, `scripts/remove-rules` caught all 40 removals once three stale on
 - `lapses-late` and `lapses-early` bend the timer of a running peer, but the scenario's only castaway is restarted, and such a peer now goes by its wall clock. The scenario has gained a player that is not restarted, and two new flaws bend the wall clock's rule.
 - `commits-on-an-old-yes` was hidden, most likely since a commit now waits for the scenario's far mirror, and a fresh stamp comes meanwhile. It now meets a scenario with no mirror.
 
-Each of the five is caught in three launches of three.
+Each of the five is caught in three launches of three. With that, both scripts pass whole: all 33 flaws and all 40 removals are caught.

@@ -26,6 +26,7 @@ and through every later change to `tools/` and `lab/checker`.
 | 941dab68: a relay's mock makes an offer to every sender, and again after 5 s. | As strict. The player reads the same answers, and the same is asked of it. The other test in that commit is stricter, since its origin can no longer write into the studio's folder. |
 | 70c84ce7: a new player's way out of a large beta became an expected failure. | **Looser, mended.** The refusal is [an open bug](bugs/a-beta-that-swaps-a-helper-cannot-be-left.md), and fea3be8c has it too. But the test had also lost its exit code, its comparison of the whole game, and the live game that has moved on. All three are back. The last showed a further refusal, which is now on that page, with an expected failure of its own. |
 | 20175ca1: random histories of channels gave `--ask-for 0s`. | **Looser, mended.** A wrong yes at a second asking could not have shown. They now give 4 s. Five of the 201 updates wait, and all end as they did. |
+| cde29a7a: a player beside a synchronised origin that seems to leap ahead must now be refused, where a test had asked the opposite. | Accepted, by reading. The player has the same inputs after its own freeze, so no test of a player can ask for both. The wrong step is now tested at the origin, which knows of it, and in both directions. |
 
 ## Tests that had been loosened before
 
