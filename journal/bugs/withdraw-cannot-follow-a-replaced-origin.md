@@ -1,4 +1,4 @@
-# `withdraw` has no advice for an origin that was replaced after it began
+# `withdraw` cannot reach an origin that was replaced after it began
 
 Found as new. Severity S3. Mended.
 
@@ -8,6 +8,6 @@ Found as new. Severity S3. Mended.
 
 **Cause.** A withdrawn release cannot be amended, so it keeps the old address. No command printed the key that `--peer` needs.
 
-**Fix.** The error gives that option with each silent origin's key. The command does not follow another release's move by itself, since only the studio knows that the old machine is off. Two addresses of one key share a line.
+**Fix.** Given a channel, it also calls each origin where the live release has moved it since. Otherwise the error gives that option, with each silent origin's key. Two addresses of one key share a line.
 
-**Test.** `withdraw_says_how_to_tell_an_origin_that_has_moved_since`, which failed before.
+**Test.** `withdraw_says_how_to_tell_an_origin_that_has_moved_since` and `by_a_channel_it_follows_that_move_itself`, which both failed before.

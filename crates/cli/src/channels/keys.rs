@@ -98,9 +98,16 @@ impl KeyArgs {
             since => since.filter(|it| it.0 == publisher.id()).and_then(|it| it.1),
         };
         let own = old.filter(|it| it.publisher() == publisher.id());
-        let so_far = noted.or(own.map(|it| it.grant().renewer));
         let choice =
             Choice { named: self.renewal_key.as_deref(), publisher_key: &self.publisher_key };
+        let so_far = match noted {
+            Some(noted)
+                if old.is_some() || choice.named.is_none() && choice.may_inherit(noted)? =>
+            {
+                Some(noted)
+            }
+            _ => own.map(|it| it.grant().renewer),
+        };
         let (renewer, unwritten) = choice.settle(so_far, (old, &neighbours), &lineage)?;
         Ok(Keys {
             lineage,

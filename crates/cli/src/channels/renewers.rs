@@ -17,14 +17,27 @@ pub(super) struct Choice<'a> {
 }
 
 impl Choice<'_> {
+    /// Whether a new channel goes on with the key that was `noted` for its path. That may be a lost site's, or one
+    /// that was chosen for another site alone.
+    pub(super) fn may_inherit(&self, noted: PeerId) -> Result<bool, Error> {
+        self.made_unasked()?.into_iter().try_fold(false, |may, usual| {
+            Ok(may || usual == noted || is_replaced(usual, self.publisher_key)?)
+        })
+    }
+
+    fn made_unasked(&self) -> Result<Vec<PeerId>, Error> {
+        let mut made = Vec::new();
+        for folder in folders_around(&self.publisher_key.with_file_name(""))? {
+            made.extend(unless_barred(if_sound(files::read_key(&folder.join("renewal.key"))))?);
+        }
+        Ok(made.iter().map(Identity::id).collect())
+    }
+
     /// Of the keys that the game's channels use, the only one, or the only one that `promote` has made unasked.
     fn usual_renewer(&self, mut used: BTreeSet<PeerId>) -> Result<PeerId, Failure> {
         if used.len() > 1 {
-            let mut made = Vec::new();
-            for folder in folders_around(&self.publisher_key.with_file_name(""))? {
-                made.extend(unless_barred(if_sound(files::read_key(&folder.join("renewal.key"))))?);
-            }
-            used.retain(|key| made.iter().any(|it| it.id() == *key));
+            let made = self.made_unasked()?;
+            used.retain(|key| made.contains(key));
         }
         used.pop_first().filter(|_| used.is_empty()).ok_or(Failure::WhichRenewer)
     }

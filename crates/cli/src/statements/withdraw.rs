@@ -7,10 +7,10 @@ use std::time::Duration;
 use clap::Args;
 use patchswarm_protocol::statements::Meaning;
 use patchswarm_runtime::{
-    Controls, Error, Miss, load_manifest_unless_stopped, read_place, statement_location,
-    without_password,
+    Controls, Error, Miss, load_manifest, load_manifest_unless_stopped, read_place,
+    statement_location, without_password,
 };
-use patchswarm_trust::{Change, Manifest, WebUrl};
+use patchswarm_trust::{Change, Manifest, Origin, Statement, WebUrl};
 
 use super::add_missing;
 use super::announce::{Announced, announce, as_peers, ask_all, read_one, urls};
@@ -37,7 +37,7 @@ pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
     args.common.act(Purpose::Withdraw, |subject| {
         let manifest = &subject.manifest;
         let withdrawn = subject.sign(manifest, Change::withdrawal(manifest.id(), &args.reason))?;
-        let peers = subject.peers(&manifest.terms().origins);
+        let peers = subject.peers(&[&manifest.terms().origins[..], &moved_since(manifest)].concat());
         let announced = announce(subject, (manifest, &withdrawn), peers);
         let latest = announced.as_ref().map_or(&withdrawn, |it| &it.exchange.manifest);
         let unaware = read_back(subject, latest);
@@ -59,6 +59,37 @@ pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
             Ok(())
         }
     })
+}
+
+/// Where the live release of its channel has moved this one's origins since. A release that an earlier run has
+/// withdrawn cannot be amended, so it keeps the address of an origin that was dead then.
+fn moved_since(release: &Manifest) -> Vec<Origin> {
+    let via = release
+        .via()
+        .filter(|it| release.withdrawal().is_some() && it.channel.live().patch != release.id());
+    let Some(Ok(live)) = via.map(|it| load_manifest(&it.location, Some(it.channel.publisher())))
+    else {
+        return Vec::new();
+    };
+    let last_move = |of: &Manifest| {
+        let serial = |it: &Statement| match it.change {
+            Change::Servers { serial, .. } => Some(serial),
+            _ => None,
+        };
+        of.statements().filter_map(serial).max()
+    };
+    let has_moved = |(now, before): &(&Origin, &Origin)| {
+        now != before
+            && release.terms().origins.contains(before)
+            && last_move(&live) > last_move(release)
+    };
+    live.terms()
+        .origins
+        .iter()
+        .zip(live.published_origins())
+        .filter(has_moved)
+        .map(|it| it.0.clone())
+        .collect()
 }
 
 /// Reads each place on the web as a player would, if the web may confirm this release. Returns those that

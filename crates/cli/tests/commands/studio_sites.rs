@@ -150,3 +150,28 @@ fn a_move_that_stops_at_a_retired_origin_says_how_far_it_has_come() {
     let first = patchswarm_runtime::load_manifest(&launch.path(FIRST), None).unwrap();
     assert_eq!(first.terms().origins[0].address, address);
 }
+
+#[test]
+fn by_a_channel_it_follows_that_move_itself() {
+    let (launch, port) = (releases(2), free_port());
+    (1..=2).for_each(|it| _ = launch.succeed(&promotion(it)));
+    let line = format!("withdraw {LIVE} --release v2 --publisher-key r1/publisher.key");
+    launch.fail(&line, 7, "no peer");
+    launch.succeed(&promotion(1));
+    let amend = format!("amend {LIVE} --publisher-key r1/publisher.key --origins-down");
+    launch.fail(&format!("{amend} --move-origin 0=127.0.0.1:{port}"), 7, "no peer");
+    let serve =
+        format!("origin --follow {LIVE} --store store --key r1/origin-0.key --no-http --json");
+    let mut moved = Process::spawn(launch.command(&format!("{serve} --listen 127.0.0.1:{port}")));
+    moved.expect("started");
+    launch.succeed(&line);
+}
+
+#[test]
+fn a_site_takes_no_renewal_key_that_was_chosen_for_another_at_its_path() {
+    let launch = releases(2);
+    launch.succeed(&format!("{} --renewal-key testers.key", promotion(1)));
+    fs::rename(launch.path("www"), launch.path("staging")).unwrap();
+    launch.succeed(&promotion(2));
+    assert_eq!(channel(&launch, LIVE).grant().renewer, key(&launch, "r1/renewal.key"));
+}
