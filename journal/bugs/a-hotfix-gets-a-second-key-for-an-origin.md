@@ -10,9 +10,9 @@ Found as new. Severity S2. Partly mended.
 
 **Cause.** Only the key of an origin that `amend` had added was taken from another release. `promote` compared origins with other channels only if its own had dropped a release.
 
-**Fix.** An address that would get a new key takes the one that it has in a release beside `--keys` that is later, or is live on a channel. `promote` always compares.
+**Fix.** An address that would get a new key takes the one that it has in a later release beside `--keys`. An earlier one that is still live may be a beta, or be left on an idle channel with a retired origin, so `release` then asks which key is meant. `promote` always compares.
 
-**Test.** `a_hotfix_takes_the_key_of_an_origin_that_a_beta_has_added` and `promote_names_a_channel_whose_origins_have_other_keys`, and `a_second_hotfix_takes_the_key_of_an_origin_that_a_live_beta_has_added`, which all failed before.
+**Test.** `a_hotfix_takes_the_key_of_an_origin_that_a_beta_has_added` and `promote_names_a_channel_whose_origins_have_other_keys`, and `a_second_hotfix_must_choose_the_key_of_an_origin_that_a_live_beta_has_added`, which all failed before.
 
 **Cost.** If that key's file is gone, `release` needs `--new-origin-key`.
 

@@ -11,3 +11,5 @@ Found as new. Severity S1. Mended.
 **Fix.** It looks around the keys that have handed over to that one too, as `withdraw` does. If it still finds none, or cannot write there, it notes the copy beside the key, and warns.
 
 **Test.** `a_new_key_that_lies_apart_notes_its_copies_in_the_releases_folder` and `a_key_that_finds_no_such_folder_notes_them_beside_itself`, which both failed before.
+
+**Cost.** A job with no `--out` now waits for a noted site that is gone, as one with it does. If it checks the site out at a new path for each run, it must delete that note.

@@ -8,6 +8,6 @@ Found as new. Severity S2. Mended.
 
 **Cause.** [The fix for a hotfix's origins](a-hotfix-gets-a-second-key-for-an-origin.md) took a key from any release beside `--keys`.
 
-**Fix.** It takes one only from a later release, or from one that is live on a channel.
+**Fix.** It takes one only from a later release.
 
 **Test.** `the_key_of_an_origin_that_was_left_out_does_not_come_back`.

@@ -29,6 +29,9 @@ enum Source {
     Added(Box<Identity>),
     /// It lies in this `--out`.
     Published(PathBuf),
+    /// The same, but that release is an earlier one that is still live. It may be a beta, or have been left behind
+    /// when the origin was retired.
+    InDoubt(PathBuf),
 }
 
 impl<'a> EarlierKeys<'a> {
@@ -85,6 +88,9 @@ impl<'a> EarlierKeys<'a> {
                 (None, Some((_, Source::Added(key)))) => Some((*key, Some(publisher.id()))),
                 (None, Some((index, Source::Published(out)))) => {
                     Some(EarlierKeys::in_folder(&out)?.origin(index.into(), publisher)?)
+                }
+                (None, Some((_, Source::InDoubt(out)))) => {
+                    return Err(Failure::WhichOriginKey { address: address.clone(), out, number });
                 }
                 (None, None) => None,
             };
@@ -207,7 +213,7 @@ impl<'a> EarlierKeys<'a> {
         let own = self.manifest.as_ref().map(Manifest::id);
         let later = all.iter().take_while(|it| Some(it.id()) != own).count();
         for (place, (release, (out, _))) in all.iter().zip(self.relatives()?).enumerate() {
-            // One that only an earlier release has was retired, unless a channel still needs it.
+            // One that only an earlier release has was retired, unless a channel may still need it.
             if has_it(&release) && (place < later || is_live(out, release)?) {
                 // The key may have moved on to another address.
                 let is_there = |index: &u8| {
@@ -215,7 +221,8 @@ impl<'a> EarlierKeys<'a> {
                         && usize::from(*index) < release.published_origins().len()
                 };
                 let index = release.origin_index(&key).filter(is_there);
-                return Ok(index.map(|it| (it, Source::Published(out.clone()))));
+                let source = if place < later { Source::Published } else { Source::InDoubt };
+                return Ok(index.map(|it| (it, source(out.clone()))));
             }
         }
         Ok(None)

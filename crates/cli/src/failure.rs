@@ -245,6 +245,11 @@ pub(crate) enum Failure {
     )]
     DerivedOriginKey(usize),
     #[error(
+        "the release in {out} is still live on a channel, and has an origin at {address} that --keys lacks; give \
+         that folder with --keys to keep its key or, if that origin was retired, add --new-origin-key {number}"
+    )]
+    WhichOriginKey { address: String, out: PathBuf, number: usize },
+    #[error(
         "{0} is not the key that the earlier manifest names, so it has been damaged or replaced; restore \
          it from a backup or, to change a key, use --new-origin-key, or --publisher-key with a file elsewhere"
     )]
@@ -402,6 +407,7 @@ impl Failure {
             | Self::FormersUnknown(error) => error.code(),
             Self::ByChannel { failure, .. } => failure.code(),
             Self::OldCopy(_) | Self::ClockBehind(_) | Self::DamagedObject(_) => Code::Conflict,
+            Self::WhichOriginKey { .. } => Code::Usage,
             Self::NoSuffix(_) | Self::SecretInPlace | Self::BaseInClear(_) => Code::Usage,
             Self::HandoverLost | Self::RetiredRenewer(_) | Self::DerivedOriginKey(_) => Code::Usage,
             Self::KeyHasChanged(_) | Self::NotOurChoice(_) | Self::MoveNeedsOldKey(_) => {

@@ -57,7 +57,7 @@ impl Standing {
             outs.extend(has_a_note.then(|| folder.clone()));
         }
         if let Some(first) = outs.first() {
-            let copies = copies(&manifest_in(first), &outs, None, &self.manifest)?;
+            let copies = copies(&manifest_in(first), &outs, None, &self.manifest)?.complete()?;
             places.extend(copies.in_reach());
             self.unread.extend(copies.out_of_reach);
         }

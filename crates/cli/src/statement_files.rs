@@ -124,6 +124,8 @@ pub(crate) struct Copies {
     pub(crate) out_of_reach: Vec<OutOfReach>,
     /// Those of the places that lie in [read-only backups](own_out::read_only_backups).
     pub(crate) read_only: Vec<PathBuf>,
+    /// Why some may be missing. A statement still goes to the others.
+    pub(crate) unread: Option<Error>,
 }
 
 /// A folder that is noted, but of whose whole site there is no sign, as on a share that is not mounted.
@@ -135,6 +137,11 @@ pub(crate) struct OutOfReach {
 }
 
 impl Copies {
+    /// Fails if some may be missing.
+    pub(crate) fn complete(mut self) -> Result<Self, Error> {
+        self.unread.take().map_or(Ok(self), Err)
+    }
+
     /// The places that can be read. A dead mount and one that is not mounted are alike in this.
     pub(crate) fn in_reach(&self) -> impl Iterator<Item = PathBuf> {
         let is_in_reach =
@@ -168,13 +175,15 @@ pub(crate) fn copies(
     for out in keys.iter().filter(|it| own_out::is_of(it, release.id()).unwrap_or(false)) {
         outs.extend(real_path(&out.join("."))?);
     }
+    let mut unread = None;
     let backups = own_out::read_only_backups(&outs, release.id());
     let in_outs = outs.iter().map(|it| (it.join(COPIES_NOTE), backups.contains(it)));
     for (note, is_a_backups) in
         in_outs.chain(keys.iter().map(|it| (note_beside_a_key(it, release), false)))
     {
-        let (found, mut missing): (Vec<_>, _) =
-            copies_in(&note)?.into_iter().partition(|it| is_in_reach(it));
+        let noted = if is_a_backups { unless_barred(copies_in(&note)) } else { copies_in(&note) };
+        let noted = noted.map_err(|it| unread = Some(it)).unwrap_or_default();
+        let (found, mut missing): (Vec<_>, _) = noted.into_iter().partition(|it| is_in_reach(it));
         // Nobody can take a site that is gone out of such a note.
         missing.retain(|_| !is_a_backups);
         folders.extend(found.into_iter().chain(missing.clone()));
@@ -194,14 +203,16 @@ pub(crate) fn copies(
     };
     let (own, mut places) = (statement_location(own).canonicalize().ok(), Vec::new());
     for place in folders.iter().flat_map(|it| in_public(it, release)) {
-        if Some(statement_location(&place)) != own && is_its(&place)? {
+        if Some(statement_location(&place)) != own
+            && is_its(&place).map_err(|it| unread = Some(it)).unwrap_or(false)
+        {
             places.push(place);
         }
     }
     let is_in_a_backup =
         |place: &&PathBuf| backups.iter().any(|it| place.parent() == Some(&it.join("public")));
     let read_only = places.iter().filter(is_in_a_backup).cloned().collect();
-    Ok(Copies { places, out_of_reach, read_only })
+    Ok(Copies { places, out_of_reach, read_only, unread })
 }
 
 /// The folders in the [note](COPIES_NOTE) of this `--out`.

@@ -39,6 +39,8 @@ pub(super) struct Keys {
     pub(super) renewer: PeerId,
     /// The renewal key that this one replaces under the same publisher.
     pub(super) replaced: Option<PeerId>,
+    /// The channel is begun again with the renewal key that it last had.
+    is_renewer_noted: bool,
     /// Installs may have seen a later serial than the file has.
     pub(super) serial_min: u64,
     /// The renewer's secret and its path, if that is yet to be written.
@@ -100,12 +102,9 @@ impl KeyArgs {
         let own = old.filter(|it| it.publisher() == publisher.id());
         let choice =
             Choice { named: self.renewal_key.as_deref(), publisher_key: &self.publisher_key };
+        let is_alone = neighbours.iter().all(|it| it.publisher() != publisher.id());
         let so_far = match noted {
-            Some(noted)
-                if old.is_some() || choice.named.is_none() && choice.may_inherit(noted)? =>
-            {
-                Some(noted)
-            }
+            Some(noted) if old.is_some() || is_alone && choice.may_inherit(noted)? => Some(noted),
             _ => own.map(|it| it.grant().renewer),
         };
         let (renewer, unwritten) = choice.settle(so_far, (old, &neighbours), &lineage)?;
@@ -113,6 +112,7 @@ impl KeyArgs {
             lineage,
             renewer,
             replaced: so_far.filter(|it| *it != renewer),
+            is_renewer_noted: old.is_none() && so_far.is_some(),
             serial_min: record.next_serial(publisher.id()),
             unwritten,
             handing_over: handing_over.map(Identity::id),
@@ -234,6 +234,10 @@ impl Keys {
         if old.is_none() && self.unwritten.is_some() {
             print(
                 "to give    that renewal key to the job that runs `renew`; no other renews this channel",
+            );
+        } else if self.is_renewer_noted {
+            print(
+                "renewed by the renewal key that this file last had; if that is lost, add --renewal-key",
             );
         } else if replaced.is_some() {
             print(

@@ -20,6 +20,9 @@ impl Choice<'_> {
     /// Whether a new channel goes on with the key that was `noted` for its path. That may be a lost site's, or one
     /// that was chosen for another site alone.
     pub(super) fn may_inherit(&self, noted: PeerId) -> Result<bool, Error> {
+        if self.named.is_some() || is_replaced(noted, self.publisher_key)? {
+            return Ok(false);
+        }
         self.made_unasked()?.into_iter().try_fold(false, |may, usual| {
             Ok(may || usual == noted || is_replaced(usual, self.publisher_key)?)
         })

@@ -161,16 +161,15 @@ fn note_copy(
         _ => keys.iter().find_map(|it| own_out::find(it, release.id()).transpose()).transpose()?,
     };
     out.iter().for_each(|out: &PathBuf| own_out::note(&keys[0], out, release));
-    let in_its_out = out.map(|it| it.join(COPIES_NOTE));
-    for note in in_its_out.into_iter().chain([note_beside_a_key(&keys[0], release)]) {
-        match add_line(&note, folder, channel) {
-            // An archive of releases may be read-only for good.
-            Err(Error::File { reason, .. })
-                if matches!(reason.kind(), PermissionDenied | ReadOnlyFilesystem) => {}
-            noted if note.ends_with(COPIES_NOTE) => return noted,
-            noted => noted?,
-        }
+    match out.map(|it| add_line(&it.join(COPIES_NOTE), folder, channel)) {
+        // An archive of releases may be read-only for good.
+        Some(Err(Error::File { reason, .. }))
+            if matches!(reason.kind(), PermissionDenied | ReadOnlyFilesystem) => {}
+        Some(noted) => return noted,
+        None => {}
     }
+    // The key may come from a pipe, and have no folder.
+    add_line(&note_beside_a_key(&keys[0], release), folder, channel).ok();
     tracing::warn!(
         "the copy is not noted in the release's --out, so give `withdraw`, `unlock` and `amend` the channel"
     );

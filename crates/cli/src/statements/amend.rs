@@ -194,7 +194,7 @@ fn ensure_free(subject: &Subject, added: &[Origin]) -> Result<(), Failure> {
     if added.is_empty() {
         return Ok(());
     }
-    let mut places = subject.copies()?.places;
+    let mut places = subject.copies()?.complete()?.places;
     places.retain(|it| it.ends_with(site::place_of(&subject.manifest)));
     for out in folders_around(&subject.key_file.with_file_name(""))? {
         let copies = unless_barred(noted_copies(&out))?.into_iter().filter(|it| it.is_dir());

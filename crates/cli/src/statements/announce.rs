@@ -116,7 +116,7 @@ fn write_everywhere(subject: &Subject, manifest: &Manifest) -> Result<Vec<OutOfR
     for OutOfReach { folder, .. } in &copies.out_of_reach {
         print(format_args!("not found  {}, where `promote --copy` once put it", folder.display()));
     }
-    outcome.map(|()| copies.out_of_reach)
+    outcome.and(copies.complete()).map(|it| it.out_of_reach)
 }
 
 /// The URLs beside which players may look for a statement, with any passwords. One that has heard of no

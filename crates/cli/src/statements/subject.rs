@@ -180,7 +180,10 @@ impl Subject {
         };
         let mut found = read(&|| self.beside_the_manifest())?;
         // A withdrawal meets that failure again, once it has written what it can.
-        let copies = self.copies().or_else(|it| is_withdrawing.then(Copies::default).ok_or(it))?;
+        let copies = match is_withdrawing {
+            true => self.copies().unwrap_or_default(),
+            false => self.copies()?.complete()?,
+        };
         let mut places = Vec::from_iter(copies.in_reach());
         self.unread = copies.out_of_reach;
         for keys in &self.key_folders {

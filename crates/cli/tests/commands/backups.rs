@@ -75,13 +75,31 @@ fn a_site_that_only_a_backup_still_notes_can_be_given_up() {
     let _origin = origin(&launch, "r1/public", "");
     let line = format!("{FIRST} --publisher-key r2/publisher.key");
     if can_run("unshare -rm true") {
-        for command in ["vouch", "withdraw"] {
+        for command in ["vouch", "vouch", "withdraw"] {
             with_read_only(&launch, "backup", &format!("{command} {line}")).expect_success();
+            // A backup may leave out what is public.
+            fs::remove_dir_all(launch.path("backup/public")).ok();
         }
     }
     launch.fail(&format!("withdraw {line}"), 7, "backup/copies.txt");
     launch.write("backup/copies.txt", "");
     launch.succeed(&format!("withdraw {line}"));
+}
+
+#[test]
+fn a_backups_note_that_cannot_be_read_keeps_the_withdrawal_from_no_site() {
+    let launch = releases(1);
+    launch.copy("r1", "backup");
+    ["www", "asia"].iter().for_each(|it| _ = launch.succeed(&promotion(1).replace("www", it)));
+    let _origin = follower(&launch, 1);
+    fs::create_dir(launch.path("backup/copies.txt")).unwrap();
+    launch.fail(
+        &format!("withdraw {LIVE} --publisher-key r1/publisher.key"),
+        1,
+        "backup/copies.txt",
+    );
+    assert!(is_withdrawn(&launch, FIRST));
+    assert!(is_withdrawn(&launch, &copy_of(&launch, 1).replace("www", "asia")));
 }
 
 /// A backup that cannot be read may hold a withdrawal, so it only keeps a new origin from saying yes.

@@ -172,13 +172,17 @@ fn the_key_of_an_origin_that_was_left_out_does_not_come_back() {
 }
 
 #[test]
-fn a_second_hotfix_takes_the_key_of_an_origin_that_a_live_beta_has_added() {
+fn a_second_hotfix_must_choose_the_key_of_an_origin_that_a_live_beta_has_added() {
     let launch = studio("localhost:1");
     release(&launch, 2, &[1, 2]);
     launch.succeed(&promotion(2).replace("live", "beta"));
     launch.succeed("release v1 --keys r1 --origin localhost:1 --out r3");
-    release(&launch, 4, &[1, 2]);
-    assert_eq!(origin_keys(&launch, "r4"), origin_keys(&launch, "r2"));
+    let line = "release v1 --origin localhost:1 localhost:2 --out";
+    launch.fail(&format!("{line} r4 --keys r3"), 2, "--new-origin-key 1");
+    launch.succeed(&format!("{line} r4 --keys r3 --new-origin-key 1"));
+    assert_ne!(origin_keys(&launch, "r4")[1], key(&launch, "r2/origin-1.key"));
+    launch.succeed(&format!("{line} r5 --keys r2"));
+    assert_eq!(origin_keys(&launch, "r5"), origin_keys(&launch, "r2"));
 }
 
 /// See journal/bugs/a-hotfix-gets-a-second-key-for-an-origin.md.

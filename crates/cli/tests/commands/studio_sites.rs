@@ -175,3 +175,26 @@ fn a_site_takes_no_renewal_key_that_was_chosen_for_another_at_its_path() {
     launch.succeed(&promotion(2));
     assert_eq!(channel(&launch, LIVE).grant().renewer, key(&launch, "r1/renewal.key"));
 }
+
+#[test]
+fn a_beta_that_is_begun_again_takes_no_renewal_key_that_has_been_replaced_since() {
+    let (launch, beta) = (releases(2), "www/beta.channel");
+    launch.succeed(&promotion(1));
+    launch.succeed(&promotion(1).replace(LIVE, beta));
+    fs::remove_file(launch.path(beta)).unwrap();
+    launch.succeed(&format!("{} --renewal-key second.key", promotion(1)));
+    launch.succeed(&promotion(2).replace(LIVE, beta));
+    assert_eq!(channel(&launch, beta).grant().renewer, key(&launch, "second.key"));
+}
+
+#[test]
+fn a_key_from_a_pipe_copies_a_release_from_site_to_site() {
+    let launch = releases(1);
+    launch.succeed(&promotion(1));
+    let _origin = origin(&launch, "r1/public", "");
+    let line =
+        format!("promote {LIVE} --copy --channel prod/live.channel --renewal-key r1/renewal.key");
+    let script = "exec \"$0\" \"$@\" --publisher-key <(cat r1/publisher.key)";
+    crate::update_faults::under(&["bash", "-c", script], &launch.command(&line)).expect_success();
+    assert!(launch.has("prod/live.channel"));
+}
