@@ -655,6 +655,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Strangers' forged statements made a seeder expel polluters late](strangers-delayed-a-seeders-expulsions.md) | new | mended |
 | S2 | [Terminating a Node worker aborted the whole launcher](terminating-a-worker-aborts-the-node-launcher.md) | new | mended |
 | S2 | [The library said `DOWNLOADING` of a game that was being rewritten](the-library-says-downloading-while-it-rewrites.md) | new | mended |
+| S2 | [The mends for backups and lost sites broke plain uses](the-mends-for-backups-and-lost-sites-broke-plain-uses.md) | new | mended |
 | S2 | [The only way out for stranded players filled its line with blocks](a-new-bridge-filled-its-line-with-blocks.md) | new | mended |
 | S2 | [The pin remembered a release that was never installed](a-pin-kept-a-release-that-was-taken-back.md) | new | mended |
 | S2 | [The room for handshakes made expulsions late among slow players](room-for-handshakes-slows-a-slow-witness.md) | B92 | mended |
@@ -1027,7 +1028,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`vouch` exits with 1 at a dead share](vouch-exits-with-1-at-a-dead-share.md) | new | mended |
 | S3 | [`withdraw URL` told nobody if an earlier upload was cut short](a-cut-upload-stopped-a-withdrawal.md) | new | mended |
 | S3 | [`withdraw` and `amend` blamed the manifest for a wrong key](a-wrong-key-was-blamed-on-the-manifest.md) | new | mended |
-| S3 | [`withdraw` has no advice for an origin that was replaced after it began](withdraw-cannot-follow-a-replaced-origin.md) | new | mended |
+| S3 | [`withdraw` cannot reach an origin that was replaced after it began](withdraw-cannot-follow-a-replaced-origin.md) | new | mended |
 | S3 | [`withdraw` never succeeds beside a slow mirror](withdraw-fails-beside-a-slow-mirror.md) | new | mended |
 | S3 | [`withdraw` waits out a broken mirror](withdraw-waits-out-a-broken-mirror.md) | new | mended |
 | S4 | [A trickle from withholders passed for a full downlink](a-trickle-passed-for-a-full-downlink.md) | new | mended |

@@ -370,11 +370,10 @@ impl Failure {
             }
             | Self::PatchChanged(_) => Code::System,
             Self::Publish { .. } | Self::NotAFile(_) | Self::OutInsidePatch(_) => Code::Usage,
-            Self::OutBehindLinks(_) | Self::NotSealed => Code::Usage,
+            Self::OutBehindLinks(_) | Self::NotSealed | Self::WhichOriginKey { .. } => Code::Usage,
             Self::OutInUse(_) => Code::InUse,
             Self::NotAnIssuer(_) | Self::NotThePublisher(_) => Code::Credentials,
             Self::NotTheUnlockKey(_) => Code::Credentials,
-            Self::WouldOverwrite(_) => Code::Conflict,
             Self::Http { .. } | Self::NotVouched(_) => Code::Network,
             Self::Statement(_) | Self::NoSuchServer(_) => Code::Usage,
             Self::OriginKeyTaken(_) | Self::Outranked | Self::ReplacedAnother => Code::Conflict,
@@ -396,10 +395,9 @@ impl Failure {
                 Code::Usage
             }
             Self::ListOnTheWeb | Self::Seeders { .. } => Code::Usage,
-            Self::WithdrawalLost => Code::Withdrawn,
-            Self::NotAStore(_) => Code::Conflict,
+            Self::NotAStore(_) | Self::WouldOverwrite(_) => Code::Conflict,
             Self::ChannelInUse(_) | Self::StoreInUse(_) => Code::InUse,
-            Self::LiveIsWithdrawn(_) => Code::Withdrawn,
+            Self::LiveIsWithdrawn(_) | Self::WithdrawalLost => Code::Withdrawn,
             Self::LiveIsUnread(error) | Self::Unwritten(error) => error.code(),
             Self::NameUnsure { error, .. }
             | Self::AddressUnsure { error, .. }
@@ -407,7 +405,6 @@ impl Failure {
             | Self::FormersUnknown(error) => error.code(),
             Self::ByChannel { failure, .. } => failure.code(),
             Self::OldCopy(_) | Self::ClockBehind(_) | Self::DamagedObject(_) => Code::Conflict,
-            Self::WhichOriginKey { .. } => Code::Usage,
             Self::NoSuffix(_) | Self::SecretInPlace | Self::BaseInClear(_) => Code::Usage,
             Self::HandoverLost | Self::RetiredRenewer(_) | Self::DerivedOriginKey(_) => Code::Usage,
             Self::KeyHasChanged(_) | Self::NotOurChoice(_) | Self::MoveNeedsOldKey(_) => {

@@ -178,14 +178,15 @@ pub(crate) fn copies(
     let mut unread = None;
     let backups = own_out::read_only_backups(&outs, release.id());
     let in_outs = outs.iter().map(|it| (it.join(COPIES_NOTE), backups.contains(it)));
-    for (note, is_a_backups) in
-        in_outs.chain(keys.iter().map(|it| (note_beside_a_key(it, release), false)))
+    for (note, is_a_hint) in
+        in_outs.chain(keys.iter().map(|it| (note_beside_a_key(it, release), true)))
     {
-        let noted = if is_a_backups { unless_barred(copies_in(&note)) } else { copies_in(&note) };
+        let noted = if is_a_hint { unless_barred(copies_in(&note)) } else { copies_in(&note) };
         let noted = noted.map_err(|it| unread = Some(it)).unwrap_or_default();
         let (found, mut missing): (Vec<_>, _) = noted.into_iter().partition(|it| is_in_reach(it));
-        // Nobody can take a site that is gone out of such a note.
-        missing.retain(|_| !is_a_backups);
+        // Nobody can take a site that is gone out of a read-only backup's note. And a job that has no `--out`
+        // may check the site out anew for each run.
+        missing.retain(|_| !is_a_hint);
         folders.extend(found.into_iter().chain(missing.clone()));
         out_of_reach
             .extend(missing.into_iter().map(|folder| OutOfReach { folder, note: note.clone() }));

@@ -198,3 +198,18 @@ fn a_key_from_a_pipe_copies_a_release_from_site_to_site() {
     crate::update_faults::under(&["bash", "-c", script], &launch.command(&line)).expect_success();
     assert!(launch.has("prod/live.channel"));
 }
+
+#[test]
+fn a_job_with_only_the_key_waits_for_no_earlier_checkout() {
+    let launch = releases(1);
+    launch.copy("r1/public", "job/artifact");
+    fs::create_dir_all(launch.path("vault/keys")).unwrap();
+    launch.copy("r1/publisher.key", "vault/keys/key");
+    let line =
+        "promote job/artifact/release.manifest --copy --publisher-key vault/keys/key --channel";
+    launch.succeed(&format!("{line} first/live.channel"));
+    fs::rename(launch.path("first"), launch.path("second")).unwrap();
+    launch.succeed(&format!("{line} second/beta.channel"));
+    let _origin = origin(&launch, "r1/public", "");
+    launch.succeed("withdraw second/live.channel --publisher-key vault/keys/key");
+}
