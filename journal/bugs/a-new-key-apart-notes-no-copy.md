@@ -12,4 +12,4 @@ Found as new. Severity S1. Mended.
 
 **Test.** `a_new_key_that_lies_apart_notes_its_copies_in_the_releases_folder` and `a_key_that_finds_no_such_folder_notes_them_beside_itself`, which both failed before.
 
-A site that only this note names is not waited for, since a job may check it out anew for each run. While it is out of reach, this is [a machine that has only the key](withdraw-with-the-new-key-misses-copies.md).
+**Cost.** `withdraw` exits with 7 while a site that this note names is out of reach. A job that checks the site out at a new path for each run must delete the note. No other command waits for such a site.

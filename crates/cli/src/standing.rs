@@ -56,12 +56,14 @@ impl Standing {
                 || files::exists(&note_beside_a_key(folder, &self.manifest))?;
             outs.extend(has_a_note.then(|| folder.clone()));
         }
-        if let Some(first) = outs.first() {
-            let copies = copies(&manifest_in(first), &outs, None, &self.manifest)?.complete()?;
-            places.extend(copies.in_reach());
-            self.unread.extend(copies.out_of_reach);
+        let Some(first) = outs.first() else { return self.at(&places) };
+        let copies = copies(&manifest_in(first), &outs, None, &self.manifest)?.complete()?;
+        for place in places.into_iter().chain(copies.in_reach()) {
+            self.manifest =
+                self.manifest.amended_by_any(&copies.signed_at(&place, &self.manifest)?);
         }
-        self.at(&places)
+        self.unread.extend(copies.out_of_reach);
+        Ok(self)
     }
 
     pub(crate) fn at(mut self, places: &[PathBuf]) -> Result<Self, Error> {

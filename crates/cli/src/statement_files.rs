@@ -122,6 +122,9 @@ fn is_confirmed_by_a_file(manifest: &Manifest) -> bool {
 pub(crate) struct Copies {
     pub(crate) places: Vec<PathBuf>,
     pub(crate) out_of_reach: Vec<OutOfReach>,
+    /// Those that only [a note beside a key](note_beside_a_key) names. Such a job may check the site out anew for
+    /// each run, so only a withdrawal waits for them.
+    pub(crate) maybe_gone: Vec<OutOfReach>,
     /// Those of the places that lie in [read-only backups](own_out::read_only_backups).
     pub(crate) read_only: Vec<PathBuf>,
     /// Why some may be missing. A statement still goes to the others.
@@ -137,6 +140,22 @@ pub(crate) struct OutOfReach {
 }
 
 impl Copies {
+    /// See [`signed_at`]. Nobody can mend a read-only backup, and what it had came from the original.
+    pub(crate) fn signed_at(
+        &self,
+        place: &Path,
+        manifest: &Manifest,
+    ) -> Result<Vec<Statement>, Error> {
+        let is_in_a_backup = || {
+            place.canonicalize().is_ok_and(|it| self.read_only.contains(&it))
+                || self.read_only.iter().any(|it| it == place)
+        };
+        match signed_at(place, manifest) {
+            Err(Error::Statement { .. }) if is_in_a_backup() => Ok(Vec::new()),
+            read => read,
+        }
+    }
+
     /// Fails if some may be missing.
     pub(crate) fn complete(mut self) -> Result<Self, Error> {
         self.unread.take().map_or(Ok(self), Err)
@@ -177,20 +196,22 @@ pub(crate) fn copies(
     }
     let mut unread = None;
     let backups = own_out::read_only_backups(&outs, release.id());
-    let in_outs = outs.iter().map(|it| (it.join(COPIES_NOTE), backups.contains(it)));
-    for (note, is_a_hint) in
-        in_outs.chain(keys.iter().map(|it| (note_beside_a_key(it, release), true)))
-    {
-        let noted = if is_a_hint { unless_barred(copies_in(&note)) } else { copies_in(&note) };
-        let noted = noted.map_err(|it| unread = Some(it)).unwrap_or_default();
-        let (found, mut missing): (Vec<_>, _) = noted.into_iter().partition(|it| is_in_reach(it));
-        // Nobody can take a site that is gone out of a read-only backup's note. And a job that has no `--out`
-        // may check the site out anew for each run.
-        missing.retain(|_| !is_a_hint);
-        folders.extend(found.into_iter().chain(missing.clone()));
+    let mut noted = |note: PathBuf, is_a_backups: bool| {
+        let read = if is_a_backups { unless_barred(copies_in(&note)) } else { copies_in(&note) };
+        let read = read.map_err(|it| unread = Some(it)).unwrap_or_default();
+        let (found, missing): (Vec<_>, Vec<_>) = read.into_iter().partition(|it| is_in_reach(it));
+        folders.extend(found);
+        Vec::from_iter(missing.into_iter().map(|folder| OutOfReach { folder, note: note.clone() }))
+    };
+    for out in &outs {
+        // Nobody can take a site that is gone out of a read-only backup's note.
+        let is_a_backup = backups.contains(out);
         out_of_reach
-            .extend(missing.into_iter().map(|folder| OutOfReach { folder, note: note.clone() }));
+            .extend(noted(out.join(COPIES_NOTE), is_a_backup).into_iter().filter(|_| !is_a_backup));
     }
+    let maybe_gone =
+        keys.iter().flat_map(|it| noted(note_beside_a_key(it, release), false)).collect();
+    folders.extend(out_of_reach.iter().map(|it| it.folder.clone()));
     let mut folders = Vec::from_iter(folders.into_iter().map(|it| it.canonicalize().unwrap_or(it)));
     folders.sort();
     folders.dedup();
@@ -213,7 +234,7 @@ pub(crate) fn copies(
     let is_in_a_backup =
         |place: &&PathBuf| backups.iter().any(|it| place.parent() == Some(&it.join("public")));
     let read_only = places.iter().filter(is_in_a_backup).cloned().collect();
-    Ok(Copies { places, out_of_reach, read_only, unread })
+    Ok(Copies { places, out_of_reach, maybe_gone, read_only, unread })
 }
 
 /// The folders in the [note](COPIES_NOTE) of this `--out`.

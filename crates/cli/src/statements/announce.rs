@@ -105,7 +105,8 @@ fn write_everywhere(subject: &Subject, manifest: &Manifest) -> Result<Vec<OutOfR
     };
     write(&subject.own_place())?;
     // Looked for only now, so that a `promote --copy` beside us has either noted its copy, or sees ours.
-    let copies = subject.copies()?;
+    let mut copies = subject.copies()?;
+    copies.out_of_reach.append(&mut copies.maybe_gone);
     copies.places.iter().filter(|it| !copies.read_only.contains(it)).try_for_each(write)?;
     for place in &copies.read_only {
         print(format_args!(

@@ -185,7 +185,7 @@ impl Subject {
             false => self.copies()?.complete()?,
         };
         let mut places = Vec::from_iter(copies.in_reach());
-        self.unread = copies.out_of_reach;
+        self.unread = copies.out_of_reach.clone();
         for keys in &self.key_folders {
             let beside = places_in(keys, &self.manifest);
             places.extend(beside.or_else(|it| is_withdrawing.then(Vec::new).ok_or(it))?);
@@ -194,7 +194,7 @@ impl Subject {
             places.extend(beside_any_key(&self.key_folders[0], &self.manifest)?);
         }
         for place in &places {
-            found.extend(read(&|| signed_at(place, &self.manifest))?);
+            found.extend(read(&|| copies.signed_at(place, &self.manifest))?);
         }
         self.manifest = self.manifest.amended_by_any(&found);
         Ok(())

@@ -102,6 +102,21 @@ fn a_backups_note_that_cannot_be_read_keeps_the_withdrawal_from_no_site() {
     assert!(is_withdrawn(&launch, &copy_of(&launch, 1).replace("www", "asia")));
 }
 
+#[test]
+fn rot_in_a_read_only_backup_holds_up_no_command() {
+    if !can_run("unshare -rm true") {
+        return;
+    }
+    let launch = releases(1);
+    let _origin = origin(&launch, "r1/public", "");
+    launch.copy("r1", "snapshot");
+    launch.write("snapshot/public/release.manifest.statement", "rot");
+    for line in [format!("vouch {FIRST} --publisher-key r1/publisher.key"), promotion(1)] {
+        launch.fail(&line, 3, "snapshot");
+        with_read_only(&launch, "snapshot", &line).expect_success();
+    }
+}
+
 /// A backup that cannot be read may hold a withdrawal, so it only keeps a new origin from saying yes.
 fn assert_an_origin_starts_beside(spoil: fn(&Launch)) {
     let launch = releases(1);

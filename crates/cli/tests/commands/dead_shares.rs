@@ -103,8 +103,14 @@ fn a_site_that_was_lost_is_made_again_with_no_origin() {
     fs::remove_dir_all(launch.path("www")).unwrap();
     let line = promotion(1).replace("r1/publisher", "r2/publisher");
     launch.fail(&line, 7, "--origins-down");
-    launch.succeed(&format!("{line} --origins-down"));
+    let said = launch.succeed(&format!("{line} --origins-down"));
+    assert!(said.contains("renewal key that this file last had"), "{said}");
     launch.succeed(crate::promotions::RENEW);
+
+    fs::remove_dir_all(launch.path("www")).unwrap();
+    fs::remove_file(launch.path("r1/renewal.key")).unwrap();
+    let said = launch.succeed(&format!("{line} --origins-down"));
+    assert!(said.contains("that renewal key to the job"), "{said}");
 }
 
 #[test]

@@ -200,7 +200,7 @@ fn a_key_from_a_pipe_copies_a_release_from_site_to_site() {
 }
 
 #[test]
-fn a_job_with_only_the_key_waits_for_no_earlier_checkout() {
+fn only_a_withdrawal_waits_for_the_earlier_checkout_of_a_job_with_only_the_key() {
     let launch = releases(1);
     launch.copy("r1/public", "job/artifact");
     fs::create_dir_all(launch.path("vault/keys")).unwrap();
@@ -211,5 +211,9 @@ fn a_job_with_only_the_key_waits_for_no_earlier_checkout() {
     fs::rename(launch.path("first"), launch.path("second")).unwrap();
     launch.succeed(&format!("{line} second/beta.channel"));
     let _origin = origin(&launch, "r1/public", "");
-    launch.succeed("withdraw second/live.channel --publisher-key vault/keys/key");
+    // That may as well be a share that is not mounted.
+    let line = "withdraw second/live.channel --publisher-key vault/keys/key";
+    launch.fail(line, 7, ".copies.txt");
+    fs::create_dir_all(launch.path("first/releases")).unwrap();
+    launch.succeed(line);
 }
