@@ -18,5 +18,7 @@ The studio's keys are now written in [format 3](../../docs/formats.md), which ha
 
 **Cost.** A key can no longer be changed by writing over its file in an earlier `--out`. Earlier programs cannot read the new files.
 
-**Still open.** A key that an earlier patchswarm or `identity` wrote has no check, and any 64 digits are some key. If no earlier release lies in or beside `--keys`, `release` cannot notice that such a key has changed. No check is possible: the folder is, byte for byte, one that a studio would make in order to change that key. Keep the copies in the next release's `--out` in its place.
+**Still open.** A key that an earlier patchswarm or `identity` wrote has no check, and any 64 digits are some key. If no earlier release lies in or beside `--keys`, `release` cannot notice that such a key has changed. Keep the copies in the next release's `--out` in its place.
 The expected failure is `nor_does_one_that_an_earlier_program_has_written`.
+
+**Why it stays.** No check is possible: the folder is, byte for byte, one that a studio would make in order to change that key.

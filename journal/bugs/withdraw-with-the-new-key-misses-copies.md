@@ -14,4 +14,6 @@ Found as new. Severity S1. Partly mended.
 
 **Test.** `a_key_in_a_folder_of_its_own_withdraws_from_every_site`, which failed before.
 
-**Still open.** On a machine that has only a copy of the key, `withdraw` tells the origins but writes only into the site that it is given, and any that it has filled itself, and exits with 0. Run it for each site. No fix is possible there: a promotion on a second site changes nothing that this machine can read, and it has no way to that disk. Until then `status` on that site misses the withdrawal, but no origin confirms the release. The expected failure is `a_machine_with_only_the_key_withdraws_from_every_site`.
+**Still open.** On a machine that has only a copy of the key, `withdraw` tells the origins but writes only into the site that it is given, and any that it has filled itself, and exits with 0. Run it for each site. Until then `status` on that site misses the withdrawal, but no origin confirms the release. The expected failure is `a_machine_with_only_the_key_withdraws_from_every_site`.
+
+**Why it stays.** No fix is possible on such a machine: a promotion on a second site changes nothing that it can read, and it has no way to that disk.
