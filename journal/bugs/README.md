@@ -101,6 +101,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Slow senders' own queues pass for the downlink's](slow-senders-queues-pass-for-the-downlinks.md) | new | open |
 | S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | partly mended |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
+| S3 | [`get` refuses a saved output under an expired channel](get-refuses-a-saved-output-under-an-expired-channel.md) | new | open |
 | S3 | [`status` beside an update made it fail](status-beside-an-update-makes-it-fail.md) | new | partly mended |
 
 ## Mended

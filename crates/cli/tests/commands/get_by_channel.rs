@@ -67,3 +67,18 @@ fn a_stale_copy_saves_nothing_where_an_origin_knows_better() {
     assert_saves_nothing(get(&launch, "cache/live.channel", ""), "has gone on");
     get(&launch, "www/live.channel", "").expect_success();
 }
+
+/// See journal/bugs/get-refuses-a-saved-output-under-an-expired-channel.md.
+#[test]
+#[should_panic(expected = "known issue: an expired channel fails a saved output")]
+fn an_output_that_is_saved_stays_so_under_an_expired_channel() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    let server = origin(&launch, "r1/public", "");
+    get(&launch, LIVE, "").expect_success();
+    drop(server);
+    launch.write("shift", [0; 16]);
+    let_eight_days_pass(&launch);
+    let (code, _) = get(&launch, LIVE, "--clock-shift shift").end();
+    assert_eq!(code, Some(0), "known issue: an expired channel fails a saved output");
+}
