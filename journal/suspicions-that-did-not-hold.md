@@ -35,3 +35,4 @@ Independent tests left these without a reproduction. None breaks a promise.
 | An origin that `amend` added gets its old key back, after a release has left it out. | By reading `earlier_keys.rs`, and `an_origin_that_was_added_keeps_its_key_after_a_beta`. | It does, as [the manual](../docs/operations.md#amending) promises, since its server still runs with that key. A leaked one is retired by a withdrawal or by `--new-origin-key`. |
 | `--fetch-only` syncs nothing if the stage already has everything. | By reading. | Every fetch of an open release now syncs the staged files and their folders before `fetched`, also with nothing to download. |
 | A pre-load's `--parts` change the old game's, a resumed update gets its whole `--max-disk` again, `status` ends a rewrite, and `release` passes over a kept link. | `the_parts_of_a_preload_count_only_for_its_release`, `a_resumed_update_keeps_to_the_limit`, `status_is_not_taken_for_the_running_game` and `a_link_that_would_be_kept_is_refused_once` | All four were bugs of fea3be8c, and each is mended and has its page. |
+| A holder that retracts a generation before it refuses a request gets no demerit, and so can stall a player. | `colluders_cannot_pass_the_last_blocks_to_each_other_by_retracting_generations` | It gets none, like a holder whose copy has rotted. But each refusal puts it in arrears and gives others their turns, and the player finishes. |

@@ -18,4 +18,5 @@ A restarted seeder read each proof that it was asked for from its disk, and its 
 **Cost.** An origin may name listed seeders that are down.
 
 **Still open.** After half of a large launch's servers had failed at once, expulsion took up to four key intervals. Both likely causes are mended, but in a trial with those mends ten players of 25,000 were late in fetching a proof.
-Today's rules have not run at that size. No test shows it, since it has come only in a run of that size.
+Today's rules have not run at that size. A small simulated launch survives the failure, and is late only once its surviving servers are also short of processor time.
+The expected failure is `polluters_are_expelled_in_time_though_the_surviving_servers_are_overloaded`.

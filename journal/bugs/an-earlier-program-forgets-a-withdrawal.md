@@ -10,6 +10,9 @@ Found as B76. Severity S1. No fix is possible.
 
 **Cause.** That program has no withdrawals, and cannot be changed. It opens only manifests of its own format, and links with no later program.
 
-**Why no fix is possible.** On a new state folder that program reads only its manifest and the patch, which a withdrawal cannot change. A file on which it refuses to start would stop it only until somebody deleted that folder. No test shows the bug, since it takes that program.
+**Why no fix is possible.** On a new state folder that program reads only its manifest and the patch, which a withdrawal cannot change. A file on which it refuses to start would stop it only until somebody deleted that folder.
+
+**Test.** The expected failure below takes that program, so CI leaves it out. Name the program in `PATCHSWARM_5455195`, and run the test with `--ignored`.
 
 **Still open.** The very first release of patchswarm (5455195) knows no withdrawals, so going back to that program serves its withdrawn patches again.
+The expected failure is `a_withdrawal_outlasts_going_back_to_the_first_program`.

@@ -20,8 +20,9 @@ Found as B89, B97, B98, B104, B110. Severity S2. Open.
 
 **Fix.** None yet.
 
-**Test.** None can show them, since none has been made to happen again.
+**Test.** The expected failure below, in `lab/sim/tests/processor.rs`, shows the first row's likely cause: a player in a stampede that has no processor time. No test shows the others, since none has been made to happen again.
 
 **Cost.** None.
 
 **Still open.** In a few runs of real processes, mostly on crowded machines, an expulsion or a proof came up to four key intervals late, and one test hung. None of those has been repeated or traced.
+The expected failure is `a_player_on_a_full_machine_fetches_each_proof_in_time`.

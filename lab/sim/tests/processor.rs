@@ -88,3 +88,70 @@ fn starved_players_cut_no_honest_link() {
     let cuts_none = (0..8).all(|salt| honest_links_cut(salt) == 0);
     assert!(cuts_none, "known issue: a starved player cut an honest link");
 }
+
+/// Whether the launch holds with the `faults`, and then breaks the `promise` once the `starved` ones are added.
+fn breaks_once_starved(launch: &str, faults: &str, starved: &str, promise: &str) -> bool {
+    let run = |more| {
+        let scenario = format!("{launch}fault = [{faults} {more}]").parse().unwrap();
+        simulate(&scenario, Options::default()).unwrap()
+    };
+    let control = run("");
+    assert!(control.held() && control.injectors_expelled > 0, "{control}");
+    run(starved).violations.iter().any(|it| it.promise.to_string() == promise)
+}
+
+const STAMPEDE: &str = r#"
+    name = "stampede-on-a-full-machine"
+    seed = 1
+    patch_mib = 4
+    key_interval_s = 1
+    max_skew_s = 0.5
+    deadline_s = 100
+    group = [
+        { name = "origin", role = "origin", count = 1, up_mbit = 20, down_mbit = 20 },
+        { name = "home", role = "player", count = 12, up_mbit = 4, down_mbit = 10 },
+        { name = "busy", role = "player", count = 2, up_mbit = 4, down_mbit = 10 },
+        { name = "vandal", role = "player", count = 3, up_mbit = 4, down_mbit = 10, attack = "rejoin" },
+    ]
+"#;
+
+/// See journal/bugs/some-faults-of-real-runs-never-came-again.md.
+#[test]
+#[should_panic(expected = "known issue: a player on a full machine fetched a proof late")]
+fn a_player_on_a_full_machine_fetches_each_proof_in_time() {
+    let starved = "{ at_s = 2, for_s = 6, kind = 'starve', group = 'busy', cores = 0.004 }";
+    let is_late = breaks_once_starved(STAMPEDE, "", starved, "3b");
+    assert!(!is_late, "known issue: a player on a full machine fetched a proof late");
+}
+
+const TWO_REGIONS: &str = r#"
+    name = "region-fails"
+    seed = 1
+    patch_mib = 4
+    key_interval_s = 1
+    max_skew_s = 0.5
+    deadline_s = 100
+    seeder_list = true
+    group = [
+        { name = "east", role = "origin", count = 1, up_mbit = 10, down_mbit = 20 },
+        { name = "east-depot", role = "seeder", count = 2, up_mbit = 4, down_mbit = 20 },
+        { name = "west", role = "origin", count = 1, up_mbit = 10, down_mbit = 20 },
+        { name = "west-depot", role = "seeder", count = 2, up_mbit = 4, down_mbit = 20 },
+        { name = "home", role = "player", count = 40, up_mbit = 0.5, down_mbit = 3 },
+        { name = "vandal", role = "player", count = 4, up_mbit = 4, down_mbit = 10, attack = "corrupt", attack_from_s = 6 },
+    ]
+"#;
+
+/// So few players mob nobody, so the survivors are given less processor time instead.
+/// See journal/bugs/a-regions-players-mob-the-surviving-seeders.md.
+#[test]
+#[should_panic(expected = "known issue: the servers that survived fell behind")]
+fn polluters_are_expelled_in_time_though_the_surviving_servers_are_overloaded() {
+    let crashes = ["east", "east-depot"]
+        .map(|it| format!("{{ at_s = 5, kind = 'crash', group = '{it}' }},"));
+    let starved = ["west", "west-depot"].map(|it| {
+        format!("{{ at_s = 5, for_s = 15, kind = 'starve', group = '{it}', cores = 0.01 }},")
+    });
+    let is_late = breaks_once_starved(TWO_REGIONS, &crashes.concat(), &starved.concat(), "4a");
+    assert!(!is_late, "known issue: the servers that survived fell behind");
+}

@@ -216,3 +216,31 @@ fn go_on_to_the_hotfix(launch: Launch) {
     update().expect_success();
     assert_holds(&launch, "following", "v3");
 }
+
+/// See journal/bugs/an-earlier-program-forgets-a-withdrawal.md.
+#[test]
+#[ignore = "needs the program of 5455195, named by PATCHSWARM_5455195"]
+#[should_panic(expected = "known issue: the first release's program serves a withdrawn patch")]
+fn a_withdrawal_outlasts_going_back_to_the_first_program() {
+    let (launch, program) = (Launch::new(GENERATION, ""), std::env::var("PATCHSWARM_5455195"));
+    let first = |line: &str| {
+        let mut command = Command::new(program.as_ref().unwrap());
+        command.current_dir(launch.path("")).args(line.split_whitespace());
+        command
+    };
+    let address = format!("127.0.0.1:{}", launch.port);
+    let publish = format!("publish patch --out old --open --origin {address} --key-interval 1s");
+    assert!(first(&publish).output().unwrap().status.success());
+    launch.copy("old/patch.manifest", "manifest");
+    let line = format!("origin manifest patch --key old/origin-0.key --json --listen {address}");
+    let mut origin = Process::spawn(launch.command(&line));
+    origin.expect("started");
+    launch.succeed("withdraw old/patch.manifest --publisher-key old/publisher.key");
+    origin.expect("withdrawn");
+    origin.terminate().end();
+
+    let mut origin = Process::spawn(first(&line));
+    origin.expect("started");
+    Process::spawn(first("get manifest --output out --json --listen 127.0.0.1:0")).end();
+    assert!(!launch.has("out"), "known issue: the first release's program serves a withdrawn patch");
+}

@@ -44,6 +44,20 @@ fn colluders_cannot_pass_the_last_blocks_to_each_other_by_ceasing_to_serve() {
     assert!(took.is_some_and(|took| took < seconds(14)), "{took:?}");
 }
 
+/// That earns no demerit, since an honest holder whose copy has rotted does the same.
+#[test]
+fn colluders_cannot_pass_the_last_blocks_to_each_other_by_retracting_generations() {
+    let took = download_among_colluders(millis(50), |rig, name| {
+        for Request { generation, blocks, .. } in rig.requests(name) {
+            rig.say(name, Message::Have(vec![(generation, 0)]));
+            rig.say(name, Message::Shortfall { generation, blocks });
+            rig.say(name, Message::Have(vec![(generation, 32)]));
+        }
+        assert!(rig.link_to(name).is_some());
+    });
+    assert!(took.is_some_and(|took| took < seconds(14)), "{took:?}");
+}
+
 #[test]
 fn colluders_cannot_pass_the_last_blocks_to_each_other_by_calling_again() {
     let took = download_among_colluders(millis(50), |rig, name| {
