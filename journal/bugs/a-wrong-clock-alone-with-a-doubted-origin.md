@@ -25,7 +25,7 @@ Any other origin forgot the neighbours that had borne it out, and remembered its
 - Doubters that have left speak only for the time that they told.
 - If most of the players that have left told the origin's time, and two at least, they refute a lone neighbour. One that is ahead may be showing a freeze, so against it only those count that spoke well after it.
 
-That mends eight of the nine launches of this kind that [we traced](../ten-thousand-launches.md#what-still-fails-by-cause). In 90006954 the origin never had two such players, so the two histories above remain.
+Their word [fades with time](a-drifting-origin-refused-lone-right-players.md). That mends eight of the nine launches of this kind that [we traced](../ten-thousand-launches.md#what-still-fails-by-cause). In 90006954 the origin never had two such players, so the two histories above remain.
 
 **Test.** `doubters_that_have_gone_lend_their_votes_only_to_the_time_that_they_told`, `players_that_have_gone_still_refute_a_lone_clock_that_is_behind` and `they_refute_one_that_is_ahead_if_they_spoke_well_after_it`.
 `one_wrong_neighbour_raises_no_doubt_against_those_who_have_gone` has five launches that failed before. The expected failures below are in `crates/protocol/tests/rules/origin_clocks.rs` and `lab/sim/tests/wrong_origins.rs`.

@@ -364,3 +364,20 @@ fn they_refute_one_that_is_ahead_if_they_spoke_well_after_it() {
         assert_eq!(doubts(&mut rig), is_doubted, "{later:?}");
     }
 }
+
+#[test]
+fn an_origin_that_has_drifted_since_others_left_still_takes_a_lone_clocks_word() {
+    for (early, lone_ms) in [(&[0; 3][..], -1200), (&[], -2700)] {
+        let mut rig = origin_among(&players(early));
+        players(early).into_iter().for_each(|(name, _)| rig.hang_up(name));
+        rig.wait(Duration::from_secs(10));
+        assert!(rig.link(20) && rig.link(21));
+        [20, 21].into_iter().for_each(|name| rig.vote(name, -1200));
+        assert!(doubts(&mut rig));
+        [20, 21].into_iter().for_each(|name| rig.hang_up(name));
+        rig.wait(Duration::from_secs(10));
+        assert!(rig.link(22));
+        rig.vote(22, lone_ms);
+        assert!(doubts(&mut rig), "{lone_ms}");
+    }
+}

@@ -9,3 +9,4 @@ mod slide;
 
 pub use bounds::TimeBounds;
 pub use origins::OriginTimes;
+pub use slide::slew_max;

@@ -8,6 +8,11 @@ const SLEW_DIVISOR: i64 = 8;
 /// So many small losses in a row are no freeze.
 const LOSSES_MIN: u32 = 2;
 
+/// The most that a clock can have gained or lost in so many milliseconds, without a step or a freeze.
+pub fn slew_max(passed: i64) -> i64 {
+    passed / SLEW_DIVISOR
+}
+
 /// How one origin's clock has moved against our monotonic one.
 #[derive(Clone, Copy)]
 pub(super) struct Slide {
@@ -27,7 +32,7 @@ impl Slide {
         let passed = now - self.marked_at;
         let keeps_up = time.low >= self.mark.at_time(now).low;
         let is_steady = keeps_up && (self.losses == 0 || passed > 2 * interval);
-        if is_steady || time.is_behind(self.mark.widened(passed / SLEW_DIVISOR)) {
+        if is_steady || time.is_behind(self.mark.widened(slew_max(passed))) {
             *self = Self::new(time, now);
         } else if time.is_behind(self.mark) {
             *self = Self { losses: self.losses + 1, ..Self::new(time, now) };

@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{PeerId, slew_max};
 
 use super::vote::Vote;
+use super::{own_offset, skew_ms};
 use crate::Role;
 use crate::context::Context;
 
@@ -29,8 +30,8 @@ impl Departed {
         self.0.iter().find(|vote| vote.peer == peer)
     }
 
-    /// Whether most of the players among them told the origin's time, and no freeze of the origin's
-    /// since then can account for this `dissent`. Their leaving has then made it no more credible.
+    /// Whether most of the players among them told the origin's time, and no freeze or drift of the
+    /// origin's since then can account for this `dissent`. Their leaving has then made it no more credible.
     pub(super) fn refute(&self, cx: &Context, dissent: &Vote) -> bool {
         // Right after a thaw, words are read that were said before it.
         let is_later = |vote: &Vote| {
@@ -43,7 +44,9 @@ impl Departed {
                 && (!dissent.is_ahead(cx) || is_later(vote))
         };
         let players = || self.0.iter().filter(bears);
-        let backers = players().filter(|vote| !vote.dissents(cx)).count();
+        let excess = dissent.bounds.error(own_offset(cx)).abs() - skew_ms(cx);
+        let is_recent = |vote: &Vote| slew_max(cx.now.millis() - vote.heard_at.millis()) < excess;
+        let backers = players().filter(|vote| !vote.dissents(cx) && is_recent(vote)).count();
         backers >= BACKERS_MIN && 2 * backers > players().count()
     }
 }
