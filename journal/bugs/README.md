@@ -575,6 +575,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An origin or a seeder that found rot while its disk was full ended, and could not start again](source-that-found-rot-on-a-full-disk-ended.md) | new | mended |
 | S2 | [An origin that starts to follow forgets its culprits](an-origin-that-starts-to-follow-forgets-its-culprits.md) | new | mended |
 | S2 | [An origin that went back from `--follow` forgot a withdrawal](going-back-from-follow-forgets-a-withdrawal.md) | new | mended |
+| S2 | [An origin whose clock drifted refused lone right players, though it had been outvoted](a-drifting-origin-refused-lone-right-players.md) | new | mended |
 | S2 | [An origin with `--also` went back to the port of a withdrawn release](also-listened-on-a-withdrawn-releases-port.md) | new | mended |
 | S2 | [An origin's full disk stopped updates from the mirror](an-origins-full-disk-stops-updates-from-the-mirror.md) | new | mended |
 | S2 | [An unlock by the manifest is lost with the origin's disk](an-unlock-by-the-manifest-is-lost-with-the-origins-disk.md) | B109 | mended |

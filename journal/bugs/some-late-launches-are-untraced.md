@@ -36,5 +36,5 @@ Seed 120002537, in which colluders pose as near seeders, is late under three sal
 
 **Cost.** None.
 
-**Still open.** Of [10,000 of the simulator's harshest random launches](../ten-thousand-launches.md), 19 were late with an expulsion or a proof, at times by several key intervals, and 36 judged a clock late or wrongly. With a long list of seeders it is 4 of 120. Most are not traced. No bad block passed in those launches, and no honest peer was expelled.
+**Still open.** Of [10,000 of the simulator's harshest random launches](../ten-thousand-launches.md), 19 were late with an expulsion or a proof, at times by several key intervals, and 36 judged a clock late or wrongly. Seven of the 36 have since been mended. Most of the others are sorted by cause, but few are traced, and in one of them some players never finished. With a long list of seeders it is 4 of 120. No bad block passed in those launches, and no honest peer was expelled.
 The expected failures are `whole_blocks_and_copies_of_proofs_leave_a_bridge_room_for_evidence`, `a_wrong_clock_that_gets_stamps_is_refused_in_time` and `an_outvoted_origin_doubts_its_wrong_clock_in_time`.

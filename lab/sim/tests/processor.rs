@@ -147,8 +147,8 @@ const TWO_REGIONS: &str = r#"
 #[test]
 #[should_panic(expected = "known issue: the servers that survived fell behind")]
 fn polluters_are_expelled_in_time_though_the_surviving_servers_are_overloaded() {
-    let crashes = ["east", "east-depot"]
-        .map(|it| format!("{{ at_s = 5, kind = 'crash', group = '{it}' }},"));
+    let crashes =
+        ["east", "east-depot"].map(|it| format!("{{ at_s = 5, kind = 'crash', group = '{it}' }},"));
     let starved = ["west", "west-depot"].map(|it| {
         format!("{{ at_s = 5, for_s = 15, kind = 'starve', group = '{it}', cores = 0.01 }},")
     });

@@ -242,5 +242,8 @@ fn a_withdrawal_outlasts_going_back_to_the_first_program() {
     let mut origin = Process::spawn(first(&line));
     origin.expect("started");
     Process::spawn(first("get manifest --output out --json --listen 127.0.0.1:0")).end();
-    assert!(!launch.has("out"), "known issue: the first release's program serves a withdrawn patch");
+    assert!(
+        !launch.has("out"),
+        "known issue: the first release's program serves a withdrawn patch"
+    );
 }
