@@ -22,7 +22,7 @@ A newcomer's seals wait for most neighbours, as at any other origin. In what is 
 **Test.** `a_long_freeze_of_a_synchronised_origin_strands_nobody` in `lab/sim/tests/clocks.rs`. `a_synchronised_crowd_outvotes_a_time_service_that_no_player_bears_out`, `another_origin_shows_a_wrong_time_service_unless_a_player_refutes_it`
 and `one_old_vote_does_not_have_a_thawed_origin_refuse_a_newcomer` in `crates/protocol/tests/rules/synchronised_clocks.rs`. Each failed without its fix. `synchronised_players_finish_beside_an_origin_whose_time_service_is_wrong` has real processes.
 
-**Cost.** About 40 KB at an origin. Liars that are an origin's only players can now get a slow clock served, and not only a fast one.
+**Cost.** About 40 KB at an origin. Liars that are an origin's only players can now get a slow clock served, and not only a fast one. An independent test found that a second origin with any wrong time lets honest players do so too. Requiring that the sign tell the winning time has not been tried.
 
-**Still open.** If an origin's time service is wrong, or has not yet noticed a freeze of its machine, the origin can refuse newcomers with right clocks. That lasts until two of its neighbours dispute it, of which one is synchronised, is an origin or saw the freeze, and no player agrees with it. Liars that are an origin's only players can feign such a dispute, and so get a wrong clock served.
-The expected failures are `nor_does_it_if_the_origin_is_then_restarted`, `a_synchronised_origin_that_was_frozen_doubts_its_clock_among_newcomers` and `a_synchronised_origin_ignores_liars_that_are_its_only_players`.
+**Still open.** If an origin's time service is wrong, or has not yet noticed a freeze of its machine, the origin can refuse newcomers with right clocks. That lasts until two of its neighbours dispute it, of which one is synchronised, is an origin or saw the freeze, and no player agrees with it. Liars that are an origin's only players can feign such a dispute, and so get a wrong clock served. If another origin's clock is wrong, two players that are wrong alike do the same, until a right one calls.
+The expected failures are `a_wrong_second_origin_does_not_let_in_a_pair_with_a_third_time`, `nor_does_it_if_the_origin_is_then_restarted`, `a_synchronised_origin_that_was_frozen_doubts_its_clock_among_newcomers` and `a_synchronised_origin_ignores_liars_that_are_its_only_players`.

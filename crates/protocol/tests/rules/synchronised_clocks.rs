@@ -289,3 +289,13 @@ fn a_synchronised_origin_that_was_frozen_doubts_its_clock_among_newcomers() {
     let doubts = doubts(&mut synchronised_among(&[FAR_MS; 6]));
     assert!(doubts, "known issue: a freeze that no neighbour saw raises no doubt");
 }
+
+#[test]
+#[should_panic(expected = "known issue: any wrong origin makes a synchronised one take votes")]
+fn a_wrong_second_origin_does_not_let_in_a_pair_with_a_third_time() {
+    let mut rig = synchronised_among(&[-2 * FAR_MS; 2]);
+    assert!(is_sure(&mut rig) && rig.link(ORIGIN));
+    rig.vote(ORIGIN, FAR_MS);
+    let is_sure = is_sure(&mut rig);
+    assert!(is_sure, "known issue: any wrong origin makes a synchronised one take votes");
+}
