@@ -4,6 +4,7 @@ import ctypes
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
 
 from histories.recorder.disks import digest
@@ -121,6 +122,9 @@ class Update(Get):
         self.old = Launch(f"{name}-1", OLD | {"link": "data/same"}, [], SMALL_BLOCKS)
         self.launch = Launch(f"{name}-2", NEW | {"link": "data/map"}, [self.old], SMALL_BLOCKS)
         self.installed = lay(self.old.install(f"{name}-installed"), self.own)
+        # An update reads a file again if it has only just been written. One always seems so and the other never, whenever a trial runs.
+        for path, days in ("data/map", -1), ("gone/edited", 1):
+            os.utime(self.installed / path, (time.time() + days * 86400,) * 2)
 
     def prepare(self, home):
         shutil.copytree(self.installed, home / "game", symlinks=True)
