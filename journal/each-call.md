@@ -76,3 +76,9 @@ a program that had ended. That is mended.
 **That excuse was then bounded.** Such a call is tried 40 times more. It is excused only if a like call on the same path has met that fault, and only for one trial in a hundred.
 On the programs of `5e1294b8`, no trial of ten jobs broke: the downloads and the repairs with every call, and the others with `--every 40`. But `quick-update` and `seeder-file` had three and four unmet calls beyond that
 bound, all late readings of `resume.json`, whose number goes by how long a run takes. So on a busy machine the tool exits with 3.
+
+**No call is excused now.** Those readings were [a peer's way to keep its contacts](bugs/an-unread-note-of-contacts-forgets-them.md), and it makes them no more. An update also reads a file again if that
+was written a moment ago, which held for the run that lists the calls and for no trial. The job's files now have fixed ages. Most of the 40 further tries are slowed down, for the calls that a timer brings.
+
+With `--every 40`, on a development build of `31a42ca7`, every trial of eight jobs met its fault and none broke: 4,979 in all, in the downloads, the repairs, `seeder-file`, `install` and the withdrawals.
+In `update` and `quick-update` none broke of the 4,522 failed calls and plain cuts that had ended when this was written.

@@ -84,6 +84,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | B47 | partly mended |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
 | S3 | [After a hotfix, a pre-load with the default number was refused as older](a-hotfix-makes-a-pre-load-older.md) | B113 | partly mended |
+| S3 | [After a power cut, an update on a short disk may fetch its objects again](a-short-disk-plans-twice-after-a-power-cut.md) | new | open |
 | S3 | [After the upgrade, one look at a stale server makes a game refuse its own channel](a-stale-server-takes-an-upgraded-games-home.md) | new | open |
 | S3 | [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) | new | no fix is possible |
 | S3 | [An obstacle in a later part was met only after the game had been changed](a-later-parts-obstacle-is-met-after-the-change.md) | new | partly mended |

@@ -302,6 +302,14 @@ fn another_release_does_not_call_a_game_ready_with_a_killed_updates_empty_files(
     Story::new(911_337, Scope { links: true, paks: false, late_losses: false }).tell().unwrap();
 }
 
+/// See journal/bugs/a-short-disk-plans-twice-after-a-power-cut.md.
+#[test]
+#[should_panic(expected = "known issue: \"planned again for no reason")]
+fn a_short_disk_needs_one_plan_after_a_power_cut_in_a_change_of_release() {
+    let scope = Scope { links: false, paks: true, late_losses: false };
+    Story::new(7_110_118, scope).tell().expect("known issue");
+}
+
 #[test]
 fn random_updates_lose_nothing_and_end_in_the_right_tree() {
     explore(Scope { links: false, paks: false, late_losses: false });
