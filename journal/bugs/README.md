@@ -71,6 +71,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
 | S3 | [A hotfix strands an earlier run's proof](a-hotfix-strands-an-earlier-runs-proof.md) | new | open |
 | S3 | [A hotfix with one file of a pre-load made that older](a-backported-fix-makes-a-pre-load-older.md) | new | partly mended |
+| S3 | [A kill and a rollback left a file executable that no release marks so](a-rollback-leaves-a-killed-updates-modes.md) | new | partly mended |
 | S3 | [A later part waits while the last part's peer stays as a witness](a-later-part-waits-for-a-witness.md) | new | open |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | B44 | open |
 | S3 | [A pause in a handshake puts off the next dial to an origin](a-pause-in-a-handshake-puts-off-the-next-dial.md) | new | open |
@@ -750,7 +751,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A housemate's link has an upload limit of its own](a-housemates-link-has-an-upload-limit-of-its-own.md) | new | mended |
 | S3 | [A journal of culprits that one start could not read was never read again](unread-journal-of-culprits-was-never-read-again.md) | new | mended |
 | S3 | [A kept file that may not be read stopped every update](an-unreadable-kept-file-stops-every-update.md) | new | mended |
-| S3 | [A kill and a rollback left a file executable that no release marks so](a-rollback-leaves-a-killed-updates-modes.md) | new | mended |
 | S3 | [A killed `promote --copy` keeps sealed releases from leaving its site](a-killed-promote-blocks-a-sealed-release.md) | new | mended |
 | S3 | [A killed player leaves a port forwarded for good](a-killed-player-leaves-a-port-forwarded-for-good.md) | new | mended |
 | S3 | [A late reader was not told of every file that was set aside](set-aside-files-went-unreported.md) | new | mended |

@@ -1,6 +1,8 @@
 # A kill and a rollback left a file executable that no release marks so
 
-Found as new. Severity S3. Mended.
+Found as new. Severity S3. Partly mended.
+
+**Promises.** None.
 
 **Found by.** A lead of an independent test of installs.
 
@@ -12,4 +14,6 @@ Found as new. Severity S3. Mended.
 
 **Test.** `a_rollback_takes_back_the_modes_that_a_killed_update_has_set`, which failed without the fix.
 
-**Cost.** A game that had no record keeps the bit, since nothing shows who set it.
+**Cost.** None.
+
+**Still open.** If the game had no record, or loses it, a file that a killed update has made executable stays so after a rollback, since nothing shows who set the bit. The expected failure is `so_it_does_in_a_game_with_no_record`.

@@ -10,6 +10,6 @@ Found as new. Severity S2. Mended.
 
 **Fix.** That check leaves it out too.
 
-**Test.** `a_kept_file_that_may_not_be_read_stops_nothing` now rewrites a pak, and failed without the fix.
+**Test.** `nor_does_it_stop_a_rewrite`, which failed without the fix.
 
 **Cost.** None.

@@ -165,6 +165,23 @@ fn a_cancelled_fetch_of_a_fix_keeps_the_earlier_fetch() {
 }
 
 #[test]
+fn an_earlier_fetch_makes_way_at_once_if_both_would_pass_the_limit() {
+    let launch = installed("en,hd");
+    launch.copy("v2", "v3");
+    launch.write("v3/large", &launch.bytes[200_000..]);
+    crate::updates::release(&launch, "v3", "--open --out r3 --number 3 --keys r2 --base r2/public");
+    promote(&launch, 3, "");
+    let served = origin(&launch, "r3/public", "--also r2/public --also r1/public --state origin");
+    update(&launch, LIVE, "--fetch-only").expect_success();
+    drop(served);
+    add(&launch, 4, "--keys r1 --from v1");
+    promote(&launch, 4, "");
+    interrupt(&launch, "--fetch-only --max-disk 90000", "stop");
+    let held = crate::folders::tree(&launch.path("game/.patchswarm/download"));
+    assert!(held.into_iter().filter_map(|it| it.1).map(|it| it.0.len()).sum::<usize>() < 90_000);
+}
+
+#[test]
 fn a_fetch_that_is_cancelled_before_its_plan_keeps_the_earlier_one() {
     if !can_run("strace true") {
         return;

@@ -121,6 +121,15 @@ fn a_rewrite_waits_out_a_passing_read_error() {
 
 #[test]
 fn a_kept_file_that_may_not_be_read_stops_nothing() {
+    assert_a_closed_kept_file_passes("update --listen 127.0.0.1:0");
+}
+
+#[test]
+fn nor_does_it_stop_a_rewrite() {
+    assert_a_closed_kept_file_passes("update --listen 127.0.0.1:0 --max-disk 5MiB");
+}
+
+fn assert_a_closed_kept_file_passes(update: &str) {
     if !crate::update_faults::can_run("unshare --user true") {
         return;
     }
@@ -129,7 +138,7 @@ fn a_kept_file_that_may_not_be_read_stops_nothing() {
     launch.write("game/added", "my settings");
     let closed = std::os::unix::fs::PermissionsExt::from_mode(0o000);
     std::fs::set_permissions(launch.path("game/added"), closed).unwrap();
-    for command in ["status", "update --listen 127.0.0.1:0 --max-disk 5MiB", "verify"] {
+    for command in ["status", update, "verify"] {
         let line =
             launch.command(&format!("{command} {} --install game", crate::updates::MANIFEST));
         let unprivileged = ["unshare", "--map-user=1000", "--map-group=1000"];

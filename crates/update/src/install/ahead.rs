@@ -182,6 +182,12 @@ impl Job<'_> {
         Download::after_reserving(self.disk, [], || {
             Reserved::add(self.disk, releases, is_finished, fetched)
         })?;
+        // The player's limit holds for both downloads together.
+        let earlier = Reserved::read(self.disk)?.yielding_to(releases);
+        let earlier = Download::bytes_of(self.disk, earlier.into_iter())?;
+        if earlier > 0 && earlier + download.size() > self.disk_max {
+            settle_fetch(self.disk, self.release)?;
+        }
         self.disk.make_own_folder(&self.disk.own(super::download::FOLDER))
     }
 

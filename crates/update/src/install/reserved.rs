@@ -190,6 +190,14 @@ impl Reserved {
         self.only_for(|it| it.is_replaced_by(release))
     }
 
+    /// The objects that are kept only until this release is [fetched](Self::settle), for those before it.
+    pub(super) fn yielding_to(
+        &self,
+        (release, installed): (&Release, Option<PatchId>),
+    ) -> HashSet<Object> {
+        self.only_for(|it| !it.is_of(release.manifest()) && it.yields_to(release, installed))
+    }
+
     pub(super) fn last_fetch_of(&self, manifest: &Manifest) -> Option<&Fetched> {
         self.all.iter().rfind(|it| it.is_of(manifest))
     }

@@ -168,3 +168,19 @@ fn a_rollback_takes_back_the_modes_that_a_killed_update_has_set() {
         assert_eq!(player.condition(), Some(Condition::Ready));
     }
 }
+
+/// See journal/bugs/a-rollback-leaves-a-killed-updates-modes.md.
+#[test]
+#[should_panic(expected = "known issue: the file stays executable")]
+fn so_it_does_in_a_game_with_no_record() {
+    let (old, new) = (tree([("a", Node::File(vec![1]))]), tree([("a", Node::Program(vec![1]))]));
+    let (second, mut player) = (release(&new, &[&old]), Player::with(&old));
+    let root = player.root().to_owned();
+    player.gate = Some(Box::new(move |_, _| match read_tree(&root) == new {
+        true => Err(io::Error::other("killed")),
+        false => Ok(()),
+    }));
+    player.update(&second).unwrap_err();
+    player.update(&Made { is_withdrawn: true, ..second }).ok();
+    assert!(read_tree(player.root()) == old, "known issue: the file stays executable");
+}
