@@ -81,4 +81,4 @@ bound, all late readings of `resume.json`, whose number goes by how long a run t
 was written a moment ago, which held for the run that lists the calls and for no trial. The job's files now have fixed ages. Most of the 40 further tries are slowed down, for the calls that a timer brings.
 
 With `--every 40`, on a development build of `31a42ca7`, every trial of eight jobs met its fault and none broke: 4,979 in all, in the downloads, the repairs, `seeder-file`, `install` and the withdrawals.
-So it was for the 2,623 of `quick-update` and the 719 of `seeder-folder`. None of the 2,641 of `update` broke; one had yet to meet its fault when this was written.
+So it was for the 2,623 of `quick-update` and the 719 of `seeder-folder`. None of the 2,641 of `update` broke, but the seventh opening of one unfinished object never came in 45 tries, so that job exited with 3.
