@@ -386,6 +386,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`withdraw` misses a release whose folder does not lie beside the key's](release-keys-leaves-no-way-to-its-out.md) | new | mended |
 | S1 | [`withdraw` misses copies that `promote` made](withdraw-misses-copies-that-promote-made.md) | new | mended |
 | S1 | [`withdraw` moved another release's withdrawal away](withdraw-moved-another-releases-withdrawal-away.md) | new | mended |
+| S1 | [`withdraw` passed over the address that the release lists](withdraw-passed-over-an-origins-listed-address.md) | new | mended |
 | S1 | [`withdraw` skips a public folder that has no statement](withdraw-skips-an-earlier-formats-public-folder.md) | new | mended |
 | S1 | [`withdraw` succeeds though the web folder was not written](withdraw-succeeds-though-the-web-folder-was-not-written.md) | new | mended |
 | S2 | [1,100 tickets could keep an isolated peer from its only way in](guest-queue-shuts-out.md) | K12 | mended |
@@ -695,10 +696,12 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [`promote` makes a release live that a running origin knows to be withdrawn](promote-asks-no-origin-about-a-withdrawal.md) | new | mended |
 | S2 | [`promote` takes its release from an old copy of another channel](promote-takes-an-old-copy-of-its-source.md) | new | mended |
 | S2 | [`release` gives a new origin the key of one that was retired](release-revives-a-retired-origins-key.md) | new | mended |
+| S2 | [`release`'s advice revived a replaced origin key](releases-advice-revived-a-replaced-origin-key.md) | new | mended |
 | S2 | [`renew` passes over a later channel of the first format on a mirror](renew-passes-over-a-later-channel-of-the-first-format.md) | new | mended |
 | S2 | [`status` offers a release that `update` refuses](status-offers-a-release-that-update-refuses.md) | new | mended |
 | S2 | [`unlock` succeeds though the web folder was not written](unlock-succeeds-though-the-web-folder-was-not-written.md) | new | mended |
 | S2 | [`withdraw` did not call an origin that had not moved yet](withdraw-missed-an-origin-that-had-not-moved-yet.md) | new | mended |
+| S2 | [`withdraw` missed a site beside other copies of the key](withdraw-missed-a-site-beside-other-copies-of-the-key.md) | new | mended |
 | S3 | [A Node worker that was terminated left its job running](a-terminated-worker-kept-its-job.md) | new | mended |
 | S3 | [A SOCKS5 login failed where none was needed](a-socks5-login-fails-where-none-is-needed.md) | new | mended |
 | S3 | [A backup that hangs or cannot be read keeps an origin from starting](a-dead-backup-keeps-an-origin-from-starting.md) | new | mended |

@@ -245,8 +245,9 @@ pub(crate) enum Failure {
     )]
     DerivedOriginKey(usize),
     #[error(
-        "the release in {out} is still live on a channel, and has an origin at {address} that --keys lacks; give \
-         that folder with --keys to keep its key or, if that origin was retired, add --new-origin-key {number}"
+        "the release in {out} is still live on a channel, and has an origin at {address} that --keys lacks; add \
+         --new-origin-key {number} to give that origin a new key or, only if no origin's key has been replaced since \
+         that release, give its folder with --keys to keep all of its keys"
     )]
     WhichOriginKey { address: String, out: PathBuf, number: usize },
     #[error(

@@ -100,14 +100,14 @@ pub(crate) fn note_its_place(out: &Path) -> Result<(), Error> {
     files::write_durably(out.join(MADE_IN), line.as_bytes(), Readers::Anyone)
 }
 
-/// Those of these `folders` that hold the release and may not be written, if another holds it and may. They are
+/// Those of these `folders` that hold the release and may not be written, if another holds all of it and may. They are
 /// read like any other, but no statement is written there, and no site is waited for on their word alone.
 pub(crate) fn read_only_backups(folders: &BTreeSet<PathBuf>, release: PatchId) -> Vec<PathBuf> {
     let outs = folders.iter().filter(|it| is_of(it, release).unwrap_or(false)).cloned();
     let (read_only, others): (Vec<_>, Vec<_>) = outs.partition(|it| {
         is_read_only(Some(it.join("public")).filter(|it| it.is_dir()).as_ref().unwrap_or(it))
     });
-    if others.is_empty() { Vec::new() } else { read_only }
+    if others.iter().any(|it| it.join("public").is_dir()) { read_only } else { Vec::new() }
 }
 
 #[cfg(unix)]

@@ -16,7 +16,7 @@ use patchswarm_trust::{Change, Digest, Identity, Manifest, Statement, StatementE
 use patchswarm_update::Release;
 
 use crate::own_out::COPIES_NOTE;
-use crate::studio::{manifest_at, real_path, unless_barred};
+use crate::studio::{folders_around, manifest_at, real_path, unless_barred};
 use crate::{own_out, ways};
 
 /// Time for two commands that wait in vain for an origin.
@@ -196,8 +196,8 @@ pub(crate) fn copies(
     }
     let mut unread = None;
     let backups = own_out::read_only_backups(&outs, release.id());
-    let mut noted = |note: PathBuf, is_a_backups: bool| {
-        let read = if is_a_backups { unless_barred(copies_in(&note)) } else { copies_in(&note) };
+    let mut noted = |note: PathBuf, may_be_barred: bool| {
+        let read = if may_be_barred { unless_barred(copies_in(&note)) } else { copies_in(&note) };
         let read = read.map_err(|it| unread = Some(it)).unwrap_or_default();
         let (found, missing): (Vec<_>, Vec<_>) = read.into_iter().partition(|it| is_in_reach(it));
         folders.extend(found);
@@ -209,8 +209,15 @@ pub(crate) fn copies(
         out_of_reach
             .extend(noted(out.join(COPIES_NOTE), is_a_backup).into_iter().filter(|_| !is_a_backup));
     }
-    let maybe_gone =
-        keys.iter().flat_map(|it| noted(note_beside_a_key(it, release), false)).collect();
+    let (mut maybe_gone, mut seen) = (Vec::new(), BTreeSet::new());
+    for given in keys {
+        // An earlier command may have been given another release's copy of the key.
+        for (place, folder) in folders_around(given)?.iter().enumerate() {
+            if seen.insert(folder.clone()) {
+                maybe_gone.extend(noted(note_beside_a_key(folder, release), place > 0));
+            }
+        }
+    }
     folders.extend(out_of_reach.iter().map(|it| it.folder.clone()));
     let mut folders = Vec::from_iter(folders.into_iter().map(|it| it.canonicalize().unwrap_or(it)));
     folders.sort();

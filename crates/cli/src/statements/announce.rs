@@ -223,22 +223,21 @@ fn tell_the_rest(
         };
         print(format_args!("{outcome} {address}"));
     }
-    for Origin { address, .. } in unmoved {
-        print(format_args!("told       {address}, from which that origin has been moved"));
-    }
+    unmoved.iter().for_each(|it| print_former(&it.address, true));
     if latest.withdrawal().is_some() {
         // The others have been called there already.
         let origins = latest.terms().origins.iter().filter(|it| answered.contains(&it.key));
         for (address, is_told) in earlier.tell_formers(latest, &Vec::from_iter(origins.cloned()))? {
-            match is_told {
-                true => print(format_args!(
-                    "told       {address}, from which that origin has been moved"
-                )),
-                false => {
-                    print(format_args!("still yes  {address}, if an origin was left running there"))
-                }
-            }
+            print_former(&address, is_told);
         }
     }
     Ok(())
+}
+
+/// Of an address from which an origin has been moved.
+pub(super) fn print_former(address: &str, is_told: bool) {
+    match is_told {
+        true => print(format_args!("told       {address}, from which that origin has been moved")),
+        false => print(format_args!("still yes  {address}, if an origin was left running there")),
+    }
 }

@@ -7,13 +7,13 @@ use std::time::Duration;
 use clap::Args;
 use patchswarm_protocol::statements::Meaning;
 use patchswarm_runtime::{
-    Controls, Error, Miss, load_manifest, load_manifest_unless_stopped, read_place,
-    statement_location, without_password,
+    Controls, Error, Miss, exchange_statements, load_manifest, load_manifest_unless_stopped,
+    read_place, statement_location, without_password,
 };
 use patchswarm_trust::{Change, Manifest, Origin, Statement, WebUrl};
 
 use super::add_missing;
-use super::announce::{Announced, announce, as_peers, ask_all, read_one, urls};
+use super::announce::{Announced, announce, as_peers, ask_all, print_former, read_one, urls};
 use super::asking::other_version;
 use super::subject::{Purpose, StatementArgs, Subject};
 use crate::failure::Failure;
@@ -37,7 +37,8 @@ pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
     args.common.act(Purpose::Withdraw, |subject| {
         let manifest = &subject.manifest;
         let withdrawn = subject.sign(manifest, Change::withdrawal(manifest.id(), &args.reason))?;
-        let peers = subject.peers(&[&manifest.terms().origins[..], &moved_since(manifest)].concat());
+        let moved = moved_since(manifest);
+        let peers = subject.peers(&[&manifest.terms().origins[..], &moved].concat());
         let announced = announce(subject, (manifest, &withdrawn), peers);
         let latest = announced.as_ref().map_or(&withdrawn, |it| &it.exchange.manifest);
         let unaware = read_back(subject, latest);
@@ -47,10 +48,14 @@ pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
         let Announced { exchange, mut unwritten } = announced?;
         let file = statement_location(&subject.own_place());
         let silent = Vec::from_iter(exchange.uninformed_origins().map(|it| it.address.as_str()));
+        let unmoved = tell_at_both_places(subject, &exchange.manifest, &moved)?;
         if !silent.is_empty() {
             let mismatch = other_version(&exchange, &exchange.manifest.terms().origins);
             let peers = as_peers(exchange.uninformed_origins());
             Err(mismatch.unwrap_or_else(|| Failure::NotAllTold(silent.join(", "), file, peers)))
+        } else if !unmoved.is_empty() {
+            let addresses = Vec::from_iter(unmoved.iter().map(|it| it.address.as_str()));
+            Err(Failure::NotAllTold(addresses.join(", "), file, as_peers(unmoved.iter())))
         } else if !unaware.is_empty() {
             Err(Failure::WebStillConfirms(unaware.join(", "), file))
         } else if let Some(copy) = unwritten.pop() {
@@ -90,6 +95,24 @@ fn moved_since(release: &Manifest) -> Vec<Origin> {
         .filter(has_moved)
         .map(|it| it.0.clone())
         .collect()
+}
+
+/// An exchange ends with a key's first receipt, so each of the `moved` origins is called apart at its new
+/// address and at the one that the release lists. Returns those that have not confirmed at the new one.
+fn tell_at_both_places(
+    subject: &Subject,
+    withdrawn: &Manifest,
+    moved: &[Origin],
+) -> Result<Vec<Origin>, Failure> {
+    if moved.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut left = withdrawn.terms().origins.clone();
+    left.retain(|listed| moved.iter().any(|it| it.key == listed.key && it != listed));
+    let informed = exchange_statements(withdrawn, &left)?.informed;
+    left.iter().for_each(|it| print_former(&it.address, informed.contains(&it.key)));
+    let informed = exchange_statements(withdrawn, &subject.peers(moved))?.informed;
+    Ok(moved.iter().filter(|it| !informed.contains(&it.key)).cloned().collect())
 }
 
 /// Reads each place on the web as a player would, if the web may confirm this release. Returns those that

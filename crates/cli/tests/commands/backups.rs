@@ -147,3 +147,35 @@ fn nor_does_one_that_hangs() {
         assert!(made.unwrap().success());
     });
 }
+
+#[test]
+fn a_backup_of_the_keys_alone_makes_no_backup_of_a_read_only_original() {
+    if !can_run("unshare -rm true") {
+        return;
+    }
+    let launch = releases(2);
+    launch.succeed(&promotion(1));
+    launch.copy("r1", "keys");
+    fs::remove_dir_all(launch.path("keys/public")).unwrap();
+    let _origin = follower(&launch, 1);
+    with_read_only(
+        &launch,
+        "r1",
+        &format!("withdraw {LIVE} --release v1 --publisher-key r2/publisher.key"),
+    )
+    .expect_failure(1, "once it can be written");
+}
+
+#[test]
+fn a_later_copy_of_the_key_finds_a_site_that_was_noted_beside_an_earlier_one() {
+    let launch = releases(3);
+    launch.succeed(&promotion(1));
+    let (_origin, copy) = (follower(&launch, 1), copy_of(&launch, 1));
+    fs::remove_dir_all(launch.path("r1")).unwrap();
+    let asia = LIVE.replace("www", "asia");
+    launch.succeed(&format!(
+        "promote {LIVE} --copy --channel {asia} --publisher-key r2/publisher.key"
+    ));
+    launch.succeed(&format!("withdraw {LIVE} --release v1 --publisher-key r3/publisher.key"));
+    assert!(is_withdrawn(&launch, &copy.replace("www", "asia")));
+}

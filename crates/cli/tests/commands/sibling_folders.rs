@@ -178,7 +178,9 @@ fn a_second_hotfix_must_choose_the_key_of_an_origin_that_a_live_beta_has_added()
     launch.succeed(&promotion(2).replace("live", "beta"));
     launch.succeed("release v1 --keys r1 --origin localhost:1 --out r3");
     let line = "release v1 --origin localhost:1 localhost:2 --out";
-    launch.fail(&format!("{line} r4 --keys r3"), 2, "--new-origin-key 1");
+    for advice in ["--new-origin-key 1", "only if no origin's key has been replaced since"] {
+        launch.fail(&format!("{line} r4 --keys r3"), 2, advice);
+    }
     launch.succeed(&format!("{line} r4 --keys r3 --new-origin-key 1"));
     assert_ne!(origin_keys(&launch, "r4")[1], key(&launch, "r2/origin-1.key"));
     launch.succeed(&format!("{line} r5 --keys r2"));

@@ -164,7 +164,13 @@ fn by_a_channel_it_follows_that_move_itself() {
         format!("origin --follow {LIVE} --store store --key r1/origin-0.key --no-http --json");
     let mut moved = Process::spawn(launch.command(&format!("{serve} --listen 127.0.0.1:{port}")));
     moved.expect("started");
-    launch.succeed(&line);
+    let said = launch.succeed(&line);
+    assert!(said.contains(&format!(":{}, if an origin was left running", launch.port)), "{said}");
+    let _left = origin(&launch, "r2/public", "");
+    let said = launch.succeed(&line);
+    assert!(said.contains(&format!(":{}, from which that origin", launch.port)), "{said}");
+    drop(moved);
+    launch.fail(&line, 7, &format!("127.0.0.1:{port}"));
 }
 
 #[test]
