@@ -14,6 +14,8 @@ Found as new. Severity S2. Partly mended.
 
 **Test.** `so_does_one_whose_folders_forbid_the_repair`, which was seen to fail without the fix. The script says mended.
 
+**Seen since.** An independent test found the same with a listed empty file that could not be read, such as a lock that root owned. No hash opens such a file, so it was first opened after the rename. `get` now asks ahead whether each listed file can be read. `so_does_one_with_an_empty_file_that_cannot_be_read` was seen to fail without that.
+
 **Cost.** One more look at each listed path before a repair.
 
 **Still open.** On Windows a folder's rights are not asked for ahead. If they forbid a repair, `get` exits with 1 and leaves the saved folder at `OUTPUT.partial`. Correct the rights, and run it again. No test shows it, since that takes a real Windows.

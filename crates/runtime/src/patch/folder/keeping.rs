@@ -50,7 +50,7 @@ impl PatchFolder {
         })
     }
 
-    /// Fails if a repair could not sync a folder, or could not make, replace or set aside something in one.
+    /// Fails if a repair could not open what is listed, or could not make, replace or set aside something in a folder.
     pub(super) fn check_folders(
         &self,
         root: &Path,
@@ -73,7 +73,8 @@ impl PatchFolder {
             }
             is_folder[index] = fits && found.is_some_and(Metadata::is_dir);
             match found.is_some_and(Metadata::is_dir) {
-                true if fits => check(path, platform::check_readable(path)),
+                // Nothing has opened an empty file yet.
+                _ if fits => check(path, platform::check_readable(path)),
                 // A folder that is moved to another is written to.
                 true => check(path, platform::check_changeable(path, None)),
                 false => Ok(()),

@@ -192,6 +192,23 @@ fn so_does_one_whose_folders_forbid_the_repair() {
 }
 
 #[test]
+fn so_does_one_with_an_empty_file_that_cannot_be_read() {
+    let patch = Published::folder(&[("data/pak", noise(9000)), ("lock", Vec::new())]);
+    let home = saved(&patch);
+    let set_mode = |mode| {
+        fs::set_permissions(home.path("game/lock"), fs::Permissions::from_mode(mode)).unwrap()
+    };
+    home.edit("game/data/pak", 0, b"rot", true);
+    set_mode(0o000);
+    heed_modes();
+    let ended = home.get(&patch, false, &mut || false);
+    assert!(home.path(GAME).exists(), "{ended:?}");
+    assert!(matches!(ended, Err(Error::Unrepairable { .. })), "{ended:?}");
+    set_mode(0o644);
+    assert_eq!(home.get(&patch, false, &mut || false).unwrap(), Ended::Whole);
+}
+
+#[test]
 fn a_repair_to_another_patch_changes_no_hard_linked_backup() {
     let (first, next) = (game(), game());
     let home = saved(&first);
