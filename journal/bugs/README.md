@@ -43,6 +43,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A slow bridge sent everyone every proof](a-bridge-sent-everyone-every-proof.md) | new | partly mended |
 | S2 | [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) | K19f | open |
 | S2 | [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) | new | no fix is possible |
+| S2 | [An origin that is paused twice refuses lone right players, though it has been outvoted](an-origin-paused-twice-refuses-lone-right-players.md) | new | open |
 | S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7, B39 | partly mended |
 | S2 | [Answers to audits waited behind the tag pages that they stand in for](reviews-waited-behind-tag-pages.md) | B94 | partly mended |
 | S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | partly mended |

@@ -381,3 +381,21 @@ fn an_origin_that_has_drifted_since_others_left_still_takes_a_lone_clocks_word()
         assert!(doubts(&mut rig), "{lone_ms}");
     }
 }
+
+/// The true time is then further ahead than the first doubters said.
+/// See journal/bugs/an-origin-paused-twice-refuses-lone-right-players.md.
+#[test]
+#[should_panic(expected = "known issue: an origin that is paused twice refuses a lone right clock")]
+fn an_outvoted_origin_that_is_frozen_again_still_takes_a_lone_clocks_word() {
+    let mut rig = origin_among(&players(&[FAR_MS; 2]));
+    assert!(doubts(&mut rig));
+    [10, 11].into_iter().for_each(|name| rig.hang_up(name));
+    rig.wait(INTERVAL);
+    assert!(rig.link(20));
+    rig.vote(20, 2 * FAR_MS);
+    assert_eq!(
+        (doubts(&mut rig), stated(&mut rig)),
+        (true, [0, 2 * FAR_MS + SKEW_MS]),
+        "known issue: an origin that is paused twice refuses a lone right clock"
+    );
+}
