@@ -530,6 +530,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A short id could shut out an honest peer](a-short-id-could-shut-out-an-honest-peer.md) | B86 | mended |
 | S2 | [A short unmount made a saved folder seem changed](a-short-unmount-makes-a-saved-folder-changed.md) | new | mended |
 | S2 | [A site that is made again after a handover shuts out every launcher](a-rebuilt-site-drops-the-handover.md) | new | mended |
+| S2 | [A site that is made again forgets the renewal key that it had](a-site-that-is-made-again-forgets-its-renewal-key.md) | new | mended |
 | S2 | [A site that is made again gets a lower serial than it had](a-rebuilt-site-falls-behind-its-own-serial.md) | new | mended |
 | S2 | [A slow clock renews a channel into the past](a-slow-clock-renews-a-channel-into-the-past.md) | new | mended |
 | S2 | [A slow uplink kept its router's queue full, so evidence took seconds to cross it](a-slow-uplink-never-saw-its-queue.md) | H3 | mended |

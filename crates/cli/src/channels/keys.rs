@@ -9,7 +9,7 @@ use patchswarm_trust::{Channel, Identity, Lineage, PeerId};
 
 use super::file::folder_of;
 use super::record::Record;
-use super::renewers::{Choice, is_retired};
+use super::renewers::{Choice, Replaced, is_retired};
 use crate::failure::Failure;
 use crate::screen::print;
 use crate::statement_files::take_turn_beside;
@@ -37,10 +37,11 @@ pub(super) struct Keys {
     /// It ends in the key that is to sign.
     pub(super) lineage: Lineage,
     pub(super) renewer: PeerId,
-    /// The renewal key that this one replaces under the same publisher.
-    pub(super) replaced: Option<PeerId>,
+    pub(super) replaced: Option<Replaced>,
     /// The channel is begun again with the renewal key that it last had.
     is_renewer_noted: bool,
+    /// The channel is begun again with another one.
+    is_noted_renewer_dropped: bool,
     /// Installs may have seen a later serial than the file has.
     pub(super) serial_min: u64,
     /// The renewer's secret and its path, if that is yet to be written.
@@ -108,11 +109,15 @@ impl KeyArgs {
             _ => own.map(|it| it.grant().renewer),
         };
         let (renewer, unwritten) = choice.settle(so_far, (old, &neighbours), &lineage)?;
+        let dropped = noted.filter(|it| old.is_none() && *it != renewer);
+        let replaced = (so_far.filter(|it| *it != renewer))
+            .or(dropped.filter(|_| is_alone && choice.named.is_some()));
         Ok(Keys {
             lineage,
             renewer,
-            replaced: so_far.filter(|it| *it != renewer),
+            replaced: replaced.map(|renewer| Replaced { renewer, is_in_doubt: old.is_none() }),
             is_renewer_noted: old.is_none() && so_far.is_some(),
+            is_noted_renewer_dropped: dropped.is_some(),
             serial_min: record.next_serial(publisher.id()),
             unwritten,
             handing_over: handing_over.map(Identity::id),
@@ -238,6 +243,10 @@ impl Keys {
         } else if self.is_renewer_noted {
             print(
                 "renewed by the renewal key that this file last had; if that is lost, add --renewal-key",
+            );
+        } else if self.is_noted_renewer_dropped {
+            print(
+                "renewed by another renewal key than this file last had; see that the job that runs `renew` has it, or choose with --renewal-key",
             );
         } else if replaced.is_some() {
             print(

@@ -194,6 +194,31 @@ fn a_beta_that_is_begun_again_takes_no_renewal_key_that_has_been_replaced_since(
 }
 
 #[test]
+fn a_renewal_key_that_is_replaced_while_its_site_is_made_again_does_not_come_back() {
+    let launch = releases(3);
+    launch.succeed(&promotion(1));
+    fs::rename(launch.path("www"), launch.path("first")).unwrap();
+    launch.succeed(&format!("{} --renewal-key second.key", promotion(2)));
+    launch.fail(&promotion(3).replace("www", "asia"), 2, "--renewal-key");
+    // The two may as well be different sites, so the next one at that path takes neither key unasked.
+    fs::rename(launch.path("www"), launch.path("second")).unwrap();
+    launch.fail(&promotion(3), 2, "--renewal-key");
+    launch.succeed(&format!("{} --renewal-key r1/renewal.key", promotion(3)));
+}
+
+#[test]
+fn a_lost_channel_that_gets_another_renewal_key_says_so() {
+    let launch = releases(2);
+    launch.succeed(&promotion(1).replace("www", "stage"));
+    launch.succeed(&format!("{} --renewal-key prod.key", promotion(1)));
+    fs::remove_dir_all(launch.path("www")).unwrap();
+    let said = launch.succeed(&promotion(2));
+    assert!(said.contains("another renewal key than this file last had"), "{said}");
+    launch.succeed(&format!("{} --renewal-key prod.key", promotion(2)));
+    assert_eq!(channel(&launch, LIVE).grant().renewer, key(&launch, "prod.key"));
+}
+
+#[test]
 fn a_key_from_a_pipe_copies_a_release_from_site_to_site() {
     let launch = releases(1);
     launch.succeed(&promotion(1));
