@@ -39,6 +39,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Short ids for a crowd of culprits](short-ids.md), and 26 late stress launches by their causes
 - [Bytes before timers](bytes-before-timers.md): salts, four mends of late expulsions, and what is left
 - [Bridges and shelves](bridges-and-shelves.md): blocks that wait on disk, copies of proofs, and sixteen trials
+- [What the round of mends cost](what-the-mends-cost.md): launches of 100 and 1,000 real processes, before and after
 - [Ten thousand launches](ten-thousand-launches.md): what the mends of clocks and evidence changed on fresh seeds
 - [Seeders before crowds](seeders-before-crowds.md): why `slow-last` was late, relayed sketches, and each step measured
 - [The seeds that failed after the tripwires](seeds-after-tripwires.md), with their causes and mends

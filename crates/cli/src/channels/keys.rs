@@ -9,7 +9,7 @@ use patchswarm_trust::{Channel, Identity, Lineage, PeerId};
 
 use super::file::folder_of;
 use super::record::Record;
-use super::renewers::{Choice, Replaced, is_retired};
+use super::renewers::{Choice, is_retired};
 use crate::failure::Failure;
 use crate::screen::print;
 use crate::statement_files::take_turn_beside;
@@ -37,7 +37,8 @@ pub(super) struct Keys {
     /// It ends in the key that is to sign.
     pub(super) lineage: Lineage,
     pub(super) renewer: PeerId,
-    pub(super) replaced: Option<Replaced>,
+    /// The renewal key that this one replaces under the same publisher.
+    pub(super) replaced: Option<PeerId>,
     /// The channel is begun again with the renewal key that it last had.
     is_renewer_noted: bool,
     /// The channel is begun again with another one.
@@ -115,7 +116,7 @@ impl KeyArgs {
         Ok(Keys {
             lineage,
             renewer,
-            replaced: replaced.map(|renewer| Replaced { renewer, is_in_doubt: old.is_none() }),
+            replaced,
             is_renewer_noted: old.is_none() && so_far.is_some(),
             is_noted_renewer_dropped: dropped.is_some(),
             serial_min: record.next_serial(publisher.id()),

@@ -8,7 +8,7 @@ use patchswarm_runtime::files::{self, Readers};
 use patchswarm_trust::{Channel, Identity, Lineage, PeerId};
 
 use crate::failure::Failure;
-use crate::studio::{folders_around, if_sound, note_in, unless_barred};
+use crate::studio::{folders_around, if_sound, unless_barred};
 
 /// What a promotion's command line says of it.
 pub(super) struct Choice<'a> {
@@ -24,7 +24,7 @@ impl Choice<'_> {
             return Ok(false);
         }
         self.made_unasked()?.into_iter().try_fold(false, |may, usual| {
-            Ok(may || usual == noted || is_surely_replaced(usual, self.publisher_key)?)
+            Ok(may || usual == noted || is_replaced(usual, self.publisher_key)?)
         })
     }
 
@@ -93,19 +93,10 @@ impl Choice<'_> {
     }
 }
 
-/// A renewal key that another replaces under the same publisher.
-#[derive(Clone, Copy)]
-pub(super) struct Replaced {
-    pub(super) renewer: PeerId,
-    /// Its channel's file was gone, so the new one may be another site's that a job stages at the same path.
-    pub(super) is_in_doubt: bool,
-}
-
 /// Notes beside the publisher's key that this renewal key has been replaced, so that no new channel takes it unasked.
-pub(super) fn note_replaced(replaced: Replaced, publisher_key: &Path) {
-    let path = publisher_key.with_file_name(name(replaced.renewer));
-    let text = if replaced.is_in_doubt { "in doubt\n" } else { "" };
-    if let Err(error) = files::write_durably(path, text.as_bytes(), Readers::Anyone) {
+pub(super) fn note_replaced(renewer: PeerId, publisher_key: &Path) {
+    let path = publisher_key.with_file_name(name(renewer));
+    if let Err(error) = files::write_durably(path, &[], Readers::Anyone) {
         tracing::warn!(%error, "a channel that is begun in another folder may take the old renewal key");
     }
 }
@@ -115,15 +106,6 @@ fn is_replaced(renewer: PeerId, publisher_key: &Path) -> Result<bool, Error> {
     folders
         .iter()
         .try_fold(false, |is_noted, it| Ok(is_noted || files::exists(&it.join(name(renewer)))?))
-}
-
-fn is_surely_replaced(renewer: PeerId, publisher_key: &Path) -> Result<bool, Error> {
-    for folder in folders_around(&publisher_key.with_file_name(""))? {
-        if !note_in(&folder.join(name(renewer)))?.is_empty() {
-            return Ok(false);
-        }
-    }
-    is_replaced(renewer, publisher_key)
 }
 
 fn name(renewer: PeerId) -> String {
