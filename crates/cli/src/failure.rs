@@ -14,6 +14,8 @@ pub(crate) enum Failure {
     Runtime(#[from] Error),
     #[error(transparent)]
     Update(#[from] patchswarm_update::Error),
+    #[error(transparent)]
+    Studio(#[from] patchswarm_studio::Error),
     #[error(
         "{install} differs from the release at {paths} of its paths; `patchswarm update` repairs it"
     )]
@@ -364,6 +366,7 @@ impl Failure {
         match self {
             Self::Runtime(error) => error.code(),
             Self::Update(error) => error.code(),
+            Self::Studio(error) => error.code(),
             Self::Differs { .. } | Self::NotReady { .. } => Code::Conflict,
             Self::Publish {
                 reason: ManifestError::Read(_) | ManifestError::SizeChanged(_),

@@ -1,0 +1,7 @@
+//! What a game studio does with patchswarm: make releases, and change a game's ledger.
+//!
+//! Each command takes a plain struct of options, and returns what happened. Nothing here prints.
+
+mod error;
+
+pub use error::Error;
