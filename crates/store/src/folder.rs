@@ -1,0 +1,146 @@
+//! A store that is a folder. A swap is a comparison and a rename under one lock.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
+use patchswarm_trust::Digest;
+
+use crate::{Backend, Error, FILE_LEN_MAX, Polled, Stored, Swap, Version};
+
+/// A file, since a network file system may lock a folder on one machine only.
+const LOCK: &str = ".lock";
+
+/// A swap holds the lock for two syncs, so whoever holds it this long is paused or stuck.
+const LOCK_WAIT_MAX: Duration = Duration::from_secs(60);
+const LOCK_POLL: Duration = Duration::from_millis(2);
+
+#[derive(Debug)]
+pub(crate) struct Folder {
+    root: PathBuf,
+}
+
+impl Folder {
+    pub(crate) fn open(root: &Path) -> Result<Self, Error> {
+        let folder = Self { root: root.into() };
+        folder.ensure_mounted().map(|()| folder)
+    }
+
+    /// A share that has gone must not pass for an empty store, or be made again on the local disk.
+    fn ensure_mounted(&self) -> Result<(), Error> {
+        let is_there = files::is_folder(&self.root)?;
+        is_there.then_some(()).ok_or_else(|| Error::NoFolder(self.root.clone()))
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        name.split('/').fold(self.root.clone(), |path, part| path.join(part))
+    }
+
+    fn lock(&self) -> Result<Lock, Error> {
+        let (path, began) = (self.root.join(LOCK), Instant::now());
+        loop {
+            match Lock::take(&path)? {
+                Some(lock) => return Ok(lock),
+                None if began.elapsed() > LOCK_WAIT_MAX => return Err(Error::Locked(path)),
+                None => std::thread::sleep(LOCK_POLL),
+            }
+        }
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        self.ensure_mounted()?;
+        let path = self.path(name);
+        create_public(&path.with_file_name(""))?;
+        files::write_durably(&path, bytes, Readers::Everyone).map_err(|error| {
+            // On a full disk the draft has taken the last of the room.
+            fs::remove_file(files::with_suffix(&path, ".new")).ok();
+            error.into()
+        })
+    }
+}
+
+impl Backend for Folder {
+    fn read_if_changed(&self, name: &str, known: Option<&Version>) -> Result<Polled, Error> {
+        let Some(bytes) = self.read_large(name)? else { return Ok(Polled::Missing) };
+        let version = version_of(&bytes);
+        Ok(match known == Some(&version) {
+            true => Polled::Unchanged,
+            false => Polled::Changed(Stored { bytes, version }),
+        })
+    }
+
+    fn read_large(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
+        let (path, mut bytes) = (self.path(name), Vec::new());
+        let opened = files::if_present(files::patiently(|| File::open(&path)));
+        let Some(file) = opened.to("read", &path)? else {
+            return self.ensure_mounted().map(|()| None);
+        };
+        if file.metadata().to("read", &path)?.len() > FILE_LEN_MAX {
+            return Err(Error::TooLong(path.display().to_string()));
+        }
+        file.take(FILE_LEN_MAX).read_to_end(&mut bytes).to("read", &path)?;
+        Ok(Some(bytes))
+    }
+
+    fn len_of(&self, name: &str) -> Result<Option<u64>, Error> {
+        let path = self.path(name);
+        Ok(files::if_present(path.metadata()).to("read", &path)?.map(|it| it.len()))
+    }
+
+    fn swap(&self, name: &str, expected: Option<&Version>, bytes: &[u8]) -> Result<Swap, Error> {
+        self.ensure_mounted()?;
+        let _lock = self.lock()?;
+        if self.read_large(name)?.as_deref().map(version_of).as_ref() != expected {
+            return Ok(Swap::Lost);
+        }
+        self.write(name, bytes).map(|()| Swap::Done)
+    }
+
+    fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error> {
+        self.write(name, &bytes)
+    }
+
+    fn delete(&self, name: &str) -> Result<(), Error> {
+        let path = self.path(name);
+        files::if_present(files::patiently(|| fs::remove_file(&path))).to("delete", &path)?;
+        Ok(())
+    }
+
+    fn children(&self, folder: &str) -> Result<Vec<String>, Error> {
+        let path = self.path(folder);
+        if !files::is_folder(&path)? {
+            return self.ensure_mounted().map(|()| Vec::new());
+        }
+        let name = |path: &PathBuf| Some(path.file_name()?.to_str()?.to_owned());
+        Ok(files::children(&path)?.iter().filter_map(name).filter(|it| it != LOCK).collect())
+    }
+}
+
+fn version_of(bytes: &[u8]) -> Version {
+    Version(Digest::of(bytes).to_string())
+}
+
+/// Makes a folder and its missing parents, which a web server may enter whatever the umask.
+pub(crate) fn create_public(folder: &Path) -> Result<(), Error> {
+    let is_missing = |path: &&Path| !path.as_os_str().is_empty() && !path.exists();
+    let missing = Vec::from_iter(folder.ancestors().take_while(is_missing));
+    files::create_folder(folder)?;
+    missing.into_iter().for_each(let_all_enter);
+    Ok(())
+}
+
+#[cfg(unix)]
+fn let_all_enter(folder: &Path) {
+    use std::os::unix::fs::PermissionsExt;
+
+    // Some file systems have no modes, and another user may have made the folder meanwhile.
+    if let Ok(found) = folder.metadata() {
+        fs::set_permissions(folder, PermissionsExt::from_mode(found.permissions().mode() | 0o555))
+            .ok();
+    }
+}
+
+#[cfg(not(unix))]
+fn let_all_enter(_: &Path) {}

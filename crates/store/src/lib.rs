@@ -1,0 +1,207 @@
+//! A game's store, which is a folder or an S3 bucket, and the `patchswarm.toml` that names it.
+//!
+//! A store holds two kinds of file. Objects and manifests never change, and are [put](Store::put) once.
+//! The ledger and its copies change only by [compare-and-swap](Store::swap). Every call blocks.
+//!
+//! The launchers' library must not depend on this crate, which brings an S3 client. docs/store.md is
+//! the manual.
+
+mod address;
+mod bucket;
+mod credentials;
+mod error;
+mod folder;
+mod probe;
+mod settings;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+pub use address::{Address, AddressError, parse_direct_url, parse_public_url};
+pub use error::Error;
+use serde::Serialize;
+pub use settings::{S3Settings, Settings};
+
+/// No file in a store is longer: the limit of a manifest, which is above those of an object and a ledger.
+const FILE_LEN_MAX: u64 = 65 << 20;
+
+/// An open store. A file's name is its path from the store's top, with `/` between the parts.
+#[derive(Debug)]
+pub struct Store {
+    address: Address,
+    backend: Box<dyn Backend>,
+    read_bytes: AtomicU64,
+    written_bytes: AtomicU64,
+}
+
+/// Identifies one content of a file: a bucket's `ETag`, or a hash.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version(String);
+
+/// A file as it was read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stored {
+    /// The whole content.
+    pub bytes: Vec<u8>,
+    /// What [`Store::swap`] compares.
+    pub version: Version,
+}
+
+/// The answer to [`Store::read_if_changed`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Polled {
+    /// The file still has the version that the caller knows.
+    Unchanged,
+    /// The store has no such file.
+    Missing,
+    /// The file has another version.
+    Changed(Stored),
+}
+
+/// The outcome of a compare-and-swap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Swap {
+    /// The store has the new content, durably.
+    Done,
+    /// The file had another version. A write whose reply was lost is also reported so when it is
+    /// repeated, so read the file again before concluding anything.
+    Lost,
+}
+
+/// The bytes of files that one [`Store`] has moved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Traffic {
+    /// From the store.
+    pub read_bytes: u64,
+    /// To the store.
+    pub written_bytes: u64,
+}
+
+/// What a folder and a bucket each implement. [`Store`] documents the methods.
+trait Backend: std::fmt::Debug + Send + Sync {
+    fn read_if_changed(&self, name: &str, known: Option<&Version>) -> Result<Polled, Error>;
+    fn read_large(&self, name: &str) -> Result<Option<Vec<u8>>, Error>;
+    fn len_of(&self, name: &str) -> Result<Option<u64>, Error>;
+    fn swap(&self, name: &str, expected: Option<&Version>, bytes: &[u8]) -> Result<Swap, Error>;
+    fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error>;
+    fn delete(&self, name: &str) -> Result<(), Error>;
+    fn children(&self, folder: &str) -> Result<Vec<String>, Error>;
+}
+
+impl Store {
+    /// The file that holds the game's ledger.
+    pub const LEDGER: &str = "ledger";
+
+    /// Opens the store that these settings name.
+    pub fn open(settings: &Settings) -> Result<Self, Error> {
+        Self::at(&settings.address(), &settings.s3)
+    }
+
+    /// Opens a store, without reading it. A bucket's credentials come from the environment or from the
+    /// AWS files; if there are none, this fails before any client exists.
+    pub fn at(address: &Address, s3: &S3Settings) -> Result<Self, Error> {
+        let backend: Box<dyn Backend> = match address {
+            Address::Folder(root) => Box::new(folder::Folder::open(root)?),
+            Address::Bucket { bucket, prefix } => {
+                let access = credentials::Access::find(s3, &credentials::variable)?;
+                Box::new(bucket::Bucket::open(bucket, prefix, &access)?)
+            }
+        };
+        let (read_bytes, written_bytes) = Default::default();
+        Ok(Self { address: address.clone(), backend, read_bytes, written_bytes })
+    }
+
+    /// Like [`Self::at`], but first makes a folder that is missing. A bucket must exist.
+    pub fn create(address: &Address, s3: &S3Settings) -> Result<Self, Error> {
+        if let Address::Folder(root) = address {
+            folder::create_public(root)?;
+        }
+        Self::at(address, s3)
+    }
+
+    /// Where the store is.
+    pub fn address(&self) -> &Address {
+        &self.address
+    }
+
+    /// Reads an object or a manifest, which may take minutes on a slow line. `None` if there is no such file.
+    pub fn read(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
+        let bytes = self.backend.read_large(checked(name)?)?;
+        count(&self.read_bytes, bytes.as_deref().unwrap_or_default());
+        Ok(bytes)
+    }
+
+    /// Reads a file that changes, such as the ledger. The content is never from a cache.
+    pub fn read_versioned(&self, name: &str) -> Result<Option<Stored>, Error> {
+        Ok(match self.read_if_changed(name, None)? {
+            Polled::Changed(stored) => Some(stored),
+            Polled::Unchanged | Polled::Missing => None,
+        })
+    }
+
+    /// Like [`Self::read_versioned`], but a bucket sends nothing if the file has the `known` version.
+    pub fn read_if_changed(&self, name: &str, known: Option<&Version>) -> Result<Polled, Error> {
+        let polled = self.backend.read_if_changed(checked(name)?, known)?;
+        if let Polled::Changed(stored) = &polled {
+            count(&self.read_bytes, &stored.bytes);
+        }
+        Ok(polled)
+    }
+
+    /// A file's length in bytes, or `None` if there is no such file.
+    pub fn len_of(&self, name: &str) -> Result<Option<u64>, Error> {
+        self.backend.len_of(checked(name)?)
+    }
+
+    /// Writes a file only if it has the `expected` version, or is absent if that is `None`. After an
+    /// error the write may or may not have happened.
+    pub fn swap(
+        &self,
+        name: &str,
+        expected: Option<&Version>,
+        bytes: &[u8],
+    ) -> Result<Swap, Error> {
+        count(&self.written_bytes, bytes);
+        self.backend.swap(checked(name)?, expected, bytes)
+    }
+
+    /// Writes a file whose name always stands for the same content, whole or not at all, and durably.
+    pub fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error> {
+        count(&self.written_bytes, &bytes);
+        self.backend.put(checked(name)?, bytes)
+    }
+
+    /// Deletes a file, if it exists.
+    pub fn delete(&self, name: &str) -> Result<(), Error> {
+        self.backend.delete(checked(name)?)
+    }
+
+    /// The sorted names of the files and folders directly in `folder`, which is `""` for the top.
+    pub fn children(&self, folder: &str) -> Result<Vec<String>, Error> {
+        let folder = if folder.is_empty() { folder } else { checked(folder)? };
+        let mut names = self.backend.children(folder)?;
+        names.sort();
+        Ok(names)
+    }
+
+    /// What has been moved since the store was opened.
+    pub fn traffic(&self) -> Traffic {
+        Traffic {
+            read_bytes: self.read_bytes.load(Ordering::Relaxed),
+            written_bytes: self.written_bytes.load(Ordering::Relaxed),
+        }
+    }
+}
+
+fn count(counter: &AtomicU64, bytes: &[u8]) {
+    counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+}
+
+/// Names come from ledgers and manifests, so none may lead out of the store.
+fn checked(name: &str) -> Result<&str, Error> {
+    let is_plain = |part: &str| {
+        !matches!(part, "" | "." | "..")
+            && !part.contains(|it: char| it.is_control() || matches!(it, '\\' | ':'))
+    };
+    name.split('/').all(is_plain).then_some(name).ok_or_else(|| Error::Name(name.into()))
+}
