@@ -32,6 +32,8 @@ pub enum Error {
         "this release cannot share its base's objects, since {0}; leave out --base this once, and give the old build to --from"
     )]
     UnfitBase(&'static str),
+    #[error("{reason}")]
+    BaseUnread { reason: String, code: Code },
     #[error("{pattern:?} is not a pattern: {reason}")]
     Pattern { pattern: String, reason: String },
     #[error("{0} changed while it was being read; make the release again once the build is done")]
@@ -218,6 +220,7 @@ impl Error {
     pub fn code(&self) -> Code {
         match self {
             Self::Runtime(error) => error.code(),
+            Self::BaseUnread { code, .. } => *code,
             Self::BuildChanged(_)
             | Self::ReadOnly(_)
             | Self::Unreadable(_)

@@ -65,7 +65,7 @@ pub use install::{Condition, Fault, Installed, Phase, Problem, Report, installed
 pub use location::{
     load_manifest, load_manifest_for_status, load_manifest_to_verify, load_manifest_unless_stopped,
 };
-pub use make::{Base, Recipe, Watcher, name_of};
+pub use make::{Base, ObjectSource, Recipe, Watcher, name_of};
 pub use mistake::Mistake;
 pub use parts::Parts;
 pub use release::Release;

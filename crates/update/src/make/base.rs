@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use patchswarm_runtime::files::{self, FileContext, Readers, if_present};
-use patchswarm_trust::Object;
+use patchswarm_trust::{Manifest, Object};
+use rayon::prelude::*;
 
 use super::Progress;
 use super::packer::Packer;
@@ -27,6 +28,15 @@ const NEEDED_PER_WASTED: u64 = 8;
 /// or as much as the new build does.
 const CARRIED_LEN_MAX: usize = 4 << 20;
 
+/// So many of the base's objects are read at once, which hides a distant store's round trips.
+const READS_AT_ONCE: usize = 8;
+
+/// Holds a base's objects that are on no disk here, as a bucket does.
+pub trait ObjectSource: std::fmt::Debug + Send + Sync {
+    /// The bytes of this generation's object, unchecked, or `None` if it is missing.
+    fn read(&self, manifest: &Manifest, generation: u32) -> Result<Option<Vec<u8>>, Error>;
+}
+
 /// A release that the servers have already.
 #[derive(Clone, Debug)]
 pub struct Base {
@@ -45,6 +55,7 @@ impl Base {
         &self,
         others: impl Iterator<Item = &'a Tree>,
         cuts: &Cuts,
+        source: Option<&dyn ObjectSource>,
         scratch: &Path,
         progress: &Progress,
     ) -> Result<Tree, Error> {
@@ -55,7 +66,7 @@ impl Base {
         }
         let chunks = || cuts.of(build).map(|it| it.chunk());
         let mut lacking: HashSet<_> = chunks().filter(|it| !places.contains_key(it)).collect();
-        places.extend(self.unpack(&mut lacking, scratch, progress)?);
+        places.extend(self.unpack(&mut lacking, source, scratch, progress)?);
         if !lacking.is_empty() {
             tracing::warn!(
                 "the delta from {version} may be {} bytes larger than need be, since objects of that \
@@ -71,6 +82,7 @@ impl Base {
     fn unpack(
         &self,
         lacking: &mut HashSet<Chunk>,
+        source: Option<&dyn ObjectSource>,
         scratch: &Path,
         progress: &Progress,
     ) -> Result<Places, Error> {
@@ -79,41 +91,56 @@ impl Base {
         files::write_durably(scratch, &[], Readers::OwnerOnly)?;
         let mut file = File::options().write(true).open(scratch).to("open", scratch)?;
         let (mut places, mut end) = (Places::new(), 0);
-        for (generation, mut segments) in self.whole_by_generation() {
-            progress.add(layout.file_len(generation) as u64);
-            segments.retain(|it| it.makes.iter().any(|chunk| lacking.contains(chunk)));
-            let Some(first) = segments.first() else { continue };
-            let Some(mut object) = self.read(self.object_of(first))? else { continue };
-            for segment in segments {
-                let start = (segment.offset % layout.stride()) as usize;
-                let body = &mut object[start..][..segment.len as usize];
-                ensure(
-                    segment.key.is_none_or(|key| key.decrypt(body)),
-                    "a segment's key is wrong",
-                )?;
-                let made = segment::decode(body, &[], segment.made() as usize)?;
-                for (start, chunk) in with_starts(segment.makes.iter().copied()) {
-                    if lacking.remove(&chunk) {
-                        let bytes = &made[start as usize..][..chunk.len as usize];
-                        file.write_all(bytes).to("write", scratch)?;
-                        places.insert(chunk, (path.clone(), end));
-                        end += u64::from(chunk.len);
+        let is_needed = |segment: &Segment, lacking: &HashSet<Chunk>| {
+            segment.makes.iter().any(|chunk| lacking.contains(chunk))
+        };
+        let mut objects = self.whole_by_generation().into_iter();
+        loop {
+            let passed = objects.by_ref().inspect(|it| progress.add(layout.file_len(it.0) as u64));
+            let needed = passed.filter(|it| it.1.iter().any(|it| is_needed(it, lacking)));
+            let batch = Vec::from_iter(needed.take(READS_AT_ONCE));
+            if batch.is_empty() {
+                return Ok(places);
+            }
+            let read = batch.par_iter().with_max_len(1).map(|it| self.read(it.0, source));
+            for (object, (_, segments)) in
+                read.collect::<Result<Vec<_>, _>>()?.into_iter().zip(batch)
+            {
+                let Some(mut object) = object else { continue };
+                for segment in segments {
+                    if !is_needed(segment, lacking) {
+                        continue;
+                    }
+                    let made = decode(segment, &mut object, layout.stride())?;
+                    for (start, chunk) in with_starts(segment.makes.iter().copied()) {
+                        if lacking.remove(&chunk) {
+                            let bytes = &made[start as usize..][..chunk.len as usize];
+                            file.write_all(bytes).to("write", scratch)?;
+                            places.insert(chunk, (path.clone(), end));
+                            end += u64::from(chunk.len);
+                        }
                     }
                 }
             }
         }
-        Ok(places)
     }
 
     /// The first sound copy.
-    fn read(&self, object: Object) -> Result<Option<Vec<u8>>, Error> {
+    fn read(
+        &self,
+        generation: u32,
+        source: Option<&dyn ObjectSource>,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let manifest = self.release.manifest();
+        let object = manifest.object(generation).expect("an index's segments lie in its patch");
         for path in self.folders.iter().map(|folder| folder.join(object.path())) {
             let bytes = if_present(fs::read(&path)).to("read", &path)?;
             if bytes.as_deref().map(Object::of) == Some(object) {
                 return Ok(bytes);
             }
         }
-        Ok(None)
+        let bytes = source.map_or(Ok(None), |it| it.read(manifest, generation))?;
+        Ok(bytes.filter(|it| Object::of(it) == object))
     }
 
     /// The segments of its whole build that go on making these chunks. The objects that have the least
@@ -205,4 +232,11 @@ impl Base {
         }
         all
     }
+}
+
+/// Decrypts one segment of the whole build in its `object`, and returns what the segment makes.
+fn decode(segment: &Segment, object: &mut [u8], stride: u64) -> Result<Vec<u8>, Error> {
+    let body = &mut object[(segment.offset % stride) as usize..][..segment.len as usize];
+    ensure(segment.key.is_none_or(|key| key.decrypt(body)), "a segment's key is wrong")?;
+    Ok(segment::decode(body, &[], segment.made() as usize)?)
 }

@@ -41,7 +41,8 @@ impl Maker<'_> {
             let size = base.release.index().payloads[0].size();
             let progress = Progress::new("unpacking the base".into(), size, self.watcher);
             let others = self.old.iter().chain([&self.new]);
-            self.old.push(base.tree(others, &index.cuts, scratch, &progress)?);
+            let source = self.recipe.base_source.as_deref();
+            self.old.push(base.tree(others, &index.cuts, source, scratch, &progress)?);
         }
         let owners = self.parts.ownership(&index.cuts, &index.build, &BTreeSet::new());
         self.pack_whole(&mut index, &owners)?;

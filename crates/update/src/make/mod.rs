@@ -18,6 +18,7 @@ mod tree;
 mod wishes;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
@@ -27,7 +28,7 @@ use patchswarm_trust::{Identity, Layout, Manifest, Salt, Terms, UnlockKey};
 use crate::format::segment::MADE_MAX;
 use crate::format::{DELTAS_MAX, Index, Sealed, UNPACKED_MAX};
 use crate::{Error, Mistake, Release};
-pub use base::Base;
+pub use base::{Base, ObjectSource};
 use listing::{Lister, Unhashed};
 use maker::Maker;
 use packer::Packer;
@@ -48,6 +49,8 @@ pub struct Recipe {
     /// A release whose objects this one shares. If it is of this product, it gets a delta too, and its
     /// own deltas are carried on.
     pub base: Option<Base>,
+    /// Asked for those of the base's objects that are needed, and that its folders lack.
+    pub base_source: Option<Arc<dyn ObjectSource>>,
     /// A private folder into which the base is unpacked meanwhile, since it may be sealed. By default, the output.
     pub scratch: Option<PathBuf>,
     /// The last release, by which mistakes show, and whose dropped files this one lists too.
@@ -106,6 +109,7 @@ impl Recipe {
         Self {
             from: Vec::new(),
             base: None,
+            base_source: None,
             scratch: None,
             earlier: None,
             exclude: Vec::new(),

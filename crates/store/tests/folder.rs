@@ -1,0 +1,63 @@
+//! A store that is a folder. The command's tests try a bucket, since its credentials come from the environment.
+
+use patchswarm_store::{Address, Error, Polled, S3Settings, Store, Swap};
+use tempfile::TempDir;
+
+fn open(folder: &TempDir) -> Store {
+    Store::create(&Address::Folder(folder.path().join("www")), &S3Settings::default()).unwrap()
+}
+
+#[test]
+fn a_folder_passes_the_test_of_its_swap_and_keeps_no_scratch_file() {
+    let folder = TempDir::new().unwrap();
+    open(&folder).check_swap().unwrap();
+    assert_eq!(open(&folder).children("").unwrap(), [""; 0]);
+}
+
+#[test]
+fn racing_writers_lose_no_change() {
+    let folder = TempDir::new().unwrap();
+    let append = |store: &Store, byte: u8| loop {
+        let found = store.read_versioned("ledger").unwrap();
+        let bytes = [found.as_ref().map_or(&[][..], |it| &it.bytes), &[byte]].concat();
+        if store.swap("ledger", found.as_ref().map(|it| &it.version), &bytes).unwrap() == Swap::Done
+        {
+            break;
+        }
+    };
+    std::thread::scope(|scope| {
+        for writer in 0..8 {
+            let store = open(&folder);
+            scope.spawn(move || (0..10).for_each(|turn| append(&store, writer * 10 + turn)));
+        }
+    });
+    let mut bytes = open(&folder).read("ledger").unwrap().unwrap();
+    bytes.sort_unstable();
+    assert_eq!(bytes, Vec::from_iter(0..80));
+}
+
+#[test]
+fn a_poll_tells_a_change_from_none_and_from_a_store_that_has_gone() {
+    let folder = TempDir::new().unwrap();
+    let store = open(&folder);
+    assert_eq!(store.read_if_changed("ledger", None).unwrap(), Polled::Missing);
+    assert_eq!(store.swap("ledger", None, b"1").unwrap(), Swap::Done);
+    let first = store.read_versioned("ledger").unwrap().unwrap().version;
+    assert_eq!(store.read_if_changed("ledger", Some(&first)).unwrap(), Polled::Unchanged);
+    assert_eq!(store.swap("ledger", Some(&first), b"2").unwrap(), Swap::Done);
+    let polled = store.read_if_changed("ledger", Some(&first)).unwrap();
+    assert!(matches!(polled, Polled::Changed(stored) if stored.bytes == b"2"));
+
+    std::fs::remove_dir_all(folder.path().join("www")).unwrap();
+    assert!(matches!(store.read_if_changed("ledger", None), Err(Error::NoFolder(_))));
+    assert!(matches!(store.put("objects/a", vec![1]), Err(Error::NoFolder(_))));
+    assert!(!folder.path().join("www").exists());
+}
+
+#[test]
+fn no_name_leads_out_of_the_store() {
+    let folder = TempDir::new().unwrap();
+    for name in ["../a", "/a", "a//b", "a/../../b", r"..\a", "C:a", ""] {
+        assert!(matches!(open(&folder).put(name, vec![1]), Err(Error::Name(_))), "{name}");
+    }
+}
