@@ -46,6 +46,8 @@ impl Stage {
             max_skew: Duration::from_millis(500),
             deadline: None,
             web_confirms: false,
+            game: None,
+            spare_origins: Vec::new(),
         };
         let mut file = File::create(folder.join("patch.bin"))?;
         let (Patch::Zeros(len) | Patch::Random(len)) = patch;

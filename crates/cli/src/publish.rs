@@ -168,6 +168,8 @@ impl Launch {
             max_skew,
             deadline,
             web_confirms: false,
+            game: None,
+            spare_origins: Vec::new(),
         };
 
         let out = Out::claim(&args.out, &manifest_path, published)?;

@@ -24,6 +24,16 @@ pub(crate) enum ChannelPart {
     Renewal,
 }
 
+/// What is signed for a whole game.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum GamePart {
+    Handover,
+    Keys,
+    Ledger,
+    Renewal,
+    Ticket,
+}
+
 /// The manifest's label, and so the first bytes of its file. It is followed by no patch id,
 /// because the id is this message's hash.
 pub(crate) const MANIFEST_LABEL: &[u8] = b"patchswarm manifest\n";
@@ -77,6 +87,17 @@ impl Message {
         Self(postcard::to_extend(fields, label.to_vec()).expect("a channel is plain data"))
     }
 
+    pub(crate) fn game(part: GamePart, fields: &impl serde::Serialize) -> Self {
+        let label: &[u8] = match part {
+            GamePart::Handover => b"patchswarm handover\n",
+            GamePart::Keys => b"patchswarm ledger keys\n",
+            GamePart::Ledger => b"patchswarm ledger\n",
+            GamePart::Renewal => b"patchswarm ledger renewal\n",
+            GamePart::Ticket => b"patchswarm game ticket\n",
+        };
+        Self(postcard::to_extend(fields, label.to_vec()).expect("these fields are plain data"))
+    }
+
     pub(crate) fn seeder_list(fields: &impl serde::Serialize) -> Self {
         Self(postcard::to_extend(fields, SEEDER_LIST_LABEL.to_vec()).expect("a list is plain data"))
     }
@@ -117,6 +138,10 @@ pub(crate) enum Derive {
     ChannelId,
     ChannelKey,
     ChannelNonce,
+    GameId,
+    LedgerBody,
+    Cohort,
+    ChannelName,
 }
 
 impl Derive {
@@ -139,6 +164,10 @@ impl Derive {
             Self::ChannelId => "patchswarm 1 channel file id",
             Self::ChannelKey => "patchswarm 1 channel file key",
             Self::ChannelNonce => "patchswarm 1 channel file nonce",
+            Self::GameId => "patchswarm 1 game id",
+            Self::LedgerBody => "patchswarm 1 ledger body",
+            Self::Cohort => "patchswarm 1 cohort",
+            Self::ChannelName => "patchswarm 1 channel name",
         }
     }
 
@@ -203,6 +232,10 @@ mod tests {
             SpareOrigin,
             BlockLeaf,
             BlockNode,
+            GameId,
+            LedgerBody,
+            Cohort,
+            ChannelName,
         ];
         let outputs = BTreeSet::from(uses.map(|derive| derive.hash(&[b"the same input"])));
         assert_eq!(outputs.len(), uses.len());

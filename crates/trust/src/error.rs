@@ -26,6 +26,15 @@ pub enum VerifyError {
     /// The ticket was signed for another peer or patch.
     #[error("the ticket is for another peer or another patch; ask the publisher for a new one")]
     TicketSignature,
+    /// The ticket is for another game.
+    #[error("the ticket is for another game; ask the publisher for a new one")]
+    TicketGame,
+    /// None of the ticket's channels serves the release.
+    #[error("this release is on none of the ticket's channels; ask the publisher for a new one")]
+    TicketChannel,
+    /// The ticket had expired before the release came out.
+    #[error("the ticket had expired before this release came out; ask the publisher for a new one")]
+    TicketExpired,
     /// No chain has a key with this index.
     #[error("no key chain has a key {0}")]
     KeyIndex(u32),

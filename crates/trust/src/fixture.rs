@@ -60,6 +60,8 @@ pub(crate) fn terms() -> Terms {
         max_skew: Duration::from_millis(500),
         deadline: None,
         web_confirms: false,
+        game: None,
+        spare_origins: Vec::new(),
     }
 }
 

@@ -17,6 +17,10 @@ pub struct PeerId(pub [u8; 32]);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PatchId(pub [u8; 32]);
 
+/// The hash of a game's first owner and its product.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct GameId(pub [u8; 32]);
+
 /// A BLAKE3 hash or subtree value, or a nonce.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Digest(pub [u8; 32]);
@@ -133,6 +137,7 @@ macro_rules! hex_or_raw {
 
 hex_or_raw!(PeerId, 1, "a peer's key of 64 hexadecimal digits");
 hex_or_raw!(PatchId, 1, "a patch id of 64 hexadecimal digits");
+hex_or_raw!(GameId, 1, "a game's id of 64 hexadecimal digits");
 hex_or_raw!(Digest, 1, "a hash of 64 hexadecimal digits");
 hex_or_raw!(Signature, 2, "a signature of 128 hexadecimal digits");
 

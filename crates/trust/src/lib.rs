@@ -26,11 +26,13 @@ mod error;
 mod excerpt;
 #[cfg(test)]
 mod fixture;
+mod game;
 mod generation;
 mod grounds;
 mod identity;
 mod ids;
 mod layout;
+mod ledger;
 mod listing;
 mod log;
 mod mac;
@@ -62,11 +64,17 @@ pub use channel::{Channel, ChannelError, ChannelGrant, Handover, Lineage, Listed
 pub use deadline::Deadline;
 pub use error::{ParseError, VerifyError};
 pub use excerpt::{Excerpt, PRINTS_MAX, Print, Sketch};
+pub use game::Game;
 pub use generation::Generation;
 pub use grounds::{Disclosed, Grounds};
 pub use identity::Identity;
-pub use ids::{Digest, PatchId, PeerId, Signature};
+pub use ids::{Digest, GameId, PatchId, PeerId, Signature};
 pub use layout::{Layout, LayoutError};
+pub use ledger::{
+    Amnesty, ChangeId, ChannelFile, ChannelState, Copies, Draft, Followed, GrantedKey, Hint,
+    Imported, Keeper, KeyRole, Keys, Ledger, LedgerError, LedgerHead, LedgerId, Memory, NamedStore,
+    NoReceipt, OpenPush, Relation, ReleaseEntry, RosterOrigin, Servers, WayBack,
+};
 pub use listing::{ENTRIES_MAX, Entry, EntryKind, Listing, ListingError, folded};
 pub use log::{LOG_PAGE_LEN, LogId, LogPages, LogPart};
 pub use mac::{MacKey, PrivateMac, Tagger};
@@ -83,7 +91,7 @@ pub use stand_in::{StandIn, take_signature_counts};
 pub use statement::{Change, Notice, Statement, StatementError, UnlockKey, Unlocking};
 pub use survey::{Answer, Standing, Survey};
 pub use terms::{MIRRORS_MAX, ORIGINS_MAX, Origin, Terms, TermsError};
-pub use ticket::{Grant, Ticket};
+pub use ticket::{GameGrant, Grant, Ticket};
 pub use time::{OriginTimes, TimeBounds, slew_max};
 pub use tree::Opening;
 pub use tripwire::{TRIPWIRES, Tripwire, TripwireRelease, TripwireTags};

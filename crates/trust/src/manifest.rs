@@ -2,17 +2,23 @@
 
 mod amending;
 mod body;
+mod folders;
+mod state;
 
 use std::io::{self, Read};
+use std::path::Path;
 use std::{fmt, ops::Range, sync::Arc};
 
 pub use self::body::{Additions, Salt};
-use self::body::{Body, FILE, FOLDER, OBJECTS, RELEASE, Signed, VERSION, take, take_entries};
+use self::body::{
+    Body, FILE, FOLDER, OBJECTS, OBJECTS_IN_FOLDERS, RELEASE, Signed, VERSION, take, take_entries,
+};
+use self::folders::Folders;
 use crate::domain::Derive;
 use crate::tree::Subtree;
 use crate::{
-    Digest, Identity, Layout, LayoutError, Listing, ListingError, ORIGINS_MAX, Object, PatchId,
-    PeerId, Statement, Terms, TermsError, VerifyError,
+    Digest, Followed, Game, Identity, Layout, LayoutError, Listing, ListingError, Memory,
+    ORIGINS_MAX, Object, PatchId, PeerId, SeederList, Statement, Terms, TermsError, VerifyError,
 };
 
 /// A manifest whose signature, ranges and generation values have been checked. Cheap to clone.
@@ -20,18 +26,23 @@ use crate::{
 /// It carries its publisher's key, so it shows only that it is whole. Players must get it, or
 /// its [`id`](Self::id), from the studio.
 #[derive(Clone, Eq)]
-pub struct Manifest(
-    Arc<Checked>,
-    Option<Arc<Amendment>>,
-    Option<Arc<crate::Via>>,
-    Option<Arc<crate::SeederList>>,
-    Option<Arc<std::path::Path>>,
-);
+pub struct Manifest {
+    signed: Arc<Checked>,
+    amendment: Option<Arc<Amendment>>,
+    memory: Option<Arc<Memory>>,
+    followed: Option<Arc<Followed>>,
+    via: Option<Arc<crate::Via>>,
+    seeders: Option<Arc<SeederList>>,
+    found_at: Option<Arc<Path>>,
+}
 
-/// It is the same manifest, wherever a redirect has led.
+/// A manifest is the same wherever a redirect has led.
 impl PartialEq for Manifest {
     fn eq(&self, other: &Self) -> bool {
-        (&self.0, &self.1, &self.2, &self.3) == (&other.0, &other.1, &other.2, &other.3)
+        (&self.signed, &self.amendment, &self.memory)
+            == (&other.signed, &other.amendment, &other.memory)
+            && (&self.followed, &self.via, &self.seeders)
+                == (&other.followed, &other.via, &other.seeders)
     }
 }
 
@@ -50,6 +61,7 @@ struct Checked {
     body: Body,
     is_of_first_release: bool,
     listing: Option<Arc<Listing>>,
+    folders: Folders,
     /// Where a release's index lies in `head`.
     index: Option<Range<usize>>,
     /// The label, the body and the signature, exactly as they were read.
@@ -166,6 +178,22 @@ impl Manifest {
         Self::from_bytes(&[message.as_bytes(), &publisher.sign(&message).0].concat())
     }
 
+    /// The same release, signed again under another id, with each generation's object in the folder that
+    /// has its index in `folders`. An empty name is no folder.
+    pub fn with_object_folders(
+        &self,
+        folders: &[&str],
+        publisher: &Identity,
+    ) -> Result<Self, ManifestError> {
+        let Signed { body, salt, .. } = Signed::read(&self.signed.head)?;
+        let index = self.index().filter(|_| self.layout().has_objects());
+        let list = postcard::to_stdvec(&Vec::from_iter(self.objects())).expect("plain data");
+        let contents = [&list, &Folders::write(folders), index.ok_or(ManifestError::Malformed)?];
+        let body = Body { publisher: publisher.id(), ..body };
+        let message = body.message(salt, OBJECTS_IN_FOLDERS, &contents.concat());
+        Self::from_bytes(&[message.as_bytes(), &publisher.sign(&message).0].concat())
+    }
+
     /// Whether these bytes begin as a manifest's file does, and so are not a web server's own page.
     pub fn looks_like_file(bytes: &[u8]) -> bool {
         bytes.starts_with(crate::domain::MANIFEST_LABEL)
@@ -176,6 +204,7 @@ impl Manifest {
         let Signed { body, is_of_first_release, kind, contents, .. } = Signed::read(bytes)?;
         let (head, tail) = bytes.split_at(contents.end + size_of::<crate::Signature>());
         let id = PatchId(Derive::PatchId.hash(&[&bytes[..contents.end]]));
+        let mut folders = Folders::default();
         let (entries, objects, index) = match (kind, &bytes[contents.clone()]) {
             (FILE, []) => (None, None, None),
             (FOLDER, listed) => match take_entries(listed)? {
@@ -183,10 +212,13 @@ impl Manifest {
                 _ => return Err(ManifestError::Malformed),
             },
             (RELEASE, _) => (None, None, Some(contents)),
-            (OBJECTS, both) => {
-                let (objects, index) = take::<Vec<Object>>(both)?;
+            (OBJECTS | OBJECTS_IN_FOLDERS, both) => {
+                let (objects, mut index) = take::<Vec<Object>>(both)?;
                 if Digest::of(&both[..both.len() - index.len()]) != body.file_hash {
                     return Err(ManifestError::Values);
+                }
+                if kind == OBJECTS_IN_FOLDERS {
+                    (folders, index) = Folders::read(index, objects.len())?;
                 }
                 (None, Some(objects), Some(contents.end - index.len()..contents.end))
             }
@@ -206,40 +238,66 @@ impl Manifest {
             return Err(ListingError::Size.into());
         }
         let head = head.to_vec();
-        let checked =
-            Checked { id, layout, body, is_of_first_release, listing, index, head, values };
-        Ok(Self(Arc::new(checked), None, None, None, None))
+        let plain = || index.is_none().then(|| Game::of_plain_patch(body.publisher, id));
+        let memory = body.terms.game.clone().or_else(plain).map(|it| Arc::new(Memory::new(it)));
+        let checked = Checked {
+            id,
+            layout,
+            body,
+            is_of_first_release,
+            listing,
+            folders,
+            index,
+            head,
+            values,
+        };
+        let (amendment, followed, via, seeders, found_at) = Default::default();
+        Ok(Self { signed: Arc::new(checked), amendment, memory, followed, via, seeders, found_at })
     }
 
     /// The manifest as a file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        file_bytes(&self.0.head, if self.layout().has_objects() { &[] } else { &self.0.values })
+        file_bytes(
+            &self.signed.head,
+            if self.layout().has_objects() { &[] } else { &self.signed.values },
+        )
     }
 
     /// The hash of the signed body, which covers the file, the terms and the publisher.
     pub fn id(&self) -> PatchId {
-        self.0.id
+        self.signed.id
     }
 
     /// Whether its publisher signs that it is current. Formats 1 to 3 have no such statement.
     pub fn has_current_statement(&self) -> bool {
-        self.0.body.version == VERSION
+        self.signed.body.version == VERSION
     }
 
     /// Whether the first release of patchswarm made it, whose peers signed each block by itself.
     pub(crate) fn is_of_first_release(&self) -> bool {
-        self.0.is_of_first_release
+        self.signed.is_of_first_release
     }
 
     /// How the patch is cut up.
     pub fn layout(&self) -> &Layout {
-        &self.0.layout
+        &self.signed.layout
     }
 
     /// The generation as a file of its own. A player keeps any release's generations so.
     pub fn object(&self, generation: u32) -> Option<Object> {
         let hash = self.generation_value(generation).ok()?;
         Some(Object { len: self.layout().file_len(generation) as u32, hash })
+    }
+
+    /// The folder in which a store or a mirror has the generation's object. It is empty if there is none.
+    pub fn object_folder(&self, generation: u32) -> &str {
+        self.signed.folders.of(generation)
+    }
+
+    /// Where the object lies under a store's or a mirror's `objects`: `FOLDER/HH/HASH` or `HH/HASH`.
+    pub fn object_path(&self, generation: u32) -> Option<String> {
+        let (folder, path) = (self.object_folder(generation), self.object(generation)?.path());
+        Some(if folder.is_empty() { path } else { format!("{folder}/{path}") })
     }
 
     /// Each generation's [`object`](Self::object), in order.
@@ -249,28 +307,28 @@ impl Manifest {
 
     /// The files and folders, unless the patch is a single file.
     pub fn listing(&self) -> Option<&Arc<Listing>> {
-        self.0.listing.as_ref()
+        self.signed.listing.as_ref()
     }
 
     /// What the publisher says of the payloads in the patch, if this is a release. The swarm
     /// gives these bytes no meaning.
     pub fn index(&self) -> Option<&[u8]> {
-        self.0.index.clone().map(|range| &self.0.head[range])
+        self.signed.index.clone().map(|range| &self.signed.head[range])
     }
 
     /// The origins, the admission key and the timing, as [amended](Self::amended).
     pub fn terms(&self) -> &Terms {
-        self.1.as_ref().map_or(&self.0.body.terms, |amendment| &amendment.terms)
+        self.amendment.as_ref().map_or(&self.signed.body.terms, |amendment| &amendment.terms)
     }
 
     /// The key that signed the manifest.
     pub fn publisher(&self) -> PeerId {
-        self.0.body.publisher
+        self.signed.body.publisher
     }
 
     /// The patch's plain BLAKE3 hash, as `b3sum` prints it. For a list of objects, that list's.
     pub fn file_hash(&self) -> Digest {
-        self.0.body.file_hash
+        self.signed.body.file_hash
     }
 
     /// The place of `key` among the origins, if it is one. A spare origin's may lie beyond the
@@ -304,7 +362,7 @@ impl Manifest {
     }
 
     pub(crate) fn generation_value(&self, generation: u32) -> Result<Digest, VerifyError> {
-        let value = self.0.values.get(generation as usize);
+        let value = self.signed.values.get(generation as usize);
         value.copied().ok_or(VerifyError::NoSuchGeneration(generation))
     }
 
@@ -320,15 +378,15 @@ impl Manifest {
 impl fmt::Debug for Manifest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Manifest")
-            .field("id", &self.0.id)
-            .field("body", &self.0.body)
+            .field("id", &self.signed.id)
+            .field("body", &self.signed.body)
             .finish_non_exhaustive()
     }
 }
 
 fn check_new(terms: &Terms) -> Result<(), TermsError> {
     terms.check()?;
-    terms.check_family(&terms.origins[0])?;
+    terms.origins.first().map_or(Ok(()), |first| terms.check_family(first))?;
     terms.check_mirrors()
 }
 
@@ -341,7 +399,10 @@ fn new_body(
 ) -> Body {
     let spare =
         |index| amending::spare_key(publisher, terms.admission, file_hash, index, salt).id();
-    let spare_origins = (terms.origins.len() as u8..ORIGINS_MAX as u8).map(spare).collect();
+    let spare_origins = match terms.game {
+        Some(_) => terms.spare_origins.clone(),
+        None => (terms.origins.len() as u8..ORIGINS_MAX as u8).map(spare).collect(),
+    };
     let (publisher, size, block_len) = (publisher.id(), layout.size(), layout.block_len());
     Body { version: VERSION, publisher, size, block_len, file_hash, terms, spare_origins }
 }

@@ -21,8 +21,10 @@ use crate::{
 /// Bytes that each source block takes from one chunk of the file.
 pub(crate) const COLUMN_LEN: usize = CHUNK_LEN / GENERATION_BLOCKS;
 
-/// Start an evidence file. The second format adds [`Grant::SeederOfAll`], and only that needs it.
-const FILE_LABELS: [&[u8]; 2] = [b"patchswarm proof 1\n", b"patchswarm proof 2\n"];
+/// Start an evidence file. The second format adds [`Grant::SeederOfAll`], and the third [`Grant::Game`].
+/// A proof has the first format that can hold its ticket.
+const FILE_LABELS: [&[u8]; 3] =
+    [b"patchswarm proof 1\n", b"patchswarm proof 2\n", b"patchswarm proof 3\n"];
 
 /// An accusation as it travels or is stored. Who made it does not matter.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,7 +177,11 @@ impl Proof {
     }
 
     fn file_label(&self) -> &'static [u8] {
-        FILE_LABELS[usize::from(self.ticket.grant == Grant::SeederOfAll)]
+        match self.ticket.grant {
+            Grant::Player | Grant::Seeder => FILE_LABELS[0],
+            Grant::SeederOfAll => FILE_LABELS[1],
+            Grant::Game(_) => FILE_LABELS[2],
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use self::notice::NOTICE_LEN_MAX;
 pub use self::notice::Notice;
 pub use self::unlock::{UnlockKey, Unlocking};
 use crate::domain::{Kind, Message};
-use crate::{Digest, PatchId, PeerId, Signature, TermsError};
+use crate::{Digest, Identity, PatchId, PeerId, Signature, TermsError};
 
 /// The first bytes of a statement's file.
 const FILE_LABEL: &[u8] = b"patchswarm statement 1\n";
@@ -161,15 +161,41 @@ impl Statement {
         digits.filter(|(found, wanted)| found == wanted).count() >= TAG_DIGITS_MIN
     }
 
+    /// Signs a withdrawal of this patch. The `signer` may be its publisher, the game's owner or a granted key.
+    pub fn withdrawal(
+        patch: PatchId,
+        signer: &Identity,
+        reason: &str,
+    ) -> Result<Self, StatementError> {
+        let change = Change::withdrawal(patch, reason);
+        let statement = Self { signature: signer.sign(&change.message(patch)), change };
+        statement.withdrawal_reason().ok_or(StatementError::Reason)?;
+        Ok(statement)
+    }
+
+    /// The reason of a withdrawal, for players to read. `None` for any other statement, and for a reason
+    /// that could not be shown safely.
+    pub fn withdrawal_reason(&self) -> Option<&str> {
+        let Change::Withdrawal { reason } = &self.change else { return None };
+        (reason.len() <= REASON_LEN_MAX && !reason.contains(char::is_control)).then_some(reason)
+    }
+
+    /// The same without the tag that names `patch`.
+    pub fn reason_for(&self, patch: PatchId) -> Option<&str> {
+        self.withdrawal_reason().map(|it| it.strip_suffix(&tag_of(patch)).unwrap_or(it))
+    }
+
+    /// Whether this is a withdrawal of `patch` that `signer` has signed.
+    pub fn withdraws(&self, patch: PatchId, signer: PeerId) -> bool {
+        self.withdrawal_reason().is_some() && self.verify(patch, signer).is_ok()
+    }
+
     /// Checks it without a manifest, which only a list of servers needs.
     pub fn verify(&self, patch: PatchId, publisher: PeerId) -> Result<(), StatementError> {
         let signed = publisher.verify(&self.change.message(patch), &self.signature);
         signed.map_err(|_| StatementError::Signature)?;
         match &self.change {
-            // It is printed on players' terminals.
-            Change::Withdrawal { reason }
-                if reason.len() > REASON_LEN_MAX || reason.contains(char::is_control) =>
-            {
+            Change::Withdrawal { .. } if self.withdrawal_reason().is_none() => {
                 Err(StatementError::Reason)
             }
             Change::Other { body, .. }
@@ -184,7 +210,7 @@ impl Statement {
 
 /// What ends the reason of a withdrawal. The file has no field for its patch, and the programs in
 /// players' hands can read no other format.
-pub(crate) fn tag_of(patch: PatchId) -> String {
+fn tag_of(patch: PatchId) -> String {
     format!(" [patch {patch:.16}]")
 }
 

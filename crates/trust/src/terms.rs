@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::web_url::check_printable;
-use crate::{Deadline, PeerId, UrlError, WebUrl};
+use crate::{Deadline, Game, PeerId, UrlError, WebUrl};
 
 /// A peer may follow a key chain for each origin, so their number is bounded.
 pub const ORIGINS_MAX: usize = 16;
@@ -37,12 +37,25 @@ impl Origin {
     pub fn is_ipv6(&self) -> bool {
         self.address.starts_with('[')
     }
+
+    /// Fails unless each has an address that peers can dial, and a key of its own.
+    pub(crate) fn check_all(origins: &[Self]) -> Result<(), TermsError> {
+        for (index, origin) in origins.iter().enumerate() {
+            if origins[..index].iter().any(|earlier| earlier.key == origin.key) {
+                return Err(TermsError::SharedKey(origin.key));
+            }
+            if !is_host_and_port(&origin.address) {
+                return Err(TermsError::Address(origin.address.clone()));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Whom peers trust, and with what timing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
-    /// From 1 to [`ORIGINS_MAX`] origins. Messages name them by their place in this list.
+    /// Up to [`ORIGINS_MAX`] origins, and none only in a release with a `game`. Messages name them by their place in this list.
     pub origins: Vec<Origin>,
     /// Up to [`MIRRORS_MAX`] URLs at which web servers hold the patch: the file, or the folder.
     pub mirrors: Vec<String>,
@@ -61,6 +74,13 @@ pub struct Terms {
     /// no origin. A stale copy can then let it in after its withdrawal. It is an addition too.
     #[serde(skip)]
     pub web_confirms: bool,
+    /// The game of a release, as it was when that was signed. It is an addition too.
+    #[serde(skip)]
+    pub game: Option<Game>,
+    /// For a release with a `game`: the keys of the origins that may be added later. Any other
+    /// manifest has keys that are derived from the publisher's.
+    #[serde(skip)]
+    pub spare_origins: Vec<PeerId>,
 }
 
 /// Why terms cannot be published or accepted.
@@ -112,22 +132,18 @@ impl Terms {
             max_skew,
             deadline: None,
             web_confirms: false,
+            game: None,
+            spare_origins: Vec::new(),
         }
     }
 
     /// Whether every value is in range.
     pub fn check(&self) -> Result<(), TermsError> {
-        if !(1..=ORIGINS_MAX).contains(&self.origins.len()) {
+        let least = usize::from(self.game.is_none());
+        if !(least..=ORIGINS_MAX).contains(&self.origins.len()) {
             return Err(TermsError::OriginCount(self.origins.len()));
         }
-        for (index, origin) in self.origins.iter().enumerate() {
-            if self.origins[..index].iter().any(|earlier| earlier.key == origin.key) {
-                return Err(TermsError::SharedKey(origin.key));
-            }
-            if !is_host_and_port(&origin.address) {
-                return Err(TermsError::Address(origin.address.clone()));
-            }
-        }
+        Origin::check_all(&self.origins)?;
         if self.mirrors.len() > MIRRORS_MAX {
             return Err(TermsError::MirrorCount(self.mirrors.len()));
         }

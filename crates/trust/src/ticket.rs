@@ -1,11 +1,12 @@
 //! Admission to a swarm. Tickets make identities scarce, so that an expulsion costs something.
 
+use std::sync::Arc;
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::domain::{Kind, Message};
-use crate::{Identity, Manifest, ParseError, PeerId, Signature, VerifyError};
+use crate::domain::{Derive, GamePart, Kind, Message};
+use crate::{GameId, Identity, Manifest, ParseError, PeerId, Signature, VerifyError};
 
 const TEXT_PREFIX: &str = "patchswarm-ticket:";
 
@@ -21,7 +22,7 @@ pub struct Ticket {
 }
 
 /// What a ticket gives.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Grant {
     /// A place in one patch's swarm.
     Player,
@@ -30,15 +31,85 @@ pub enum Grant {
     Seeder,
     /// A seeder's place in the swarm of every patch whose admission key is the issuer.
     SeederOfAll,
+    /// A place in the swarms of one game's releases.
+    Game(Arc<GameGrant>),
+}
+
+/// What a ticket for a game gives.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GameGrant {
+    /// The game.
+    pub game: GameId,
+    /// Whether the studio says that the key is a seeder's.
+    pub is_seeder: bool,
+    /// The [hashes](Self::channel_hash) of the channels whose releases it admits to. None means all.
+    pub channels: Vec<[u8; 8]>,
+    /// Tells the studio whose ticket it is, and means nothing to anyone else.
+    pub account: Vec<u8>,
+    /// The Unix time, in milliseconds, from which it admits to no further release.
+    pub expires_ms: Option<u64>,
+}
+
+impl GameGrant {
+    /// The most channels in a ticket, which travels in every proof.
+    pub const CHANNELS_MAX: usize = 8;
+    /// The most bytes in an account.
+    pub const ACCOUNT_LEN_MAX: usize = 32;
+
+    /// How a ticket names the channel whose file has this name, such as `live.channel`.
+    pub fn channel_hash(name: &str) -> [u8; 8] {
+        *Derive::ChannelName.hash(&[name.as_bytes()]).first_chunk().expect("a hash has 32 bytes")
+    }
+
+    /// Whether a ticket can hold this grant.
+    pub fn is_within_limits(&self) -> bool {
+        self.channels.len() <= Self::CHANNELS_MAX && self.account.len() <= Self::ACCOUNT_LEN_MAX
+    }
+
+    /// The expiry is compared with the release's date, and with no clock. A download that has begun
+    /// can therefore finish while the ticket service is down.
+    fn admits(&self, manifest: &Manifest) -> Result<(), VerifyError> {
+        let (patch, ledger) = (manifest.id(), manifest.ledger());
+        let mut channels = ledger.into_iter().flat_map(|it| it.channels());
+        let is_on_a_channel = channels.any(|(name, it)| {
+            it.serves(patch) && self.channels.contains(&Self::channel_hash(name))
+        });
+        let added_ms = ledger.and_then(|it| it.release(patch)).map(|it| it.added_ms);
+        match self.expires_ms.zip(added_ms) {
+            _ if manifest.game().is_none_or(|it| it.id() != self.game) => {
+                Err(VerifyError::TicketGame)
+            }
+            _ if !self.channels.is_empty() && !is_on_a_channel => Err(VerifyError::TicketChannel),
+            Some((expires_ms, added_ms)) if added_ms >= expires_ms => {
+                Err(VerifyError::TicketExpired)
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Grant {
-    fn text(self) -> &'static str {
+    fn text(&self) -> String {
         match self {
-            Self::Player => "",
-            Self::Seeder => "seeder:",
-            Self::SeederOfAll => "seeder-of-all:",
+            Self::Player => String::new(),
+            Self::Seeder => "seeder:".into(),
+            Self::SeederOfAll => "seeder-of-all:".into(),
+            Self::Game(grant) => {
+                format!("game:{}:", hex::encode(postcard::to_stdvec(grant).expect("plain data")))
+            }
         }
+    }
+
+    /// Reads the start of a ticket's text, and returns the rest too.
+    fn from_text(text: &str) -> Option<(Self, &str)> {
+        let Some(text) = text.strip_prefix("game:") else {
+            let mut grants = [Self::SeederOfAll, Self::Seeder, Self::Player].into_iter();
+            return grants.find_map(|it| Some((it.clone(), text.strip_prefix(&it.text())?)));
+        };
+        let (digits, rest) = text.split_once(':')?;
+        let bytes = hex::decode(digits).ok()?;
+        let (grant, []) = postcard::take_from_bytes(&bytes).ok()? else { return None };
+        Some((Self::Game(grant), rest))
     }
 }
 
@@ -56,13 +127,38 @@ impl Ticket {
     /// The same, for any `grant`.
     pub fn grant(manifest: &Manifest, peer: &PeerId, issuer: &Identity, grant: Grant) -> Self {
         // Sources rank their callers by these bytes.
-        let signature = issuer.sign_with_ed25519(&message(manifest, peer, grant));
+        let signature = issuer.sign_with_ed25519(&message(manifest, peer, &grant));
         Self { issuer: issuer.id(), grant, signature }
+    }
+
+    /// Admits `peer` to a game's releases, wherever `issuer` is their admission key.
+    pub fn for_game(grant: GameGrant, peer: &PeerId, issuer: &Identity) -> Self {
+        let signature = issuer.sign_with_ed25519(&game_message(peer, &grant));
+        Self { issuer: issuer.id(), grant: Grant::Game(Arc::new(grant)), signature }
     }
 
     /// Whether the issuer vouches that the key is a seeder's.
     pub fn is_for_seeder(&self) -> bool {
-        self.grant != Grant::Player
+        match &self.grant {
+            Grant::Player => false,
+            Grant::Seeder | Grant::SeederOfAll => true,
+            Grant::Game(grant) => grant.is_seeder,
+        }
+    }
+
+    /// Whether the ticket lets `peer` into the swarm now: it [verifies](Self::verify), and
+    /// [covers](Self::covers) the release.
+    pub fn admits(&self, manifest: &Manifest, peer: &PeerId) -> Result<(), VerifyError> {
+        self.verify(manifest, peer).and_then(|()| self.covers(manifest))
+    }
+
+    /// Checks a game's ticket against the manifest's ledger: its game, its channels and its expiry.
+    /// No proof depends on this.
+    pub fn covers(&self, manifest: &Manifest) -> Result<(), VerifyError> {
+        match &self.grant {
+            Grant::Game(grant) => grant.admits(manifest),
+            _ => Ok(()),
+        }
     }
 
     /// Accepts a ticket from the admission key or, if the patch is open, from any origin or from
@@ -75,8 +171,11 @@ impl Ticket {
         if !may_issue {
             return Err(VerifyError::TicketIssuer);
         }
+        if matches!(&self.grant, Grant::Game(grant) if !grant.is_within_limits()) {
+            return Err(VerifyError::TicketSignature);
+        }
         self.issuer
-            .verify(&message(manifest, peer, self.grant), &self.signature)
+            .verify(&message(manifest, peer, &self.grant), &self.signature)
             .map_err(|_| VerifyError::TicketSignature)
     }
 
@@ -104,8 +203,7 @@ impl FromStr for Ticket {
     fn from_str(text: &str) -> Result<Self, ParseError> {
         let parse = || {
             let text = crate::ids::trimmed(text).strip_prefix(TEXT_PREFIX)?;
-            let mut grants = [Grant::SeederOfAll, Grant::Seeder, Grant::Player].into_iter();
-            let (grant, text) = grants.find_map(|it| Some((it, text.strip_prefix(it.text())?)))?;
+            let (grant, text) = Grant::from_text(text)?;
             let (issuer, signature) = text.split_once(':')?;
             Some(Self { issuer: issuer.parse().ok()?, grant, signature: signature.parse().ok()? })
         };
@@ -113,12 +211,18 @@ impl FromStr for Ticket {
     }
 }
 
-fn message(manifest: &Manifest, peer: &PeerId, grant: Grant) -> Message {
-    let start = match grant {
-        Grant::Player | Grant::Seeder => Message::new(Kind::Ticket, manifest.id()),
-        Grant::SeederOfAll => Message::studio_ticket(manifest.terms().admission),
+fn message(manifest: &Manifest, peer: &PeerId, grant: &Grant) -> Message {
+    let (start, number) = match grant {
+        Grant::Player => (Message::new(Kind::Ticket, manifest.id()), 0),
+        Grant::Seeder => (Message::new(Kind::Ticket, manifest.id()), 1),
+        Grant::SeederOfAll => (Message::studio_ticket(manifest.terms().admission), 2),
+        Grant::Game(grant) => return game_message(peer, grant),
     };
-    start.field(peer.0).field([grant as u8])
+    start.field(peer.0).field([number])
+}
+
+fn game_message(peer: &PeerId, grant: &GameGrant) -> Message {
+    Message::game(GamePart::Ticket, &(peer, grant))
 }
 
 #[cfg(test)]
@@ -164,7 +268,7 @@ mod tests {
     fn only_the_issuer_decides_who_is_a_seeder() {
         let (manifest, peer) = (Patch::typical().manifest, identity(UPLOADER).id());
         for issued in GRANTS {
-            let ticket = Ticket::grant(&manifest, &peer, &identity(ADMISSION), issued);
+            let ticket = Ticket::grant(&manifest, &peer, &identity(ADMISSION), issued.clone());
             for grant in GRANTS {
                 let verdict = (grant == issued).then_some(()).ok_or(VerifyError::TicketSignature);
                 assert_eq!(Ticket { grant, ..ticket }.verify(&manifest, &peer), verdict);

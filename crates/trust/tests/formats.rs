@@ -36,6 +36,8 @@ fn manifest() -> Manifest {
         max_skew: Duration::from_millis(500),
         deadline: None,
         web_confirms: false,
+        game: None,
+        spare_origins: Vec::new(),
     };
     Manifest::publish(&patch()[..], Layout::new(4096, 64).unwrap(), terms, &identity()).unwrap()
 }

@@ -54,6 +54,8 @@ impl Launch {
             max_skew: Duration::from_millis(500),
             deadline: None,
             web_confirms: false,
+            game: None,
+            spare_origins: Vec::new(),
         };
         let (patch, layout) = (Patch::new(1, size), Layout::new(size, block_len).unwrap());
         let manifest = Manifest::publish(patch.reader(), layout, terms, &publisher).unwrap();

@@ -96,6 +96,8 @@ impl Launch {
             }),
             // The choice that lets more say yes, wherever it makes a difference.
             web_confirms: !plan.mirrors.is_empty() && plan.peers.iter().any(|peer| peer.commits),
+            game: None,
+            spare_origins: Vec::new(),
         };
         let listed = |host: PeerIndex| ListedSeeder {
             key: identities[host].id(),

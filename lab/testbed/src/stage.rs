@@ -163,6 +163,8 @@ impl<'a> Stage<'a> {
             max_skew: Duration::from_micros(plan.max_skew_us),
             deadline: None,
             web_confirms: false,
+            game: None,
+            spare_origins: Vec::new(),
         };
         if plan.is_update() {
             let origins = plan

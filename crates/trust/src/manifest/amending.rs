@@ -12,8 +12,8 @@ use super::body::{Salt, Signed};
 use super::{Amendment, Manifest};
 use crate::domain::Derive;
 use crate::{
-    Change, Channel, Digest, Identity, Lineage, Notice, Origin, PeerId, SeederList,
-    SeederListError, Statement, StatementError, TermsError, Via,
+    Change, Channel, Digest, Identity, KeyRole, Lineage, Memory, Notice, Origin, PeerId,
+    SeederList, SeederListError, Statement, StatementError, Terms, TermsError, Via,
 };
 
 impl Manifest {
@@ -26,66 +26,101 @@ impl Manifest {
         if !statement.outranks(self.statements().find(is_rival)) {
             return Ok(self.clone());
         }
-        statement.verify(self.id(), self.publisher())?;
-        let others = self.statements().filter(|it| !is_rival(it));
-        let mut statements = Vec::from_iter(others.chain([statement]).cloned());
-        statements.sort_by_key(|it| (it.change.serial().map(Reverse), it.signature.0));
-        let mut amendment = Amendment { statements, terms: self.terms().clone() };
-        if let Some(deadline) = statement.change.as_notice() {
-            amendment.terms.deadline = deadline;
-        }
+        self.check_statement(statement)?;
         if let Change::Servers { origins, mirrors, .. } = &statement.change {
-            let known = self.0.body.terms.origins.len()..=self.origin_keys().count();
-            if !known.contains(&origins.len()) {
-                return Err(TermsError::OriginCount(origins.len()).into());
-            }
-            let origin = |(key, address): (_, &String)| Origin { key, address: address.clone() };
-            amendment.terms.origins = self.origin_keys().zip(origins).map(origin).collect();
-            amendment.terms.mirrors.clone_from(mirrors);
-            amendment.terms.check()?;
+            self.terms_with(origins, mirrors)?;
         }
-        Ok(Self(
-            self.0.clone(),
-            Some(Arc::new(amendment)),
-            self.2.clone(),
-            self.3.clone(),
-            self.4.clone(),
-        ))
+        let others = self.statements().filter(|it| !is_rival(it));
+        Ok(self.clone().restated(others.chain([statement]).cloned().collect()))
+    }
+
+    /// The manifest's own terms, with these servers. Fails if they do not fit it.
+    pub fn terms_with(&self, origins: &[String], mirrors: &[String]) -> Result<Terms, TermsError> {
+        let published = &self.signed.body.terms;
+        if !(published.origins.len()..=self.origin_keys().count()).contains(&origins.len()) {
+            return Err(TermsError::OriginCount(origins.len()));
+        }
+        let origin = |(key, address): (_, &String)| Origin { key, address: address.clone() };
+        let origins = self.origin_keys().zip(origins).map(origin).collect();
+        let terms = Terms { origins, mirrors: mirrors.to_vec(), ..published.clone() };
+        terms.check().map(|()| terms)
+    }
+
+    /// Works out the terms anew, from these checked `statements` and then from the ledger. The memory
+    /// and the statements end with the same knowledge of a withdrawal.
+    pub(super) fn restated(mut self, mut statements: Vec<Statement>) -> Self {
+        let patch = self.id();
+        let withdrawal = statements.iter().find(|it| it.withdrawal_reason().is_some());
+        match (withdrawal, self.memory().map(|memory| memory.withdrawal(patch))) {
+            (None, Some(Some(remembered))) => statements.push(remembered.clone()),
+            (Some(withdrawal), Some(None)) => {
+                let memory = self.memory.as_mut().expect("it has just been read");
+                Arc::make_mut(memory).keep_withdrawal(patch, withdrawal);
+            }
+            _ => {}
+        }
+        statements.sort_by_key(|it| (it.change.serial().map(Reverse), it.signature.0));
+        let ledger = self.ledger();
+        let listed = ledger.and_then(|it| it.servers(patch)).map(|it| (&it.origins, &it.mirrors));
+        let stated = statements.iter().filter_map(|it| match &it.change {
+            Change::Servers { origins, mirrors, .. } => Some((origins, mirrors)),
+            _ => None,
+        });
+        let mut lists = listed.into_iter().chain(stated);
+        let terms = lists.find_map(|(origins, mirrors)| self.terms_with(origins, mirrors).ok());
+        drop(lists);
+        let mut terms = terms.unwrap_or_else(|| self.signed.body.terms.clone());
+        let stated = || statements.iter().find_map(|it| it.change.as_notice());
+        let deadline = ledger.and_then(|it| it.deadline(patch)).or_else(stated);
+        terms.deadline = deadline.unwrap_or(terms.deadline);
+        let is_amended = !statements.is_empty() || terms != self.signed.body.terms;
+        Self { amendment: is_amended.then(|| Arc::new(Amendment { statements, terms })), ..self }
+    }
+
+    fn check_statement(&self, statement: &Statement) -> Result<(), StatementError> {
+        match statement.withdrawal_reason() {
+            Some(_) if self.is_withdrawn_by(statement) => Ok(()),
+            Some(_) => Err(StatementError::Signature),
+            None => statement.verify(self.id(), self.publisher()),
+        }
     }
 
     /// The same patch, as one that came by this channel.
     pub fn found_via(&self, via: Via) -> Self {
-        Self(self.0.clone(), self.1.clone(), Some(Arc::new(via)), self.3.clone(), self.4.clone())
+        Self { via: Some(Arc::new(via)), ..self.clone() }
     }
 
     /// The same patch, as one to which a redirect or a link has led at this path or URL.
     pub fn led_to(mut self, place: Option<&Path>) -> Self {
-        self.4 = place.map(Arc::from);
+        self.found_at = place.map(Arc::from);
         self
     }
 
     /// That path or URL, beside which statements may lie.
     pub fn found_at(&self) -> Option<&Path> {
-        self.4.as_deref()
+        self.found_at.as_deref()
     }
 
     /// The same patch with this list of seeders, if the [`signer`](Self::signer) has made it.
     pub fn with_seeders(&self, list: SeederList) -> Result<Self, SeederListError> {
-        if list.signer() != self.signer() {
+        let is_granted =
+            |memory: &Memory| memory.keys_with(KeyRole::ListSeeders).any(|it| it == list.signer());
+        let is_signers = self.ledger().is_none() && list.signer() == self.signer();
+        if !is_signers && !self.memory().is_some_and(is_granted) {
             return Err(SeederListError::Signer);
         }
         let list = (list.count() > 0).then(|| Arc::new(list));
-        Ok(Self(self.0.clone(), self.1.clone(), self.2.clone(), list, self.4.clone()))
+        Ok(Self { seeders: list, ..self.clone() })
     }
 
     /// That list, unless it is empty.
     pub fn seeders(&self) -> Option<&SeederList> {
-        self.3.as_deref()
+        self.seeders.as_deref()
     }
 
     /// How it was found, if that was by a channel.
     pub fn via(&self) -> Option<&Via> {
-        self.2.as_deref()
+        self.via.as_deref()
     }
 
     /// That channel.
@@ -112,12 +147,13 @@ impl Manifest {
     /// Fails if peers could not reach all of these origins from one socket. To be asked before a new
     /// list is announced.
     pub fn check_family(&self) -> Result<(), TermsError> {
-        self.terms().check_family(&self.published_origins()[0])
+        let first = self.published_origins().first().or(self.terms().origins.first());
+        first.map_or(Ok(()), |first| self.terms().check_family(first))
     }
 
     /// Whether the publisher made this statement for this patch, whatever has outranked it since.
     pub fn is_signed(&self, statement: &Statement) -> bool {
-        statement.verify(self.id(), self.publisher()).is_ok()
+        self.check_statement(statement).is_ok()
     }
 
     /// The same, under each of these that is valid. The rest may be left over from another patch.
@@ -134,7 +170,7 @@ impl Manifest {
     /// The best of each kind: any withdrawal, and then the latest first, since a peer's first receipt
     /// vouches only for the first that it was sent. They are no part of [`to_bytes`](Self::to_bytes).
     pub fn statements(&self) -> impl Iterator<Item = &Statement> {
-        self.1.iter().flat_map(|it| &it.statements)
+        self.amendment.iter().flat_map(|it| &it.statements)
     }
 
     /// What the best statement of this kind says.
@@ -151,37 +187,32 @@ impl Manifest {
 
     /// The origins that the manifest itself lists, whatever a statement has said since.
     pub fn published_origins(&self) -> &[Origin] {
-        &self.0.body.terms.origins
+        &self.signed.body.terms.origins
     }
 
     /// The same for mirrors.
     pub fn published_mirrors(&self) -> &[String] {
-        &self.0.body.terms.mirrors
+        &self.signed.body.terms.mirrors
     }
 
     /// The publisher's reason, if it has withdrawn the patch.
     pub fn withdrawal(&self) -> Option<&str> {
-        match &self.statement()?.change {
-            Change::Withdrawal { reason } => {
-                Some(reason.strip_suffix(&crate::statement::tag_of(self.id())).unwrap_or(reason))
-            }
-            _ => None,
-        }
+        self.statement()?.reason_for(self.id())
     }
 
     /// The secret key of the spare origin with this index, which only the publisher can work out.
     pub fn spare_origin(&self, publisher: &Identity, index: u8) -> Option<Identity> {
         // Earlier programs left the salt out.
-        let salts = [Signed::read(&self.0.head).ok()?.salt, Salt::default()];
+        let salts = [Signed::read(&self.signed.head).ok()?.salt, Salt::default()];
         let key =
             |salt| spare_key(publisher, self.terms().admission, self.file_hash(), index, salt);
         salts.into_iter().map(key).find(|it| self.origin_key(index) == Ok(it.id()))
     }
 
-    /// Those that the manifest lists, and then the spare ones.
-    pub(super) fn origin_keys(&self) -> impl Iterator<Item = PeerId> {
-        let listed = self.0.body.terms.origins.iter().map(|origin| origin.key);
-        listed.chain(self.0.body.spare_origins.iter().copied())
+    /// The keys of the origins that the manifest lists, and then of the spare ones.
+    pub fn origin_keys(&self) -> impl Iterator<Item = PeerId> {
+        let listed = self.signed.body.terms.origins.iter().map(|origin| origin.key);
+        listed.chain(self.signed.body.spare_origins.iter().copied())
     }
 }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::ManifestError;
 use crate::domain::{MANIFEST_LABEL, Message};
 use crate::listing::ENTRIES_MAX;
-use crate::{Deadline, Digest, Entry, Origin, PeerId, Signature, Terms};
+use crate::{Deadline, Digest, Entry, Game, Origin, PeerId, Signature, Terms};
 
 /// The first byte of the signed body. What fits a new kind or an addition needs no new one.
 pub(super) const VERSION: u8 = 4;
@@ -18,9 +18,12 @@ pub(super) const FILE: u8 = 1;
 pub(super) const FOLDER: u8 = 2;
 pub(super) const RELEASE: u8 = 3;
 pub(super) const OBJECTS: u8 = 4;
+pub(super) const OBJECTS_IN_FOLDERS: u8 = 5;
 
 /// The tag of the addition that sets [`Terms::web_confirms`]. It has no value.
 const WEB_CONFIRMS: u32 = 4;
+/// The tag of the addition that holds [`Terms::game`].
+const GAME: u32 = 5;
 
 /// Twice what the longest lists of origins and mirrors take.
 pub(super) const BODY_LEN_MAX: usize = 48 << 10;
@@ -29,7 +32,7 @@ pub(super) const BODY_LEN_MAX: usize = 48 << 10;
 pub type Salt = [u8; 16];
 
 /// Tagged fields that later programs may add to a format. A reader refuses a tag that it does not
-/// know, since it may change what the rest means. They are a [`Deadline`], and [`Terms::web_confirms`].
+/// know, since it may change what the rest means. They are a [`Deadline`], [`Terms::web_confirms`] and [`Terms::game`].
 pub type Additions<'a> = Vec<(u32, &'a [u8])>;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,11 +73,32 @@ pub(super) struct Signed {
 }
 
 impl Body {
+    fn add(&mut self, additions: &Additions) -> Result<(), ManifestError> {
+        if !additions.is_sorted_by(|earlier, later| earlier.0 < later.0) {
+            return Err(ManifestError::Newer);
+        }
+        for addition in additions {
+            match *addition {
+                (Deadline::TAG, deadline) => self.terms.deadline = Some(take(deadline)?.0),
+                (WEB_CONFIRMS, []) => self.terms.web_confirms = true,
+                (GAME, game) => {
+                    let game = Some(take(game)?.0).filter(Game::is_valid);
+                    self.terms.game = Some(game.ok_or(ManifestError::Signature)?);
+                    self.terms.spare_origins.clone_from(&self.spare_origins);
+                }
+                _ => return Err(ManifestError::Newer),
+            }
+        }
+        Ok(())
+    }
+
     /// What the publisher signs.
     pub(super) fn message(&self, salt: Salt, kind: u8, contents: &[u8]) -> Message {
         let deadline = self.terms.deadline.map(|it| postcard::to_stdvec(&it).expect("plain data"));
         let mut additions = Additions::from_iter(deadline.as_deref().map(|it| (Deadline::TAG, it)));
         additions.extend(self.terms.web_confirms.then_some((WEB_CONFIRMS, &[][..])));
+        let game = self.terms.game.as_ref().map(|it| postcard::to_stdvec(it).expect("plain data"));
+        additions.extend(game.as_deref().map(|it| (GAME, it)));
         let signed = postcard::to_stdvec(&(self, salt, additions, kind, contents));
         Message::manifest(&signed.expect("a body is plain data"))
     }
@@ -93,6 +117,8 @@ impl From<FirstBody> for Body {
             max_skew,
             deadline: None,
             web_confirms: false,
+            game: None,
+            spare_origins: Vec::new(),
         };
         Self { version, publisher, size, block_len, file_hash, terms, spare_origins: Vec::new() }
     }
@@ -131,14 +157,8 @@ impl Signed {
         let signature = Signature(*tail.first_chunk().ok_or(ManifestError::Malformed)?);
         let message = Message::manifest(&file[MANIFEST_LABEL.len()..end]);
         body.publisher.verify(&message, &signature).map_err(|_| ManifestError::Signature)?;
-        let others = additions.strip_suffix(&[(WEB_CONFIRMS, &[][..])]);
-        body.terms.web_confirms = others.is_some();
-        body.terms.deadline = match *others.unwrap_or(&additions) {
-            [] => None,
-            [(Deadline::TAG, deadline)] => Some(take(deadline)?.0),
-            _ => return Err(ManifestError::Newer),
-        };
-        if !(FILE..=OBJECTS).contains(&kind) {
+        body.add(&additions)?;
+        if !(FILE..=OBJECTS_IN_FOLDERS).contains(&kind) {
             return Err(ManifestError::Newer);
         }
         Ok(Self { body, is_of_first_release: false, kind, salt, contents: end - len..end })

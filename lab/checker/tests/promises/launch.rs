@@ -81,6 +81,8 @@ impl Launch {
             max_skew: Duration::from_millis(500),
             deadline: None,
             web_confirms: false,
+            game: None,
+            spare_origins: Vec::new(),
         };
         let layout = Layout::new(plan.patch_bytes, BLOCK_LEN).unwrap();
         let manifest = Manifest::publish(&patch[..], layout, terms, &identity(101)).unwrap();

@@ -47,6 +47,8 @@ impl Launch {
             max_skew: Duration::from_millis(500),
             deadline: None,
             web_confirms: false,
+            game: None,
+            spare_origins: Vec::new(),
         };
         let layout = Layout::new(4096, 64).unwrap();
         let manifest = Manifest::publish(&patch[..], layout, terms, &studio).unwrap();

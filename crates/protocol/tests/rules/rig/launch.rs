@@ -105,6 +105,8 @@ impl Launch {
             max_skew: INTERVAL / 2,
             deadline: None,
             web_confirms: false,
+            game: None,
+            spare_origins: Vec::new(),
         };
         let layout = Layout::new(size as u64, block_len).unwrap();
         let manifest = Manifest::publish(&bytes[..], layout, terms, &identity(PUBLISHER)).unwrap();

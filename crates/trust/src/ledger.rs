@@ -1,0 +1,34 @@
+//! A game's whole state, as one signed document.
+//!
+//! | type | its job |
+//! | --- | --- |
+//! | [`Ledger`] | one state, checked |
+//! | [`Draft`] | the next state: it folds the copies that a command has found, and takes the change |
+//! | [`Memory`] | what a peer or an install keeps: it only goes forward, and forgets no stop |
+//! | [`Keeper`] | when an origin may confirm a release, and when it gives a receipt |
+//! | [`ChannelFile`] | a copy of the ledger, with hints of where the manifests lie |
+//!
+//! A **stop** is a withdrawn release, or a key that is revoked or has handed the game over.
+
+mod channel_file;
+mod draft;
+mod entries;
+mod error;
+mod keeper;
+mod keys;
+mod memory;
+mod signed;
+
+pub use self::channel_file::{ChannelFile, Followed, Hint};
+pub use self::draft::{Copies, Draft};
+pub use self::entries::{
+    ChangeId, ChannelState, Imported, OpenPush, ReleaseEntry, Servers, WayBack,
+};
+pub use self::error::LedgerError;
+pub use self::keeper::{Keeper, NoReceipt};
+pub use self::keys::{Amnesty, GrantedKey, KeyRole, Keys, NamedStore, RosterOrigin};
+pub use self::memory::Memory;
+pub use self::signed::{Ledger, LedgerHead, LedgerId, Relation};
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,383 @@
+//! The next ledger: all the copies that a command has found, folded into one, and the command's change.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::entries::{
+    Branches, ChangeId, ChannelState, Entries, OpenPush, ReleaseEntry, Servers, Side,
+};
+use super::error::LedgerError;
+use super::keys::{KeyRole, Keys};
+use super::signed::{Body, Ledger, SignedKeys};
+use crate::{Deadline, Game, Identity, PatchId, PeerId, Statement, Unlocking};
+
+/// What a command has found of a game's ledger.
+#[derive(Clone, Copy, Debug)]
+pub struct Copies<'a> {
+    /// The game, as far as the command knows it. Ledgers of other games are passed over.
+    pub game: &'a Game,
+    /// The key that is to sign. Of two handovers that contradict each other, the one to it counts.
+    pub signer: PeerId,
+    /// The copies in the store and in folders, and those that origins have merely seen.
+    pub stored: &'a [Ledger],
+    /// The ledgers that origins hold. The next ledger follows each, even if a stopped key has signed it.
+    pub held: &'a [Ledger],
+}
+
+/// A ledger that is being changed. It follows every copy that it was made from.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    game: Game,
+    change: ChangeId,
+    history: BTreeSet<ChangeId>,
+    keys: Keys,
+    /// The owner's signature on the keys as they were found. It serves for as long as they stay so.
+    found_keys: Option<SignedKeys>,
+    /// The highest version of the keys in any copy.
+    keys_version: u64,
+    withdrawals: BTreeMap<PatchId, Statement>,
+    entries: Entries,
+    /// The latest signature of any copy so far.
+    signed_ms: u64,
+}
+
+impl Draft {
+    /// A game's first ledger.
+    pub fn new(game: Game, change: ChangeId) -> Self {
+        Self {
+            game,
+            change,
+            history: BTreeSet::new(),
+            keys: Keys::default(),
+            found_keys: None,
+            keys_version: 0,
+            withdrawals: BTreeMap::new(),
+            entries: Entries::default(),
+            signed_ms: 0,
+        }
+    }
+
+    /// The ledger after this one.
+    pub fn after(ledger: &Ledger, change: ChangeId) -> Self {
+        let mut draft = Self::new(ledger.game().clone(), change);
+        draft.fold(ledger);
+        draft
+    }
+
+    /// The ledger after all these. It unites their histories and stops, and takes each entry from the
+    /// copy whose change the others have not seen. A channel that two have changed names nothing.
+    pub fn merging(copies: Copies, change: ChangeId) -> Self {
+        let all = || copies.stored.iter().chain(copies.held);
+        let games = all().map(Ledger::game).filter(|it| it.continues(copies.game));
+        let rank = |game: &&Game| (game.owner() == copies.signer, game.owners().count());
+        // A signer that has handed over must learn of that, so any later handover counts too.
+        let chosen = games.clone().max_by_key(rank).unwrap_or(copies.game);
+        let game = games.filter(|it| it.continues(chosen)).max_by_key(|it| it.owners().count());
+        let mut draft = Self::new(game.unwrap_or(chosen).clone(), change);
+
+        let mut ledgers = Vec::from_iter(all().filter(|it| draft.game.continues(it.game())));
+        // A copy that has already folded two others then comes before them.
+        ledgers.sort_by_key(|it| (Reverse(it.change_count()), it.id()));
+        let owner = draft.game.owner();
+        let of_the_owner = |it: &&&Ledger| it.game().owner() == owner;
+        let revoked = ledgers.iter().filter(of_the_owner).flat_map(|it| &it.keys().revoked);
+        let revoked = BTreeSet::from_iter(revoked.filter(|key| **key != owner));
+        // A handover that only `copies.game` shows has no ledger yet, and leaves the last ones valid.
+        let has_handed_over = ledgers.iter().any(|it| of_the_owner(&it));
+        let is_stopped = |it: &&Ledger| {
+            (has_handed_over && !of_the_owner(&it)) || revoked.contains(&it.signer())
+        };
+        let (stopped, valid): (Vec<_>, Vec<_>) = ledgers.iter().copied().partition(is_stopped);
+        valid.into_iter().for_each(|ledger| draft.fold(ledger));
+        let stopped_but_held = stopped.into_iter().filter(|it| copies.held.contains(it));
+        stopped_but_held.for_each(|ledger| draft.overrule(ledger));
+        draft
+    }
+
+    fn fold(&mut self, ledger: &Ledger) {
+        let theirs = ledger.body();
+        if !self.history.contains(&theirs.change) {
+            let branches = Branches {
+                ours: &self.history,
+                they_have_seen: &|change| ledger.has_seen(change),
+                are_they_later: theirs.signed_ms > self.signed_ms,
+                change: self.change,
+            };
+            match self.history.is_empty() {
+                true => self.entries.clone_from(&theirs.entries),
+                false => self.entries.fold(&theirs.entries, &branches),
+            }
+            let ours = self.found_keys.as_ref().map(|it| it.set_by);
+            let side = match ours {
+                None if self.history.is_empty() => Side::Theirs,
+                _ => branches.side(ours.unwrap_or(self.change), theirs.keys.set_by),
+            };
+            let are_they_later = branches.are_they_later;
+            self.fold_keys(&theirs.keys, side, are_they_later);
+            self.signed_ms = self.signed_ms.max(theirs.signed_ms);
+        }
+        self.follow(ledger);
+    }
+
+    fn fold_keys(&mut self, theirs: &SignedKeys, side: Side, are_they_later: bool) {
+        if let Side::Ours = side {
+            return;
+        }
+        let mut other = theirs.keys.clone();
+        if are_they_later || matches!(side, Side::Theirs) {
+            std::mem::swap(&mut self.keys, &mut other);
+        }
+        match side {
+            Side::Conflict => self.keys.complete_from(&other),
+            _ => self.keys.add_the_stops_of(&other),
+        }
+        self.found_keys = matches!(side, Side::Theirs).then(|| theirs.clone());
+    }
+
+    /// Follows a stopped key's ledger, and believes none of its entries. A channel that it has changed
+    /// names nothing, since that change may have been an honest one that replaced a release.
+    fn overrule(&mut self, ledger: &Ledger) {
+        for (name, theirs) in ledger.body().entries.channels.unseen(&self.history) {
+            if let Some(ours) = self.entries.channels.get(name)
+                && !ours.named().eq(theirs.named())
+            {
+                self.entries.channels.set(name.clone(), ours.disputed(), self.change);
+            }
+        }
+        self.follow(ledger);
+    }
+
+    /// Takes all that [`Ledger::follows`] asks for.
+    fn follow(&mut self, ledger: &Ledger) {
+        let theirs = ledger.body();
+        if self.history.is_empty() {
+            self.history.clone_from(&theirs.history);
+        } else if !self.history.is_superset(&theirs.history) {
+            self.history.extend(&theirs.history);
+        }
+        self.history.insert(theirs.change);
+        self.keys.add_the_stops_of(&theirs.keys.keys);
+        self.keys_version = self.keys_version.max(theirs.keys.version);
+        for (patch, withdrawal) in &theirs.withdrawals {
+            self.withdrawals.entry(*patch).or_insert_with(|| withdrawal.clone());
+        }
+    }
+
+    /// Signs the ledger at this Unix time, with the owner's key or a granted one.
+    pub fn sign(mut self, signer: &Identity, now_ms: u64) -> Result<Ledger, LedgerError> {
+        let is_owner = signer.id() == self.game.owner();
+        if !self.game.is_valid() {
+            return Err(LedgerError::Handover);
+        } else if self.is_stopped(signer.id()) {
+            return Err(LedgerError::StoppedKey);
+        } else if !self.signers().any(|key| key == signer.id()) {
+            return Err(LedgerError::NoRight);
+        }
+        self.note_departures(now_ms);
+        let Self { game, change, history, keys, withdrawals, entries, .. } = self;
+        let still_serves = |it: &SignedKeys| {
+            it.keys == keys && it.version == self.keys_version && it.is_signed(&game)
+        };
+        let keys = match self.found_keys.filter(still_serves) {
+            Some(found) => found,
+            None if is_owner => {
+                SignedKeys::sign(&game, keys, self.keys_version.saturating_add(1), change, signer)
+            }
+            None => return Err(LedgerError::NeedsOwner),
+        };
+        let (key, signed_ms) = (signer.id(), now_ms);
+        let body =
+            Body { game, keys, change, history, withdrawals, entries, signer: key, signed_ms };
+        Ledger::sign(body, signer)
+    }
+
+    /// Keeps [`ReleaseEntry::left_ms`] true.
+    fn note_departures(&mut self, now_ms: u64) {
+        let named = BTreeSet::from_iter(self.channels().flat_map(|(_, it)| it.named()));
+        let outdated =
+            self.releases().filter(|(id, it)| named.contains(id) == it.left_ms.is_some());
+        for (patch, entry) in Vec::from_iter(outdated.map(|(patch, it)| (patch, it.clone()))) {
+            let left_ms = entry.left_ms.is_none().then_some(now_ms);
+            self.set_release(patch, ReleaseEntry { left_ms, ..entry });
+        }
+    }
+
+    /// The game, with every handover that any copy has shown.
+    pub fn game(&self) -> &Game {
+        &self.game
+    }
+
+    /// The change that this draft makes.
+    pub fn change(&self) -> ChangeId {
+        self.change
+    }
+
+    /// Whether some copy has seen this change.
+    pub fn has_seen(&self, change: ChangeId) -> bool {
+        self.history.contains(&change)
+    }
+
+    /// Whether no copy was found, so that this is the game's first ledger.
+    pub fn is_first(&self) -> bool {
+        self.history.is_empty()
+    }
+
+    /// Whether `key` has been revoked, or has handed the game over.
+    pub fn is_stopped(&self, key: PeerId) -> bool {
+        key != self.game.owner() && (self.game.has_owner(key) || self.keys.revoked.contains(&key))
+    }
+
+    /// The keys that may sign a ledger or a withdrawal.
+    pub fn signers(&self) -> impl Iterator<Item = PeerId> {
+        std::iter::once(self.game.owner()).chain(self.keys.with_role(KeyRole::Push))
+    }
+
+    /// Gives the game to `next`, which must then sign. What the old key has granted is revoked, since
+    /// its thief may have done that.
+    pub fn hand_over(&mut self, owner: &Identity, next: PeerId) -> Result<(), LedgerError> {
+        if self.game.has_retired(owner.id()) {
+            return Err(LedgerError::StoppedKey);
+        } else if owner.id() != self.game.owner() {
+            return Err(LedgerError::NeedsOwner);
+        }
+        let game = self.game.handed_over(owner, next);
+        self.game = game.is_valid().then_some(game).ok_or(LedgerError::Handover)?;
+        let granted = std::mem::take(&mut self.keys.grants);
+        self.keys.revoked.extend(granted.into_keys().filter(|key| *key != next));
+        Ok(())
+    }
+
+    /// Takes the handovers of a `game` that continues this one, as from an imported channel.
+    pub fn take_handovers(&mut self, game: &Game) {
+        if game.continues(&self.game) {
+            self.game = game.clone();
+        }
+    }
+
+    /// What only the owner may change.
+    pub fn keys(&self) -> &Keys {
+        &self.keys
+    }
+
+    /// The same, to change. Only the owner can then sign.
+    pub fn keys_mut(&mut self) -> &mut Keys {
+        &mut self.keys
+    }
+
+    /// Stops a key for good.
+    pub fn revoke(&mut self, key: PeerId) {
+        self.keys.grants.remove(&key);
+        self.keys.revoked.insert(key);
+    }
+
+    /// See [`Ledger::withdrawal`].
+    pub fn withdrawal(&self, patch: PatchId) -> Option<&Statement> {
+        self.withdrawals.get(&patch)
+    }
+
+    /// Stops a release for good, by a withdrawal that the caller has made or checked. An earlier one stays.
+    pub fn withdraw(&mut self, patch: PatchId, withdrawal: Statement) {
+        self.withdrawals.entry(patch).or_insert(withdrawal);
+    }
+
+    /// Lists a withdrawal that an origin has shown, if one of the [`signers`](Self::signers) has made
+    /// it. Returns whether the release is now withdrawn.
+    pub fn take_withdrawal(&mut self, patch: PatchId, withdrawal: &Statement) -> bool {
+        if self.signers().any(|key| withdrawal.withdraws(patch, key)) {
+            self.withdraw(patch, withdrawal.clone());
+        }
+        self.withdrawal(patch).is_some()
+    }
+
+    /// See [`Ledger::channel`].
+    pub fn channel(&self, name: &str) -> Option<&ChannelState> {
+        self.entries.channels.get(name)
+    }
+
+    /// See [`Ledger::channels`].
+    pub fn channels(&self) -> impl Iterator<Item = (&str, &ChannelState)> {
+        self.entries.channels.iter().map(|(name, state)| (name.as_str(), state))
+    }
+
+    /// Begins or changes a channel. It then no longer counts as imported.
+    pub fn set_channel(&mut self, name: &str, state: ChannelState) {
+        let state = ChannelState { imported: None, ..state };
+        self.entries.channels.set(name.into(), state, self.change);
+    }
+
+    /// Enters a channel from before ledgers, whose `state` must say what it was
+    /// [`imported`](ChannelState::imported) from. A higher serial or any promotion outranks it.
+    pub fn import_channel(&mut self, name: &str, state: ChannelState) {
+        let state = self.channel(name).map_or(state.clone(), |ours| ours.reconciled(&state));
+        if self.channel(name) != Some(&state) {
+            self.entries.channels.set(name.into(), state, self.change);
+        }
+    }
+
+    /// See [`Ledger::release`].
+    pub fn release(&self, patch: PatchId) -> Option<&ReleaseEntry> {
+        self.entries.releases.get(&patch)
+    }
+
+    /// See [`Ledger::releases`].
+    pub fn releases(&self) -> impl Iterator<Item = (PatchId, &ReleaseEntry)> {
+        self.entries.releases.iter().map(|(patch, entry)| (*patch, entry))
+    }
+
+    /// Keeps a release. One that a granted or a retired key has signed counts only while it is kept.
+    pub fn set_release(&mut self, patch: PatchId, entry: ReleaseEntry) {
+        self.entries.releases.set(patch, entry, self.change);
+    }
+
+    /// Forgets a release and its amendments. Its withdrawal stays.
+    pub fn remove_release(&mut self, patch: PatchId) {
+        self.entries.releases.remove(&patch);
+        self.entries.servers.remove(&patch);
+        self.entries.deadlines.remove(&patch);
+        self.entries.unlocks.remove(&patch);
+    }
+
+    /// See [`Ledger::servers`].
+    pub fn servers(&self, patch: PatchId) -> Option<&Servers> {
+        self.entries.servers.get(&patch)
+    }
+
+    /// Replaces the servers of one release.
+    pub fn set_servers(&mut self, patch: PatchId, servers: Servers) {
+        self.entries.servers.set(patch, servers, self.change);
+    }
+
+    /// See [`Ledger::deadline`].
+    pub fn deadline(&self, patch: PatchId) -> Option<Option<Deadline>> {
+        self.entries.deadlines.get(&patch).copied()
+    }
+
+    /// Replaces or ends the deadline of one release.
+    pub fn set_deadline(&mut self, patch: PatchId, deadline: Option<Deadline>) {
+        self.entries.deadlines.set(patch, deadline, self.change);
+    }
+
+    /// See [`Ledger::unlock`].
+    pub fn unlock(&self, patch: PatchId) -> Option<Unlocking> {
+        self.entries.unlocks.get(&patch).copied()
+    }
+
+    /// Gives out the key of a sealed release. The time of its first unlock stays.
+    pub fn set_unlock(&mut self, patch: PatchId, unlocking: Unlocking) {
+        if self.unlock(patch).is_none_or(|first| first.key != unlocking.key) {
+            self.entries.unlocks.set(patch, unlocking, self.change);
+        }
+    }
+
+    /// Enters a push under this draft's change, which then names it.
+    pub fn open_push(&mut self, push: OpenPush) {
+        self.entries.pushes.set(self.change, push, self.change);
+    }
+
+    /// Ends a push. Returns whether it was still entered.
+    pub fn close_push(&mut self, push: ChangeId) -> bool {
+        let was_open = self.entries.pushes.get(&push).is_some();
+        self.entries.pushes.remove(&push);
+        was_open
+    }
+}

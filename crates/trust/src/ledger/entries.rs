@@ -1,0 +1,336 @@
+//! The facts in a ledger. Each names the change that set it, so that two branches can be folded.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+
+use super::error::{LISTED_MAX, LedgerError, check_count, check_name, check_text};
+use crate::domain::Derive;
+use crate::{Deadline, MIRRORS_MAX, ORIGINS_MAX, PatchId, PeerId, TermsError, Unlocking};
+
+/// Names one command's change. It is drawn before the change is made, so that a command can tell
+/// from a ledger's history whether its swap has landed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ChangeId(pub [u8; 16]);
+
+/// Which releases one channel names.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelState {
+    /// What players are to have. `None` once two branches have each changed the channel, until the
+    /// next promotion.
+    pub live: Option<PatchId>,
+    /// What a rollout gives to `percent` of the players instead.
+    pub next: Option<PatchId>,
+    /// From 0 to 100.
+    pub percent: u8,
+    /// The earlier releases that servers go on serving, the latest first.
+    pub earlier: Vec<PatchId>,
+    /// The releases that were live before, the latest first, whether served or not.
+    pub former: Vec<PatchId>,
+    /// The highest rank of any release that has been live. It shows that a step back from that
+    /// release is meant, even to an install that has never seen this channel.
+    pub highest_rank: u64,
+    /// The Unix time of the last promotion, in milliseconds.
+    pub promoted_ms: u64,
+    /// For how long the channel holds after the ledger was signed or renewed. `None` is for ever.
+    pub valid_ms: Option<u64>,
+    /// A hash of the host and the folder from which the channel was last promoted.
+    pub site: Option<[u8; 8]>,
+    /// Set until the first promotion after an import.
+    pub imported: Option<Imported>,
+}
+
+/// The channel's file, in a format from before ledgers, from which a [`ChannelState`] was taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Imported {
+    /// Tells that channel from others of its name.
+    pub id: [u8; 24],
+    /// Higher in each later state of that channel.
+    pub serial: u64,
+}
+
+/// A release that the studio keeps.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleaseEntry {
+    /// What players are told that it is called.
+    pub version: String,
+    /// The order of releases.
+    pub number: u64,
+    /// The key that has signed its manifest.
+    pub signer: PeerId,
+    /// The Unix time at which it was entered, in milliseconds.
+    pub added_ms: u64,
+    /// Since when no channel has named it. Signing a ledger keeps this up to date.
+    pub left_ms: Option<u64>,
+    /// The deltas that lead back to it from later releases.
+    pub ways_back: Vec<WayBack>,
+}
+
+/// A delta back. It is listed under the release that it leads to, and so outlasts the later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WayBack {
+    /// The later release, whose build the delta reads.
+    pub from: PatchId,
+    /// A manifest of the earlier build, which has the delta.
+    pub manifest: PatchId,
+}
+
+/// Replaces the lists of servers in one manifest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Servers {
+    /// The `HOST:PORT` of each origin that the manifest lists, and then of spare ones in order.
+    pub origins: Vec<String>,
+    /// The URL of each web mirror.
+    pub mirrors: Vec<String>,
+    /// The addresses that origins have left, each with the origin's index. A machine may still run there.
+    pub former_origins: Vec<(u8, String)>,
+    /// The mirrors that were removed. A player may still know only of those.
+    pub former_mirrors: Vec<String>,
+}
+
+/// A push that has begun to upload, and has not committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenPush {
+    /// The release whose objects it shares.
+    pub base: Option<PatchId>,
+    /// The Unix time at which it began, in milliseconds.
+    pub began_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Entries {
+    pub(super) channels: Table<String, ChannelState>,
+    pub(super) releases: Table<PatchId, ReleaseEntry>,
+    pub(super) servers: Table<PatchId, Servers>,
+    pub(super) deadlines: Table<PatchId, Option<Deadline>>,
+    pub(super) unlocks: Table<PatchId, Unlocking>,
+    pub(super) pushes: Table<ChangeId, OpenPush>,
+}
+
+/// Entries of one kind, each with the change that set it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Table<K: Ord, V>(BTreeMap<K, (ChangeId, V)>);
+
+/// Two branches that are being folded into one.
+pub(super) struct Branches<'a> {
+    /// The changes that our branch has seen.
+    pub(super) ours: &'a BTreeSet<ChangeId>,
+    /// Whether the other branch has seen a change.
+    pub(super) they_have_seen: &'a dyn Fn(ChangeId) -> bool,
+    /// Whether the other branch was signed later. That decides only where nothing else can.
+    pub(super) are_they_later: bool,
+    /// The change that does the folding.
+    pub(super) change: ChangeId,
+}
+
+/// Whose form of an entry stands.
+pub(super) enum Side {
+    Ours,
+    Theirs,
+    /// Each branch has changed the entry, unknown to the other.
+    Conflict,
+}
+
+impl ChangeId {
+    /// Draws a new id.
+    pub fn random(rng: &mut impl CryptoRng) -> Self {
+        let mut bytes = [0; 16];
+        rng.fill_bytes(&mut bytes);
+        Self(bytes)
+    }
+}
+
+impl fmt::Display for ChangeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for ChangeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "ChangeId({self})")
+    }
+}
+
+impl ChannelState {
+    /// The releases that players may install: the live one, and that of a rollout.
+    pub fn named(&self) -> impl Iterator<Item = PatchId> {
+        self.live.into_iter().chain(self.next)
+    }
+
+    /// Whether this is one of the [`named`](Self::named) releases.
+    pub fn names(&self, patch: PatchId) -> bool {
+        self.named().any(|named| named == patch)
+    }
+
+    /// The releases that servers carry: the named ones, and then the earlier ones.
+    pub fn served(&self) -> impl Iterator<Item = PatchId> {
+        self.named().chain(self.earlier.iter().copied())
+    }
+
+    /// Whether this is one of the [`served`](Self::served) releases.
+    pub fn serves(&self, patch: PatchId) -> bool {
+        self.served().any(|served| served == patch)
+    }
+
+    /// The release for the install with this `cohort` seed. A higher percentage only adds installs.
+    pub fn release_for(&self, cohort: &[u8]) -> Option<PatchId> {
+        let is_drawn = |next: &PatchId| {
+            let hash = Derive::Cohort.hash(&[&next.0, cohort]);
+            let draw = u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
+            draw % 100 < self.percent.into()
+        };
+        self.next.filter(is_drawn).or(self.live)
+    }
+
+    /// The state after two branches have each changed the channel. No clock chooses between releases.
+    pub(super) fn reconciled(&self, other: &Self) -> Self {
+        let later = if other.promoted_ms > self.promoted_ms { other } else { self };
+        let choice = |it: &Self| (it.live, it.next, it.percent);
+        let winner = match (self.imported, other.imported) {
+            (Some(ours), Some(theirs)) if ours.id == theirs.id && ours.serial != theirs.serial => {
+                Some(if theirs.serial > ours.serial { other } else { self })
+            }
+            (Some(_), None) => Some(other),
+            (None, Some(_)) => Some(self),
+            _ => (choice(self) == choice(other)).then_some(later),
+        };
+        let highest_rank = self.highest_rank.max(other.highest_rank);
+        let Some(winner) = winner else {
+            let both = |list: fn(&Self) -> &[PatchId]| {
+                let named = self.named().chain(other.named());
+                distinct(named.chain([list(self), list(other)].concat()))
+            };
+            let (earlier, former) = (both(|it| &it.earlier), both(|it| &it.former));
+            return Self { earlier, former, highest_rank, ..later.disputed() };
+        };
+        Self { highest_rank, ..winner.clone() }
+    }
+
+    /// The channel, naming nothing. Servers go on carrying what it named.
+    pub(super) fn disputed(&self) -> Self {
+        let earlier = distinct(self.served());
+        let former = distinct(self.named().chain(self.former.iter().copied()));
+        Self { live: None, next: None, percent: 0, earlier, former, imported: None, ..*self }
+    }
+
+    fn check(&self) -> Result<(), LedgerError> {
+        check_count(self.earlier.len().max(self.former.len()), LISTED_MAX)?;
+        let is_rollout_valid = self.percent <= 100 && (self.next.is_some() || self.percent == 0);
+        is_rollout_valid.then_some(()).ok_or(LedgerError::Rollout)
+    }
+}
+
+fn distinct(patches: impl Iterator<Item = PatchId>) -> Vec<PatchId> {
+    let mut seen = BTreeSet::new();
+    patches.filter(|patch| seen.insert(*patch)).take(LISTED_MAX).collect()
+}
+
+impl Servers {
+    fn check(&self) -> Result<(), LedgerError> {
+        if self.origins.len() > ORIGINS_MAX {
+            return Err(TermsError::OriginCount(self.origins.len()).into());
+        } else if self.mirrors.len() > MIRRORS_MAX {
+            return Err(TermsError::MirrorCount(self.mirrors.len()).into());
+        }
+        check_count(self.former_origins.len().max(self.former_mirrors.len()), LISTED_MAX)?;
+        let former = self.former_origins.iter().map(|(_, address)| address);
+        let all = self.origins.iter().chain(former).chain(&self.mirrors);
+        all.chain(&self.former_mirrors).try_for_each(|text| check_text(text))
+    }
+}
+
+impl Entries {
+    /// Takes each entry from the branch whose change the other has not seen.
+    pub(super) fn fold(&mut self, theirs: &Self, branches: &Branches) {
+        self.channels.fold(&theirs.channels, branches, ChannelState::reconciled);
+        self.releases.fold(&theirs.releases, branches, |ours, theirs| branches.later(ours, theirs));
+        self.servers.fold(&theirs.servers, branches, |ours, theirs| branches.later(ours, theirs));
+        self.deadlines.fold(&theirs.deadlines, branches, |ours, other| branches.later(ours, other));
+        self.pushes.fold(&theirs.pushes, branches, |ours, theirs| branches.later(ours, theirs));
+        let first = |ours: &Unlocking, theirs: &Unlocking| {
+            *std::cmp::min_by_key(ours, theirs, |it| it.at_ms)
+        };
+        self.unlocks.fold(&theirs.unlocks, branches, first);
+    }
+
+    pub(super) fn check(&self) -> Result<(), LedgerError> {
+        for (name, channel) in self.channels.iter() {
+            check_name(name)?;
+            channel.check()?;
+        }
+        self.releases.iter().try_for_each(|(_, release)| check_text(&release.version))?;
+        self.servers.iter().try_for_each(|(_, servers)| servers.check())
+    }
+}
+
+impl Branches<'_> {
+    /// `ours` and `theirs` are the changes that set the two forms of an entry.
+    pub(super) fn side(&self, ours: ChangeId, theirs: ChangeId) -> Side {
+        match (self.ours.contains(&theirs), (self.they_have_seen)(ours)) {
+            _ if ours == theirs => Side::Ours,
+            (true, false) => Side::Ours,
+            (false, true) => Side::Theirs,
+            _ => Side::Conflict,
+        }
+    }
+
+    fn later<V: Clone>(&self, ours: &V, theirs: &V) -> V {
+        if self.are_they_later { theirs } else { ours }.clone()
+    }
+}
+
+impl<K: Ord, V> Default for Table<K, V> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<K: Ord + Clone, V: Clone> Table<K, V> {
+    pub(super) fn get<Q: Ord + ?Sized>(&self, key: &Q) -> Option<&V>
+    where
+        K: std::borrow::Borrow<Q>,
+    {
+        self.0.get(key).map(|(_, value)| value)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.0.iter().map(|(key, (_, value))| (key, value))
+    }
+
+    /// The entries that were set by a change which is not among the `seen` ones.
+    pub(super) fn unseen(&self, seen: &BTreeSet<ChangeId>) -> impl Iterator<Item = (&K, &V)> {
+        let unseen = self.0.iter().filter(|(_, (set_by, _))| !seen.contains(set_by));
+        unseen.map(|(key, (_, value))| (key, value))
+    }
+
+    pub(super) fn set(&mut self, key: K, value: V, change: ChangeId) {
+        self.0.insert(key, (change, value));
+    }
+
+    pub(super) fn remove(&mut self, key: &K) {
+        self.0.remove(key);
+    }
+
+    /// An entry that one branch lacks was removed there if that branch has seen its change, so
+    /// removals need no tombstones.
+    fn fold(&mut self, theirs: &Self, branches: &Branches, reconcile: impl Fn(&V, &V) -> V) {
+        let is_removed =
+            |key: &K, set_by| !theirs.0.contains_key(key) && (branches.they_have_seen)(set_by);
+        self.0.retain(|key, (set_by, _)| !is_removed(key, *set_by));
+        for (key, their_entry @ (set_by, value)) in &theirs.0 {
+            let folded = match self.0.get(key) {
+                None if branches.ours.contains(set_by) => continue,
+                None => their_entry.clone(),
+                Some((our_change, ours)) => match branches.side(*our_change, *set_by) {
+                    Side::Ours => continue,
+                    Side::Theirs => their_entry.clone(),
+                    Side::Conflict => (branches.change, reconcile(ours, value)),
+                },
+            };
+            self.0.insert(key.clone(), folded);
+        }
+    }
+}

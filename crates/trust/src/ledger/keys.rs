@@ -1,0 +1,132 @@
+//! The part of a ledger that only the game's owner may change.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::error::{GRANTS_MAX, LedgerError, check_count, check_name, check_text};
+use crate::{ORIGINS_MAX, Origin, PeerId, TermsError};
+
+/// A game's keys, origins and store.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keys {
+    /// The keys that may do one job in the owner's place.
+    pub grants: BTreeMap<PeerId, GrantedKey>,
+    /// Never shrinks. A revoked key signs nothing, and no release that names it is confirmed.
+    pub revoked: BTreeSet<PeerId>,
+    /// The origins that the next release names, in its order. The spare ones come last.
+    pub origins: Vec<RosterOrigin>,
+    /// The key that signs tickets for the next release.
+    pub admission: Option<PeerId>,
+    /// Where the authoritative copy of the ledger lies, once `init` has named a store.
+    pub store: Option<NamedStore>,
+    /// Never shrinks.
+    pub amnesties: BTreeSet<Amnesty>,
+}
+
+/// What the owner has granted to one key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrantedKey {
+    /// By which the studio knows the key.
+    pub name: String,
+    /// What the key may do.
+    pub role: KeyRole,
+}
+
+/// The jobs that the owner can grant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyRole {
+    /// Signs releases, withdrawals and ledgers, but not [`Keys`].
+    Push,
+    /// Puts off the channels' expiry.
+    Renew,
+    /// Signs the list of seeders.
+    ListSeeders,
+}
+
+/// An origin's key, bound to its address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterOrigin {
+    /// Signs the origin's stamps and tag pages.
+    pub key: PeerId,
+    /// `HOST:PORT`, or `None` for a spare origin.
+    pub address: Option<String>,
+}
+
+/// The addresses of a game's store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedStore {
+    /// The folder or the bucket, as the studio reaches it. Everyone can read it, so it has no secret.
+    pub address: String,
+    /// Serves the store's files, maybe through a cache.
+    pub url: String,
+    /// Serves them with no cache, so that a read there can confirm a release.
+    pub direct: Option<String>,
+    /// Whether players with no ticket may fetch from the web.
+    pub is_open: bool,
+}
+
+/// A span of Unix time, in milliseconds, whose expulsions the owner has voided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Amnesty {
+    /// The start of the span.
+    pub from_ms: u64,
+    /// Its end.
+    pub until_ms: u64,
+}
+
+impl Keys {
+    /// The unrevoked keys that have this role.
+    pub fn with_role(&self, role: KeyRole) -> impl Iterator<Item = PeerId> {
+        let holders = self.grants.iter().filter(move |(_, grant)| grant.role == role);
+        holders.map(|(key, _)| *key).filter(|key| !self.revoked.contains(key))
+    }
+
+    /// The origins that have an address.
+    pub fn running_origins(&self) -> impl Iterator<Item = Origin> {
+        let origin = |it: &RosterOrigin| Some(Origin { key: it.key, address: it.address.clone()? });
+        self.origins.iter().map_while(origin)
+    }
+
+    /// The keys of the spare origins.
+    pub fn spare_origins(&self) -> impl Iterator<Item = PeerId> {
+        self.origins.iter().skip(self.running_origins().count()).map(|origin| origin.key)
+    }
+
+    /// Whether these keys have every revocation and amnesty of the `earlier` ones.
+    pub(super) fn keep_the_stops_of(&self, earlier: &Self) -> bool {
+        self.revoked.is_superset(&earlier.revoked) && self.amnesties.is_superset(&earlier.amnesties)
+    }
+
+    /// Adds whatever the `other` keys have and these lack. The roster stays, unless it is empty.
+    pub(super) fn complete_from(&mut self, other: &Self) {
+        for (key, grant) in &other.grants {
+            self.grants.entry(*key).or_insert_with(|| grant.clone());
+        }
+        if self.origins.is_empty() {
+            self.origins.clone_from(&other.origins);
+        }
+        self.admission = self.admission.or(other.admission);
+        self.store = self.store.take().or_else(|| other.store.clone());
+        self.add_the_stops_of(other);
+    }
+
+    pub(super) fn add_the_stops_of(&mut self, other: &Self) {
+        self.revoked.extend(&other.revoked);
+        self.amnesties.extend(&other.amnesties);
+        self.grants.retain(|key, _| !self.revoked.contains(key));
+    }
+
+    pub(super) fn check(&self) -> Result<(), LedgerError> {
+        check_count(self.grants.len(), GRANTS_MAX)?;
+        self.grants.values().try_for_each(|grant| check_name(&grant.name))?;
+        if self.origins.len() > ORIGINS_MAX {
+            return Err(TermsError::OriginCount(self.origins.len()).into());
+        }
+        Origin::check_all(&Vec::from_iter(self.running_origins()))?;
+        let store = self.store.iter();
+        store
+            .flat_map(|it| [&it.address, &it.url].into_iter().chain(&it.direct))
+            .try_for_each(|text| check_text(text))
+    }
+}

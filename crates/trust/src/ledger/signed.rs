@@ -1,0 +1,409 @@
+//! A ledger's bytes and signatures, and the order of two ledgers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::entries::{ChangeId, ChannelState, Entries, OpenPush, ReleaseEntry, Servers};
+use super::error::{LEN_MAX, LedgerError};
+use super::keys::{KeyRole, Keys};
+use crate::domain::{Derive, GamePart, Message};
+use crate::{Deadline, Digest, Game, Identity, PatchId, PeerId, Signature, Statement, Unlocking};
+
+/// The first bytes of a ledger's file, and those that every version of it will have.
+const FILE_LABEL: &[u8] = b"patchswarm ledger 1\n";
+const ANY_VERSION: &[u8] = b"patchswarm ledger ";
+
+/// A ledger whose signatures and limits have been checked. Cheap to clone.
+///
+/// It carries its own keys, so ask whether its [`game`](Self::game) is the pinned one.
+#[derive(Clone)]
+pub struct Ledger {
+    checked: Arc<Checked>,
+    renewal: Option<Renewal>,
+}
+
+/// The start of the hash of all that a ledger's signer has signed. A renewal leaves it as it is.
+///
+/// Stamps name this and not the [`ChangeId`], which a signer could copy from another ledger.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LedgerId(pub [u8; 16]);
+
+/// What a peer announces of its ledger. Nothing in it is signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerHead {
+    /// Which ledger it is.
+    pub id: LedgerId,
+    /// Its change, by which a later ledger's holder can tell that it has nothing new.
+    pub change: ChangeId,
+    /// See [`Ledger::renewed_ms`].
+    pub renewed_ms: u64,
+    /// The length of its file.
+    pub len: u32,
+}
+
+/// How one ledger stands to another, which is held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// It is the held one, and has no later renewal.
+    Same,
+    /// It follows the held one, or has a later renewal of it.
+    Later,
+    /// The held one follows it.
+    Earlier,
+    /// Neither follows the other.
+    Forked,
+    /// It is of another game, or contradicts a handover. A [`Memory`](super::Memory) also says this
+    /// of what a stopped key has signed.
+    Foreign,
+}
+
+struct Checked {
+    body: Body,
+    hash: Digest,
+    /// The label, the body and the signature, exactly as they were read.
+    bytes: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Body {
+    pub(super) game: Game,
+    pub(super) keys: SignedKeys,
+    pub(super) change: ChangeId,
+    pub(super) history: BTreeSet<ChangeId>,
+    pub(super) withdrawals: BTreeMap<PatchId, Statement>,
+    pub(super) entries: Entries,
+    pub(super) signer: PeerId,
+    pub(super) signed_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SignedKeys {
+    pub(super) keys: Keys,
+    /// Rises with each change of the keys, so that a granted key cannot bring earlier ones back.
+    pub(super) version: u64,
+    pub(super) set_by: ChangeId,
+    signature: Signature,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Renewal {
+    at_ms: u64,
+    signature: Signature,
+}
+
+impl Ledger {
+    /// The most bytes that a valid ledger's file can have.
+    pub const LEN_MAX: usize = LEN_MAX;
+
+    /// Whether these bytes begin as a ledger's file does, and so are not a web server's own page.
+    pub fn looks_like_file(bytes: &[u8]) -> bool {
+        bytes.starts_with(ANY_VERSION)
+    }
+
+    /// Reads and checks a ledger's file.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, LedgerError> {
+        let Some(rest) = bytes.strip_prefix(FILE_LABEL) else {
+            let is_newer = Self::looks_like_file(bytes) && bytes.len() > FILE_LABEL.len();
+            return Err(if is_newer { LedgerError::Newer } else { LedgerError::Malformed });
+        };
+        if bytes.len() > LEN_MAX {
+            return Err(LedgerError::TooLong);
+        }
+        let (body, after_body) = take::<Body>(rest)?;
+        let (signature, after_signature) = take::<Signature>(after_body)?;
+        let (renewal, []) = take::<Option<Renewal>>(after_signature)? else {
+            return Err(LedgerError::Malformed);
+        };
+        let hash = body_hash(&rest[..rest.len() - after_body.len()]);
+        let is_signed = body.signer.verify(&Message::game(GamePart::Ledger, &hash), &signature);
+        if is_signed.is_err() || !body.game.is_valid() || !body.keys.is_signed(&body.game) {
+            return Err(LedgerError::Signature);
+        }
+        body.check()?;
+        let bytes = bytes[..bytes.len() - after_signature.len()].to_vec();
+        let ledger = Self { checked: Arc::new(Checked { body, hash, bytes }), renewal };
+        let is_renewed = |it: Renewal| {
+            let message = ledger.renewal_message(it.at_ms);
+            ledger.renewers().any(|key| key.verify(&message, &it.signature).is_ok())
+        };
+        renewal.is_none_or(is_renewed).then_some(ledger).ok_or(LedgerError::Signature)
+    }
+
+    pub(super) fn sign(body: Body, signer: &Identity) -> Result<Self, LedgerError> {
+        body.check()?;
+        let bytes = postcard::to_extend(&body, FILE_LABEL.to_vec()).expect("plain data");
+        let hash = body_hash(&bytes[FILE_LABEL.len()..]);
+        let signature = signer.sign(&Message::game(GamePart::Ledger, &hash));
+        let bytes = postcard::to_extend(&signature, bytes).expect("plain data");
+        // A renewal must still fit.
+        if bytes.len() + size_of::<Renewal>() * 2 > LEN_MAX {
+            return Err(LedgerError::TooLong);
+        }
+        Ok(Self { checked: Arc::new(Checked { body, hash, bytes }), renewal: None })
+    }
+
+    /// The ledger as a file.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_extend(&self.renewal, self.checked.bytes.clone()).expect("plain data")
+    }
+
+    /// Which ledger this is.
+    pub fn id(&self) -> LedgerId {
+        LedgerId(*self.checked.hash.0.first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// The change that made this ledger.
+    pub fn change(&self) -> ChangeId {
+        self.body().change
+    }
+
+    /// What to announce.
+    pub fn head(&self) -> LedgerHead {
+        let renewal = postcard::to_stdvec(&self.renewal).expect("plain data");
+        let len = (self.checked.bytes.len() + renewal.len()) as u32;
+        LedgerHead { id: self.id(), change: self.change(), renewed_ms: self.renewed_ms(), len }
+    }
+
+    /// Whether the ledger with this `head` could be later than this one, or have forked from it.
+    pub fn may_lack(&self, head: &LedgerHead) -> bool {
+        match head.id == self.id() {
+            true => head.renewed_ms > self.renewed_ms(),
+            false => !self.body().history.contains(&head.change),
+        }
+    }
+
+    /// The game, with all its handovers.
+    pub fn game(&self) -> &Game {
+        &self.body().game
+    }
+
+    /// What only the owner may change.
+    pub fn keys(&self) -> &Keys {
+        &self.body().keys.keys
+    }
+
+    /// The owner, or a granted key.
+    pub fn signer(&self) -> PeerId {
+        self.body().signer
+    }
+
+    /// The Unix time of the signature, in milliseconds, by the signer's clock.
+    pub fn signed_ms(&self) -> u64 {
+        self.body().signed_ms
+    }
+
+    /// How many changes have led to this ledger, its own included.
+    pub fn change_count(&self) -> usize {
+        self.body().history.len() + 1
+    }
+
+    /// Whether `change` has made this ledger, or one that it follows.
+    pub fn has_seen(&self, change: ChangeId) -> bool {
+        change == self.change() || self.body().history.contains(&change)
+    }
+
+    /// The channel whose file has this name, such as `live.channel`.
+    pub fn channel(&self, name: &str) -> Option<&ChannelState> {
+        self.body().entries.channels.get(name)
+    }
+
+    /// Every channel, in the order of their names.
+    pub fn channels(&self) -> impl Iterator<Item = (&str, &ChannelState)> {
+        self.body().entries.channels.iter().map(|(name, state)| (name.as_str(), state))
+    }
+
+    /// The release, if the studio keeps it.
+    pub fn release(&self, patch: PatchId) -> Option<&ReleaseEntry> {
+        self.body().entries.releases.get(&patch)
+    }
+
+    /// Every kept release, in the order of their ids.
+    pub fn releases(&self) -> impl Iterator<Item = (PatchId, &ReleaseEntry)> {
+        self.body().entries.releases.iter().map(|(patch, entry)| (*patch, entry))
+    }
+
+    /// The servers that have replaced those in the release's manifest.
+    pub fn servers(&self, patch: PatchId) -> Option<&Servers> {
+        self.body().entries.servers.get(&patch)
+    }
+
+    /// The deadline that has replaced the manifest's. `Some(None)` has ended that.
+    pub fn deadline(&self, patch: PatchId) -> Option<Option<Deadline>> {
+        self.body().entries.deadlines.get(&patch).copied()
+    }
+
+    /// The key of a sealed release, once that is unlocked.
+    pub fn unlock(&self, patch: PatchId) -> Option<Unlocking> {
+        self.body().entries.unlocks.get(&patch).copied()
+    }
+
+    /// The pushes that have not committed, each by the change that began it.
+    pub fn open_pushes(&self) -> impl Iterator<Item = (ChangeId, &OpenPush)> {
+        self.body().entries.pushes.iter().map(|(push, entry)| (*push, entry))
+    }
+
+    /// The signed withdrawal of a release. Being listed here, it holds whatever becomes of its signer.
+    pub fn withdrawal(&self, patch: PatchId) -> Option<&Statement> {
+        self.body().withdrawals.get(&patch)
+    }
+
+    /// Every withdrawal.
+    pub fn withdrawals(&self) -> impl Iterator<Item = (PatchId, &Statement)> {
+        self.body().withdrawals.iter().map(|(patch, statement)| (*patch, statement))
+    }
+
+    /// Whether the ledger keeps this release, has amended it or has withdrawn it.
+    pub fn mentions(&self, patch: PatchId) -> bool {
+        self.release(patch).is_some()
+            || self.withdrawal(patch).is_some()
+            || self.servers(patch).is_some()
+            || self.deadline(patch).is_some()
+            || self.unlock(patch).is_some()
+    }
+
+    /// Whether `key` is the owner's, or has been granted this role.
+    pub fn allows(&self, key: PeerId, role: KeyRole) -> bool {
+        self.body().allows(key, role)
+    }
+
+    /// Whether this is the `earlier` ledger, or lists it in its history and keeps all its stops.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        let (ours, theirs) = (self.body(), earlier.body());
+        self.id() == earlier.id()
+            || (ours.history.contains(&theirs.change)
+                // Without this, a signer could make two ledgers that follow each other.
+                && ours.history.len() > theirs.history.len()
+                && ours.game.continues(&theirs.game)
+                && ours.keys.version >= theirs.keys.version
+                && ours.keys.keys.keep_the_stops_of(&theirs.keys.keys)
+                && theirs.withdrawals.keys().all(|patch| ours.withdrawals.contains_key(patch)))
+    }
+
+    /// How this ledger stands to the `held` one.
+    pub fn relation_to(&self, held: &Self) -> Relation {
+        match () {
+            () if self.id() == held.id() && self.renewed_ms() <= held.renewed_ms() => {
+                Relation::Same
+            }
+            () if self.follows(held) => Relation::Later,
+            () if held.follows(self) => Relation::Earlier,
+            () if self.game().is_related_to(held.game()) => Relation::Forked,
+            () => Relation::Foreign,
+        }
+    }
+
+    /// The Unix time, in milliseconds, at which the ledger was last signed or renewed.
+    pub fn renewed_ms(&self) -> u64 {
+        self.renewal.map_or(0, |it| it.at_ms).max(self.signed_ms())
+    }
+
+    /// The Unix time, in milliseconds, from which this channel says nothing, if there is one.
+    pub fn expires_ms(&self, channel: &str) -> Option<u64> {
+        Some(self.renewed_ms().saturating_add(self.channel(channel)?.valid_ms?))
+    }
+
+    /// Whether that time has come.
+    pub fn has_expired(&self, channel: &str, now_ms: u64) -> bool {
+        self.expires_ms(channel).is_some_and(|expires_ms| now_ms >= expires_ms)
+    }
+
+    /// The same ledger, holding from this Unix time on. No expiry is brought forward.
+    pub fn renewed(&self, key: &Identity, now_ms: u64) -> Result<Self, LedgerError> {
+        if self.renewers().all(|renewer| renewer != key.id()) {
+            return Err(LedgerError::NotTheRenewer);
+        }
+        let at_ms = now_ms.max(self.renewed_ms());
+        let renewal = Renewal { at_ms, signature: key.sign(&self.renewal_message(at_ms)) };
+        Ok(Self { checked: self.checked.clone(), renewal: Some(renewal) })
+    }
+
+    fn renewers(&self) -> impl Iterator<Item = PeerId> {
+        self.keys().with_role(KeyRole::Renew).chain([self.game().owner()])
+    }
+
+    fn renewal_message(&self, at_ms: u64) -> Message {
+        Message::game(GamePart::Renewal, &(self.checked.hash, at_ms))
+    }
+
+    pub(super) fn body(&self) -> &Body {
+        &self.checked.body
+    }
+}
+
+impl Body {
+    fn allows(&self, key: PeerId, role: KeyRole) -> bool {
+        key == self.game.owner()
+            || (self.keys.keys.with_role(role).any(|it| it == key) && !self.game.has_retired(key))
+    }
+
+    fn check(&self) -> Result<(), LedgerError> {
+        if !self.allows(self.signer, KeyRole::Push) {
+            return Err(LedgerError::NoRight);
+        }
+        let is_plain = |statement: &Statement| statement.withdrawal_reason().is_some();
+        if !self.withdrawals.values().all(is_plain) || self.history.contains(&self.change) {
+            return Err(LedgerError::Malformed);
+        }
+        self.keys.keys.check()?;
+        self.entries.check()
+    }
+}
+
+impl SignedKeys {
+    pub(super) fn sign(
+        game: &Game,
+        keys: Keys,
+        version: u64,
+        set_by: ChangeId,
+        owner: &Identity,
+    ) -> Self {
+        let unsigned = Self { keys, version, set_by, signature: Signature([0; 64]) };
+        Self { signature: owner.sign(&unsigned.message(game)), ..unsigned }
+    }
+
+    pub(super) fn is_signed(&self, game: &Game) -> bool {
+        game.owner().verify(&self.message(game), &self.signature).is_ok()
+    }
+
+    /// The message covers the handovers too, so that nobody can strip one off or put one before them.
+    fn message(&self, game: &Game) -> Message {
+        Message::game(GamePart::Keys, &(game, &self.keys, self.version, self.set_by))
+    }
+}
+
+fn body_hash(body: &[u8]) -> Digest {
+    Digest(Derive::LedgerBody.hash(&[body]))
+}
+
+pub(super) fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), LedgerError> {
+    postcard::take_from_bytes(bytes).map_err(|_| LedgerError::Malformed)
+}
+
+impl PartialEq for Ledger {
+    fn eq(&self, other: &Self) -> bool {
+        self.checked.hash == other.checked.hash && self.renewal == other.renewal
+    }
+}
+
+impl Eq for Ledger {}
+
+impl fmt::Debug for Ledger {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Ledger({}, {} changes)", self.id(), self.change_count())
+    }
+}
+
+impl fmt::Display for LedgerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for LedgerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "LedgerId({self})")
+    }
+}

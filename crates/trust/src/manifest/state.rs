@@ -1,0 +1,140 @@
+//! A manifest as a view of its game's ledger.
+
+use std::sync::Arc;
+
+use super::Manifest;
+use crate::{
+    ChannelState, Followed, Game, KeyRole, Ledger, Memory, PeerId, Relation, Statement, UnlockKey,
+    Unlocking,
+};
+
+impl Manifest {
+    /// The game, with every handover that has been seen. `None` for a release from before ledgers, until
+    /// it is given [its product](Self::of_product) or a ledger.
+    pub fn game(&self) -> Option<&Game> {
+        self.memory().map(Memory::game)
+    }
+
+    /// The same release, whose index names this product. That tells the game of one from before ledgers.
+    pub fn of_product(&self, product: &str) -> Self {
+        match self.memory {
+            Some(_) => self.clone(),
+            None => self.under(Memory::new(Game::new(self.publisher(), product))),
+        }
+    }
+
+    /// All that is known of the game.
+    pub fn memory(&self) -> Option<&Memory> {
+        self.memory.as_deref()
+    }
+
+    /// The latest ledger that has been seen.
+    pub fn ledger(&self) -> Option<&Ledger> {
+        self.memory()?.ledger()
+    }
+
+    /// The same patch under what [`Memory::take`] makes of this ledger.
+    pub fn with_ledger(&self, ledger: &Ledger) -> (Self, Relation) {
+        self.changed_by(ledger, Memory::take)
+    }
+
+    /// The same patch under what [`Memory::take_confirmed`] makes of this ledger.
+    pub fn with_confirmed_ledger(&self, ledger: &Ledger) -> (Self, Relation) {
+        self.changed_by(ledger, Memory::take_confirmed)
+    }
+
+    /// The same patch under this `memory`, to which ours is added. At a fork the given side stays.
+    /// Another game's memory changes nothing.
+    pub fn with_memory(&self, memory: &Memory) -> Self {
+        let mut merged = memory.clone();
+        match self.memory() {
+            Some(ours) if !ours.game().is_related_to(memory.game()) => return self.clone(),
+            None if !memory.game().has_owner(self.publisher()) => return self.clone(),
+            // Anyone can sign a manifest that claims a game, so its handovers need their owner's word.
+            Some(ours) if ours.ledger().is_none() && ours.game().owner() != self.publisher() => {}
+            Some(ours) => merged.merge(ours),
+            None => {}
+        }
+        self.under(merged)
+    }
+
+    /// Whether the release may be confirmed: it is not withdrawn, names no revoked key, and has the
+    /// owner's signature or a place in the ledger.
+    pub fn stands(&self) -> bool {
+        let Some(memory) = self.memory() else { return self.withdrawal().is_none() };
+        let mut named = self.origin_keys().chain([self.publisher(), self.terms().admission]);
+        self.withdrawal().is_none()
+            && !named.any(|key| memory.is_revoked(key))
+            && (self.publisher() == memory.game().owner() || self.is_kept())
+    }
+
+    /// Whether the pinned key or game speaks for this manifest. An install that has seen a handover
+    /// must also ask whether it [`stands`](Self::stands).
+    pub fn matches_pin(&self, pin: PeerId) -> bool {
+        let is_pinned = |game: &Game| game.is_pinned_by(pin);
+        let signed_for = self.game().filter(|game| game.owner() == self.publisher());
+        let kept_by = self.ledger().filter(|_| self.is_kept()).map(Ledger::game);
+        self.publisher() == pin
+            || signed_for.is_some_and(is_pinned)
+            || kept_by.is_some_and(is_pinned)
+    }
+
+    /// The key of a sealed release, once that is unlocked. An early program's notice has no time.
+    pub fn unlocking(&self) -> Option<Unlocking> {
+        let untimed = || self.notice::<UnlockKey>().map(|key| Unlocking { key, at_ms: 0 });
+        let listed = self.ledger().and_then(|ledger| ledger.unlock(self.id()));
+        listed.or_else(|| self.notice()).or_else(untimed)
+    }
+
+    /// The same patch, as one that came by this channel.
+    pub fn following(&self, followed: Followed) -> Self {
+        Self { followed: Some(Arc::new(followed)), ..self.clone() }
+    }
+
+    /// The channel by which the manifest was found.
+    pub fn followed(&self) -> Option<&Followed> {
+        self.followed.as_deref()
+    }
+
+    /// That channel's state in the latest ledger.
+    pub fn channel_state(&self) -> Option<&ChannelState> {
+        self.ledger()?.channel(&self.followed()?.name)
+    }
+
+    /// Whether this is a withdrawal of the patch that counts: one that has been seen before, or one by the
+    /// manifest's publisher, the owner or a granted key. A stopped key's is void.
+    pub(super) fn is_withdrawn_by(&self, statement: &Statement) -> bool {
+        let signed_by = |key| statement.withdraws(self.id(), key);
+        let Some(memory) = self.memory() else { return signed_by(self.publisher()) };
+        let others = memory.keys_with(KeyRole::Push).filter(|key| *key != self.publisher());
+        let publisher = Some(self.publisher()).filter(|key| !memory.is_stopped(*key));
+        memory.withdrawal(self.id()) == Some(statement)
+            || publisher.into_iter().chain(others).any(signed_by)
+    }
+
+    fn is_kept(&self) -> bool {
+        self.ledger().is_some_and(|ledger| ledger.release(self.id()).is_some())
+    }
+
+    fn changed_by(
+        &self,
+        ledger: &Ledger,
+        take: fn(&mut Memory, &Ledger) -> Relation,
+    ) -> (Self, Relation) {
+        let Some(memory) = self.memory() else {
+            // The product is unknown, so the ledger itself must show that this is its release.
+            return match ledger.game().has_owner(self.publisher()) && ledger.mentions(self.id()) {
+                true => (self.under(Memory::of(ledger)), Relation::Later),
+                false => (self.clone(), Relation::Foreign),
+            };
+        };
+        let mut changed = memory.clone();
+        let relation = take(&mut changed, ledger);
+        (if changed == *memory { self.clone() } else { self.under(changed) }, relation)
+    }
+
+    fn under(&self, memory: Memory) -> Self {
+        let statements = self.statements().cloned().collect();
+        Self { memory: Some(Arc::new(memory)), ..self.clone() }.restated(statements)
+    }
+}
