@@ -48,7 +48,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [What the protocol can do without](what-the-protocol-can-lose.md)
 - [Everyone finishes](everyone-finishes.md)
 - [Whose word on the time counts](whose-word-on-the-time.md)
-- [Judging clocks by round trips](clocks-by-round-trip.md), which replaces [Noticing a wrong clock](noticing-a-wrong-clock.md)
+- [Judging clocks by true time](clocks-by-true-time.md), which replaces [Judging clocks by round trips](clocks-by-round-trip.md) and [Noticing a wrong clock](noticing-a-wrong-clock.md)
 - [What a free key buys](what-a-free-key-buys.md)
 - [What a ticket buys](what-a-ticket-buys.md)
 - [What thousands of tickets can do](many-tickets.md)

@@ -27,7 +27,7 @@ const OPTIONS = {
   ...all(count, "deadline_s least_bits_per_s disk_max_bytes"),
   // All are off by default. Beside each in bindings/c/src/options.rs is what it gains, why it is
   // off, when to turn it on, and its journal entry.
-  ...all(flag, "playing map_port correct_clock repair allow_older replace quick"),
+  ...all(flag, "playing map_port correct_clock strict_clock repair allow_older replace quick"),
 };
 
 /** `code` is a `PatchswarmCode`. */

@@ -149,7 +149,7 @@ typedef struct PatchswarmOptions {
   bool playing;
   // Whether to ask the home router to forward a port, so that more peers can link.
   bool map_port;
-  // Whether to use the origins' time if this computer's is refused. Its clock is left alone.
+  // Whether expiry goes by the origins' time alone, in place of the later of that and this computer's.
   bool correct_clock;
   // For a download: whether to overwrite a `path` that is there and does not match.
   bool repair;
@@ -165,6 +165,8 @@ typedef struct PatchswarmOptions {
   // For an update: the `--product` of the game that is meant, so that a first install takes no other
   // game of the same key. By default, any.
   const char *product;
+  // Whether to wait while this computer's clock is refused. By default the origins' time is used instead.
+  bool strict_clock;
 } PatchswarmOptions;
 
 // Something that has happened. A field that its kind does not name is zero or empty, never NULL.

@@ -2,6 +2,7 @@
 
 use std::ffi::c_char;
 use std::fmt::Display;
+use std::mem::offset_of;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -58,10 +59,8 @@ pub struct Options {
     // journal/other-home-networks.md.
     /// Whether to ask the home router to forward a port, so that more peers can link.
     pub map_port: bool,
-    // Gains a download in spite of a wrong clock; not measured. Off because the brief has such a
-    // clock refused. Turn it on where players cannot be asked to set theirs. See
-    // journal/clocks-by-round-trip.md.
-    /// Whether to use the origins' time if this computer's is refused. Its clock is left alone.
+    // Off by default: see the runtime's `Options::correct_clock`.
+    /// Whether expiry goes by the origins' time alone, in place of the later of that and this computer's.
     pub correct_clock: bool,
     // Gains a right patch in the place of an edited one; not measured. Off because it destroys
     // edits. Turn it on when the user has asked for a repair. See journal/whose-file-is-it.md.
@@ -88,6 +87,9 @@ pub struct Options {
     /// For an update: the `--product` of the game that is meant, so that a first install takes no other
     /// game of the same key. By default, any.
     pub product: *const c_char,
+    // Off by default: see the runtime's `Options::strict_clock`.
+    /// Whether to wait while this computer's clock is refused. By default the origins' time is used instead.
+    pub strict_clock: bool,
 }
 
 /// [`Options`], checked and copied.
@@ -112,6 +114,7 @@ pub(crate) struct Request {
     goal: Goal,
     map_port: bool,
     correct_clock: bool,
+    strict_clock: bool,
 }
 
 impl Request {
@@ -121,8 +124,9 @@ impl Request {
     pub(crate) unsafe fn read(options: *const Options) -> Result<Self, Failure> {
         // SAFETY: Every version begins with its size.
         let size = unsafe { options.cast::<usize>().as_ref() }.copied().unwrap_or(0);
-        // A launcher's header may end before `product`.
-        if ![size_of::<Options>(), std::mem::offset_of!(Options, product)].contains(&size) {
+        // A launcher's header may end before the later fields.
+        let earlier = [offset_of!(Options, product), offset_of!(Options, strict_clock)];
+        if size != size_of::<Options>() && !earlier.contains(&size) {
             return Err(Failure::usage(
                 "set `size` to sizeof(PatchswarmOptions), with the header of this library's version",
             ));
@@ -157,6 +161,7 @@ impl Request {
                 goal: goal(options.deadline_s, options.least_bits_per_s),
                 map_port: options.map_port,
                 correct_clock: options.correct_clock,
+                strict_clock: options.strict_clock,
             })
         }
     }
@@ -180,6 +185,7 @@ impl Request {
             mirrors: self.mirrors.clone(),
             goal: self.goal,
             correct_clock: self.correct_clock,
+            strict_clock: self.strict_clock,
             ..defaults
         }
     }
@@ -228,8 +234,11 @@ mod tests {
 
     #[test]
     fn the_product_is_read_only_if_the_launchers_header_has_it() {
-        let sizes =
-            [(size_of::<Options>(), Some("racer")), (std::mem::offset_of!(Options, product), None)];
+        let sizes = [
+            (size_of::<Options>(), Some("racer")),
+            (offset_of!(Options, strict_clock), Some("racer")),
+            (offset_of!(Options, product), None),
+        ];
         for (size, product) in sizes {
             let (manifest, path) = (c"manifest".as_ptr(), c"path".as_ptr());
             // SAFETY: Zero is every field's default, and the strings are static.

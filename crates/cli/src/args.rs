@@ -27,6 +27,10 @@ pub(crate) struct OriginArgs {
     /// The most that one peer may send through this origin's relay, in Mbit/s [default: 2]
     #[arg(long, value_name = "N", value_parser = parse_mbit)]
     relay_mbit: Option<u64>,
+    /// A time server for the stamps to quote, as nts://HOST[:PORT] or ntp://HOST[:PORT]; best given three
+    /// times [default: this machine's clock]
+    #[arg(long = "time-server", value_name = "URL")]
+    pub(crate) time_servers: Vec<String>,
 }
 
 #[derive(Debug, Args)]
@@ -124,14 +128,15 @@ pub(crate) struct PeerArgs {
     /// A peer to try besides the origins; may be repeated
     #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse_contact)]
     contacts: Vec<Contact>,
-    // Gains a download from the swarm for a player whose clock is wrong; that was not measured. Off
-    // because the brief has such a clock refused, and a corrected peer has no vote on the origins'
-    // clocks. Turn it on where players cannot be asked to set theirs. See "Correcting a clock" in
-    // journal/clocks-by-round-trip.md.
-    /// If this computer's clock is refused, use the origins' time instead; the system's clock is
-    /// left as it is
+    // Off by default: see `Options::correct_clock`.
+    /// Judge a channel's expiry by the origins' time alone, if this computer's clock is past it
     #[arg(long)]
     correct_clock: bool,
+    // Off by default: see `Options::strict_clock`.
+    /// If this computer's clock is refused, wait until it is right; by default the origins' time is used
+    /// instead, and the system's clock is left as it is
+    #[arg(long, conflicts_with = "correct_clock")]
+    strict_clock: bool,
     /// A web mirror to use besides those in the manifest; may be repeated
     #[arg(long = "mirror", value_name = "URL", value_parser = parse_mirror)]
     mirrors: Vec<String>,
@@ -175,7 +180,8 @@ impl OriginArgs {
         let (key, relay_limit) = self.key_and_relay_limit()?;
         let part = Part::Origin { key: key.into(), path: path.into(), repair: *repair };
         let first = peer.options(manifest, part, &self.key, ".state", controls)?;
-        let mut all = self.source.with_others(Options { relay_limit, ..first })?;
+        let time_servers = self.time_servers.clone();
+        let mut all = self.source.with_others(Options { relay_limit, time_servers, ..first })?;
         crate::new_origin::catch_up_or_wait(&mut all, &self.key)?;
         Ok(all)
     }
@@ -299,6 +305,8 @@ impl PeerArgs {
             record: self.record.clone(),
             clock_shift: self.clock_shift.clone(),
             correct_clock: self.correct_clock,
+            strict_clock: self.strict_clock,
+            time_servers: Vec::new(),
             stop_on_signals: false,
             surveys: false,
         })

@@ -103,7 +103,7 @@ pub(crate) fn report(report: &Report) {
         }
         Report::Suspended { culprits } => debug!(count = culprits.len(), "suspended peers"),
         Report::Refused { error_ms } => {
-            error!(error_ms, "refused; set this machine's clock right, or use --correct-clock");
+            error!(error_ms, "refused; set this machine's clock right");
         }
         Report::Corrected { by_ms } => warn!(by_ms, "using the origins' time instead"),
         Report::Doubted { error_ms } => warn!(error_ms, "neighbours doubt this clock; check it"),

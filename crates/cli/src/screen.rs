@@ -229,8 +229,8 @@ impl Screen {
                 return expulsion(self.expulsions, culprit, proof);
             }
             Report::Refused { error_ms } => format!(
-                "refused: this computer's clock is at least {:.1} s {}; set it right, and the \
-                 transfer goes on by itself, or run this command with --correct-clock",
+                "refused: this computer's clock is at least {:.1} s {}; the transfer goes on \
+                 once that is corrected",
                 error_ms.unsigned_abs() as f64 / 1000.0,
                 if *error_ms < 0 { "behind" } else { "ahead" },
             ),

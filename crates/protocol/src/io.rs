@@ -7,7 +7,7 @@ use patchswarm_trust::{Conviction, PeerId, Ticket};
 use crate::statements::{Heard, Order};
 use crate::store::{Job, Outcome};
 use crate::wire::{Address, Home, Message};
-use crate::{Afterwards, Event, Goal, Memo, Now, Time};
+use crate::{Afterwards, ClockPolicy, Event, Goal, Memo, Now, Time};
 
 /// Names one connection. A driver never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -126,8 +126,8 @@ pub enum Input {
     FetchProof(PeerId),
     /// About the publisher's statements.
     Statements(Heard),
-    /// From now on, a refused peer takes its time from the origins. The system's clock is untouched.
-    CorrectClock,
+    /// What to do about a wrong clock from now on. Until this comes it is [`ClockPolicy::Strict`].
+    ClockPolicy(ClockPolicy),
     /// Whether the system says that a time service keeps its clock. A peer expects this every
     /// second, and takes a step of the clock for a no until the next.
     Synchronised(bool),

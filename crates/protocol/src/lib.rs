@@ -25,6 +25,7 @@ pub mod wire;
 pub use census::{Census, Surroundings};
 pub use event::{Arrival, BlockId, Event, Fault, Gate, Kept, Line, Progress, Unjudged, Verdict};
 pub use failures::FAILURE_LIFE;
+pub use freshness::{ClockPolicy, OriginTime};
 pub use io::{Input, LinkId, Machine, Output};
 pub use justice::Memo;
 pub use node::{Node, Supply};

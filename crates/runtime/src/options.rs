@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::Contact;
+use patchswarm_protocol::{ClockPolicy, Role};
 use patchswarm_trust::{Identity, Manifest, PeerId, Ticket, WebUrl};
 
 use crate::files::Place;
@@ -76,12 +76,19 @@ pub struct Options {
     /// For tests: a file of two little-endian `i64`s, the microseconds to add to the wall clock
     /// and to the monotonic clock. It may be overwritten in place at any time.
     pub clock_shift: Option<PathBuf>,
-    // Gains a download in spite of a wrong clock; not measured. Off because the brief has such a
-    // clock refused. Turn it on where players cannot be asked to set theirs. See
-    // journal/clocks-by-round-trip.md.
-    /// Whether a player or seeder that is refused for its clock takes the origins' time instead.
-    /// The system's clock is never changed.
+    // Gains an update on a computer whose clock is past a channel's expiry. Off because a stolen origin's
+    // key could then revive an expired release. Turn it on for a player who cannot set the clock. See
+    // journal/clocks-by-true-time.md.
+    /// Whether expiry goes by the origins' time alone, in place of the later of that and the system's.
     pub correct_clock: bool,
+    // Gains a peer that never acts on any time but its system's. Off because many home computers would then
+    // wait for ever. Turn it on to test refusals. See journal/clocks-by-true-time.md.
+    /// Whether a player or seeder that is refused for its clock waits until the system's clock is right. By
+    /// default it takes the origins' time for the protocol. This overrides [`Self::correct_clock`].
+    pub strict_clock: bool,
+    /// For an origin: the time servers that its stamps quote, as `nts://HOST[:PORT]` or `ntp://HOST[:PORT]`.
+    /// With none, the machine's own clock is its time server.
+    pub time_servers: Vec<String>,
     // Gains a clean stop with no handler of the caller's; not measured. Off because a library must
     // not take over its host's signals. Turn it on in a program that is nothing but this peer. See
     // journal/embedding.md.
@@ -182,6 +189,8 @@ impl Options {
             record: None,
             clock_shift: None,
             correct_clock: false,
+            strict_clock: false,
+            time_servers: Vec::new(),
             stop_on_signals: false,
             surveys: false,
         }
@@ -192,6 +201,15 @@ impl Options {
         let Limits { up, down } = self.limits;
         check_rates(&[up, down, self.goal.least_rate, Some(self.relay_limit)])?;
         self.mirrors.iter().try_for_each(|url| check_mirror(url))
+    }
+
+    /// What the peer does about a wrong clock, and by which time it judges an expiry.
+    pub fn clock_policy(&self) -> ClockPolicy {
+        match (self.strict_clock, self.correct_clock) {
+            (true, _) => ClockPolicy::Strict,
+            (false, false) => ClockPolicy::Correct,
+            (false, true) => ClockPolicy::TrustOrigins,
+        }
     }
 
     /// Whether it is a player whose save is the result, as in `get`. An owner with questions of its own judges

@@ -107,7 +107,7 @@ pub enum Report {
     /// An origin's neighbours put its clock this far ahead, or behind. It goes on serving.
     Doubted { error_ms: i64 },
     /// This peer now adds this much to the system's clock; see
-    /// [`Options::correct_clock`](crate::Options::correct_clock).
+    /// [`Options::strict_clock`](crate::Options::strict_clock).
     Corrected { by_ms: i64 },
     /// Our clock is right again.
     Admitted,

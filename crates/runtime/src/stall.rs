@@ -51,7 +51,7 @@ impl Stall {
     /// What is wrong and what to do, naming the `origin` if the fault lies with one.
     pub(crate) fn message(self, origin: Option<&str>) -> String {
         let advice = match self {
-            Self::ClockRefused => "set it right, or run this command with --correct-clock",
+            Self::ClockRefused => "set it right, or leave out --strict-clock if you gave it",
             Self::TurnedAway => "ask the publisher for a new ticket",
             Self::OtherPatch => {
                 "this manifest may be out of date, so get it again from the publisher"

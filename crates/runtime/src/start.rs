@@ -179,7 +179,8 @@ fn ensure_usable(options: &Options) -> Result<(), Error> {
 /// A clock that is to be corrected leaves this to the question before the save, which has an origin's time.
 fn ensure_unexpired(options: &Options, wall_ms: u64) -> Result<(), Error> {
     let has_expired = options.manifest.channel().is_some_and(|it| it.has_expired(wall_ms));
-    match has_expired && options.is_a_lone_player() && !options.correct_clock {
+    let trusts_origins = options.clock_policy() == crate::ClockPolicy::TrustOrigins;
+    match has_expired && options.is_a_lone_player() && !trusts_origins {
         true => Err(Error::ChannelExpired),
         false => Ok(()),
     }

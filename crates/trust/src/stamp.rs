@@ -61,6 +61,11 @@ impl Stamp {
         Self { signature: origin.sign(&self.message(manifest)), ..self }
     }
 
+    /// Whether the origin could not tell the time, and states only a time that has passed.
+    pub fn abstains(&self) -> bool {
+        self.latest_ms == u64::MAX
+    }
+
     /// Checks that the origin signed a root which was computed from `nonce`.
     ///
     /// The nonce must be random, and drawn after the last byte of the blocks that it seals.

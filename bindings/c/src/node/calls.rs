@@ -91,6 +91,7 @@ impl Jobs {
             quick: flag("quick"),
             parts: text("parts")?,
             product: text("product")?,
+            strict_clock: flag("strict_clock"),
         };
         let mut job = ptr::null_mut();
         // SAFETY: The strings outlive the call. A job that has started was made from a box.

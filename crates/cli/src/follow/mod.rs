@@ -48,6 +48,7 @@ struct Follower<'a> {
     args: &'a SeedArgs,
     /// An origin's key, and the limit of its relay.
     origin: Option<(Identity, u64)>,
+    time_servers: Vec<String>,
     voice: Voice,
     store: Store,
     /// The state folder, and any that the server would have without `--follow`.
@@ -83,6 +84,7 @@ pub(crate) fn run(
     patchswarm_runtime::share_a_few_heaps();
     args.peer.ticket.as_deref().map(files::read_ticket).transpose()?;
     let former_states = Vec::from_iter(origin.map(OriginArgs::state_beside_key));
+    let time_servers = origin.map(|it| it.time_servers.clone()).unwrap_or_default();
     let origin = origin.map(OriginArgs::key_and_relay_limit).transpose()?;
     let root = args.store.as_deref().expect("--follow needs it");
     let state = args.peer.state.clone().unwrap_or_else(|| root.join("state"));
@@ -95,6 +97,7 @@ pub(crate) fn run(
     let follower = Follower {
         args,
         origin,
+        time_servers,
         voice,
         store,
         archive: Archive::with_store(&state, root),

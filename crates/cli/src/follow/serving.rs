@@ -310,5 +310,6 @@ fn options(follower: &Follower, manifest: Manifest, location: &Path) -> Result<O
     let surveys = peer.http.wants_surveys(follower.monitor.role());
     let options =
         peer.options_for(location, Loaded { manifest, found_at: None }, part, state.clone())?;
-    Ok(Options { state, relay_limit, surveys, ..options })
+    let time_servers = follower.time_servers.clone();
+    Ok(Options { state, relay_limit, surveys, time_servers, ..options })
 }

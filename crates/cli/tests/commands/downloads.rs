@@ -172,7 +172,7 @@ fn a_wrong_clock_is_refused_until_it_is_right() {
     let launch = Launch::new(4 * MIB, "--open");
     let _origin = launch.origin();
     launch.write("shift", [-60_000_000, 0].map(i64::to_le_bytes).as_flattened());
-    let mut player = launch.get("out", &format!("--clock-shift shift {SLOWLY}"));
+    let mut player = launch.get("out", &format!("--clock-shift shift --strict-clock {SLOWLY}"));
     assert!(player.expect("refused")["error_ms"].as_i64().unwrap() < -500);
     launch.write("shift", [0; 16]);
     player.expect("admitted");
@@ -206,7 +206,7 @@ fn a_wrong_origin_does_not_refuse_its_only_player_if_that_is_synchronised() {
 fn a_synchronised_origin_refuses_a_whole_crowd_of_wrong_clocks() {
     let launch = Launch::new(4 * MIB, "--open");
     let _origin = origin_with_clock(&launch, "synchronised");
-    let options = format!("--clock-shift shift {SLOWLY}");
+    let options = format!("--clock-shift shift --strict-clock {SLOWLY}");
     for player in &mut ["a", "b", "c", "d"].map(|name| launch.get(name, &options)) {
         player.expect("refused");
         player.expect("stalled");
@@ -228,11 +228,11 @@ fn synchronised_players_finish_beside_an_origin_whose_time_service_is_wrong() {
 }
 
 #[test]
-fn a_refused_player_may_take_the_origins_time_and_finish() {
+fn by_default_a_refused_player_takes_the_origins_time_and_finishes() {
     let launch = Launch::new(4 * MIB, "--open");
     let _origin = launch.origin();
     launch.write("shift", [3_000_000, 0].map(i64::to_le_bytes).as_flattened());
-    let mut player = launch.get("out", "--clock-shift shift --correct-clock");
+    let mut player = launch.get("out", "--clock-shift shift");
     player.expect("refused");
     assert!((player.expect("corrected")["by_ms"].as_i64().unwrap() + 3000).abs() <= 510);
     player.expect("admitted");

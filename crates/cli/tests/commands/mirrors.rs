@@ -75,7 +75,7 @@ fn a_refused_player_finishes_from_the_mirror() {
     let Some((launch, _nginx)) = mirrored(4 * MIB) else { return };
     let _origin = launch.origin();
     launch.write("shift", [30_000_000_i64, 0].map(i64::to_le_bytes).concat());
-    let mut player = launch.get("out", &format!("--clock-shift shift {SLOWLY}"));
+    let mut player = launch.get("out", &format!("--clock-shift shift --strict-clock {SLOWLY}"));
     wait_for_reason(&mut player, "refused");
     assert!(saved(&launch, &mut player, "out").1 > 0);
     assert_eq!((player.count("refused"), player.count("admitted")), (1, 0));

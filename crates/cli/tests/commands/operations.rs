@@ -42,7 +42,8 @@ fn a_wrong_clock_fails_the_health_check_until_it_is_right() {
     let launch = Launch::new(MIB, "--open");
     let mut origin = launch.origin();
     launch.write("shift", [60_000_000i64.to_le_bytes(), [0; 8]].concat());
-    let mut player = launch.get("out", &format!("--linger 1h --clock-shift shift {HTTP}"));
+    let mut player =
+        launch.get("out", &format!("--linger 1h --clock-shift shift --strict-clock {HTTP}"));
     let site = Site::of(&mut player);
     site.wait_until(|site| site.json("/health")["failures"][0] == "clock_refused");
     assert_eq!(site.code("/health"), 503);

@@ -113,9 +113,9 @@ fn a_refused_clock_names_its_remedy() {
     let launch = Launch::new(4 * MIB, "--open");
     let _origin = launch.origin();
     launch.write("shift", [3_000_000, 0].map(i64::to_le_bytes).as_flattened());
-    let mut player = launch.get("out", "--clock-shift shift");
+    let mut player = launch.get("out", "--clock-shift shift --strict-clock");
     player.expect("refused");
-    expect_stall(&mut player, "clock_refused", "--correct-clock");
+    expect_stall(&mut player, "clock_refused", "set it right");
 }
 
 #[test]

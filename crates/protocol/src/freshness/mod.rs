@@ -7,6 +7,7 @@ mod authority;
 mod clock;
 mod keyring;
 mod pages;
+mod policy;
 mod routes;
 mod seals;
 
@@ -14,5 +15,6 @@ pub(crate) use authority::Authority;
 pub(crate) use clock::Clock;
 pub(crate) use keyring::{Keyring, Learned};
 pub(crate) use pages::{Pages, Upstream};
+pub use policy::{ClockPolicy, OriginTime};
 pub(crate) use routes::Routes;
 pub(crate) use seals::Seals;

@@ -45,7 +45,7 @@ use self::says::Says;
 use self::vouching::Vouching;
 use self::withdrawn::Withdrawn;
 use crate::wire::Contact;
-use crate::{Event, Input, Now, Output, Role, Settings, Time};
+use crate::{ClockPolicy, Event, Input, Now, Output, Role, Settings, Time};
 
 /// Timeouts are looked at this often while a question is open, and otherwise this often.
 const TICKS: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(250));
@@ -87,8 +87,7 @@ struct Shared {
     /// Apart from the node's, whose draws do not depend on whether a question is asked.
     rng: ChaCha12Rng,
     wants_stamp: bool,
-    /// See [`Input::CorrectClock`].
-    takes_origins_time: bool,
+    clock_policy: ClockPolicy,
     outputs: VecDeque<Output>,
 }
 
@@ -119,7 +118,7 @@ impl Statements {
             uplink: u64::MAX,
             rng: ChaCha12Rng::from_seed(blake3::derive_key("patchswarm 1 questions", &seed)),
             wants_stamp: false,
-            takes_origins_time: false,
+            clock_policy: ClockPolicy::Strict,
             outputs: VecDeque::new(),
         };
         Self {
@@ -194,8 +193,8 @@ impl Statements {
                 self.cx.uplink = speed;
                 (Some(input), false)
             }
-            Input::CorrectClock => {
-                self.cx.takes_origins_time = true;
+            Input::ClockPolicy(policy) => {
+                self.cx.clock_policy = policy;
                 (Some(input), false)
             }
             Input::Statements(heard) => {

@@ -7,7 +7,7 @@ use patchswarm_trust::{GRANTS_MAX, GrantMark, PeerId, Stamp};
 
 use super::Shared;
 use super::answers::read_stamp;
-use crate::Time;
+use crate::{OriginTime, Time};
 
 /// About the time that a dial takes to fail.
 pub(super) const DIAL_TIME: Duration = Duration::from_millis(3500);
@@ -26,7 +26,7 @@ pub(super) struct Says {
     /// Those on a caller's links, which last for one question. Not every link brings a stamp.
     told: Vec<GrantMark>,
     /// The Unix time in the last stamp, and when that came.
-    clock: Option<(u64, Time)>,
+    clock: Option<(OriginTime, Time)>,
     /// The first and the last failure of our dials to each, since it last answered.
     failing: BTreeMap<PeerId, (Time, Time)>,
     /// How often we have called ahead of a save, and when we last did.
@@ -38,7 +38,7 @@ impl Says {
         if drawn_at < cx.awake_since {
             return;
         }
-        self.clock = Some((stamp.earliest_ms, cx.now));
+        self.clock = Some((OriginTime::of(stamp), cx.now));
         let (origins, is_yes) = read_stamp(stamp);
         let latest = if is_yes { &mut self.yes } else { &mut self.unsure };
         *latest = Some(drawn_at).max(*latest);
@@ -133,12 +133,9 @@ impl Says {
         self.yes.max(self.unsure)
     }
 
-    /// Our own clock or an origin's, whichever is later. So a clock that is behind keeps no channel alive.
-    /// One who corrects its clock goes by the origin's alone.
     pub(super) fn latest_wall_ms(&self, cx: &Shared) -> u64 {
-        let by_now = |(ms, at): (u64, Time)| ms.saturating_add((cx.now - at).as_millis() as u64);
-        let theirs = self.clock.map_or(cx.wall_ms, by_now);
-        if cx.takes_origins_time { theirs } else { theirs.max(cx.wall_ms) }
+        let origin = self.clock.map(|(time, at)| time.after(cx.now - at));
+        cx.clock_policy.expiry_time_ms(cx.wall_ms, origin)
     }
 
     /// Whether the node's own dials have just given this origin its time, so that it needs no more.

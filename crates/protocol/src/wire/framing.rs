@@ -61,7 +61,7 @@ impl Lane {
 /// Names the protocol and the patch in the handshake, so that peers of another never link.
 /// A message that a peer cannot read costs its sender the link, so any new one needs a new number.
 pub fn alpn(manifest: &Manifest) -> Vec<u8> {
-    [b"patchswarm/4/".as_slice(), &manifest.id().0].concat()
+    [b"patchswarm/5/".as_slice(), &manifest.id().0].concat()
 }
 
 /// A frame that no honest peer would send.

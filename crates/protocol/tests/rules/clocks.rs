@@ -294,7 +294,7 @@ fn a_busy_forwarder_passes_on_both_stamps_only_while_the_origins_disagree() {
 
 fn correcting_player() -> Rig {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
-    rig.give(Input::CorrectClock);
+    rig.give(Input::ClockPolicy(patchswarm_protocol::ClockPolicy::Correct));
     rig.link(ORIGIN);
     rig.vote(ORIGIN, FAR_MS);
     rig

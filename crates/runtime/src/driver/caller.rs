@@ -76,9 +76,7 @@ pub fn ask_without_a_peer(
         let (places, contacts) = (options.places(), known_peers(options));
         let mut machine = Statements::asker(manifest, places, &contacts, rand::random(), now);
         machine.take(now, Input::UplinkSpeed(limits.up.unwrap_or(u64::MAX)));
-        if options.correct_clock {
-            machine.take(now, Input::CorrectClock);
-        }
+        machine.take(now, Input::ClockPolicy(options.clock_policy()));
         machine.take(now, Input::Statements(Heard::Question(act)));
         machine
     };

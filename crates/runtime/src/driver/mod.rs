@@ -195,7 +195,7 @@ impl Driver {
                 // Before the first links open, or all of them would be asked at once.
                 Some(Input::DownlinkLimit(options.limits.down)),
                 options.surveys.then_some(Input::StartSurveys),
-                options.correct_clock.then_some(Input::CorrectClock),
+                Some(Input::ClockPolicy(options.clock_policy())),
             ]
             .into_iter()
             .flatten()

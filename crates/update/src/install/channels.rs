@@ -255,7 +255,8 @@ fn ensure_follows(channel: &Channel, seen: &Channel, is_pinned: bool) -> Result<
 /// commit goes by the origins' too.
 pub(crate) fn ensure_unexpired(peer: &runtime::Options, controls: &Controls) -> Result<(), Error> {
     let has_expired = peer.manifest.channel().is_some_and(|it| it.has_expired(runtime::unix_ms()));
-    match has_expired && !(peer.correct_clock && Latest::of(peer, controls).holds()?) {
+    let trusts_origins = peer.clock_policy() == runtime::ClockPolicy::TrustOrigins;
+    match has_expired && !(trusts_origins && Latest::of(peer, controls).holds()?) {
         true => Err(Error::ChannelExpired),
         false => Ok(()),
     }

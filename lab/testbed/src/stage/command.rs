@@ -47,7 +47,7 @@ impl Stage<'_> {
         // The lab's mirrors are reached directly, whatever proxy this machine has.
         command.env("NO_PROXY", "*");
         if let Some(file) = self.clock_file(peer) {
-            command.arg("--clock-shift").arg(file);
+            command.arg("--clock-shift").arg(file).arg("--strict-clock");
         }
         let contacts = self.first_contacts(peer, &mut rng);
         for &contact in &contacts {

@@ -47,6 +47,7 @@ async def add_player(launch, place, rng, linger=None, only_mirror=None):
         if rng.random() < share:
             facts[option] = value or True
             argv += ["--" + option.replace("_", "-")] + [value] * bool(value)
+    argv += ["--strict-clock"] * ("correct_clock" not in facts)
     if only_mirror:
         facts["mirror"] = only_mirror
         argv += ["--mirror", f"http://{CORE}:8000/{only_mirror}/patch"]

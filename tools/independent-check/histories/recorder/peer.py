@@ -60,6 +60,7 @@ class Peer:
             self.argv += ["--ticket", self.ticket]
         if self.role != "attacker":
             self.argv += ["--commands", "--clock-shift", self.clock, "--http", f"127.0.0.1:{HTTP_PORT}"]
+        self.argv += ["--strict-clock"] * (self.role == "seeder")
         self.note("node", role=self.role, place=self.place.name, nat=self.place.nat, key=self.key, **facts)
         launch.peers.append(self)
 
