@@ -10,8 +10,8 @@ use crate::harness::{GENERATION, Launch, Process, ROOT};
 use crate::updates::{assert_holds, release};
 use crate::withdrawals::withdrawal_of;
 
-const ALL: [&str; 5] = ["5455195", "892281a", "1607d67b", "f24b8f31", "fea3be8c"];
-const WITH_RELEASES: [&str; 4] = ["892281a", "1607d67b", "f24b8f31", "fea3be8c"];
+const ALL: [&str; 6] = ["5455195", "892281a", "1607d67b", "f24b8f31", "fea3be8c", "7b128498"];
+const WITH_RELEASES: [&str; 5] = ["892281a", "1607d67b", "f24b8f31", "fea3be8c", "7b128498"];
 
 pub(crate) fn unpacked(commit: &str) -> Launch {
     println!("stored by {commit}");
@@ -196,7 +196,7 @@ fn a_withdrawal_that_a_seeder_kept_beside_the_payloads_still_stands() {
 
 #[test]
 fn a_channel_goes_on_to_a_stored_hotfix_and_its_install_refuses_an_older_one() {
-    ["f24b8f31", "fea3be8c"].map(unpacked).into_iter().for_each(go_on_to_the_hotfix);
+    ["f24b8f31", "fea3be8c", "7b128498"].map(unpacked).into_iter().for_each(go_on_to_the_hotfix);
 }
 
 fn go_on_to_the_hotfix(launch: Launch) {

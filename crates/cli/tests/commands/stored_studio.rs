@@ -9,6 +9,7 @@ use crate::harness::{Launch, Process};
 use crate::stored::{line_in, unpacked};
 use crate::updates::{assert_holds, release};
 
+const COMMITS: [&str; 2] = ["fea3be8c", "7b128498"];
 const LIVE: &str = "studio/www/live.channel";
 const NEXT: &str = "studio/www/next.channel";
 const FIRST_KEY: &str = "studio/r1/publisher.key";
@@ -16,8 +17,8 @@ const NEW_KEY: &str = "studio/new-key/identity.key";
 
 /// The channels have expired since they were stored, and tests cannot share the origin's port.
 /// `withdrawn.manifest` is a copy of the second release's, with no withdrawal beside it.
-fn studio() -> Launch {
-    let launch = unpacked("fea3be8c");
+fn studio(commit: &str) -> Launch {
+    let launch = unpacked(commit);
     launch.copy("studio/r2/public/release.manifest", "withdrawn.manifest");
     for (number, key) in [(1, FIRST_KEY), (2, FIRST_KEY), (3, NEW_KEY), (4, NEW_KEY)] {
         let manifest = launch.path(&format!("studio/r{number}/public/release.manifest"));
@@ -32,13 +33,13 @@ fn studio() -> Launch {
             Statement::issue(&manifest, &files::read_key(&launch.path(key)).unwrap(), moved);
         launch.write(&format!("{place}.statement"), Statement::to_file([&moved]));
     }
-    renew(&launch, LIVE);
-    renew(&launch, NEXT);
+    // Since 7b128498, a handover replaces the renewal key.
+    renew(&launch, LIVE, if commit == "fea3be8c" { "r1" } else { "new-key" });
+    renew(&launch, NEXT, "new-key");
     launch
 }
 
-fn renew(launch: &Launch, channel: &str) {
-    let folder = if channel == LIVE { "r1" } else { "new-key" };
+fn renew(launch: &Launch, channel: &str, folder: &str) {
     launch.succeed(&format!("renew {channel} --key studio/{folder}/renewal.key --origins-down"));
 }
 
@@ -63,56 +64,63 @@ fn assert_has_the_base_part_of(launch: &Launch, build: &str) {
 
 #[test]
 fn a_store_serves_the_live_release_and_remembers_a_withdrawal() {
-    let launch = studio();
-    fs::remove_dir_all(launch.path("studio/www/objects")).unwrap();
-    let _origin = origin(&launch);
-    launch.start(&format!("update {LIVE} --install fresh {}", pin(&launch))).expect_success();
-    assert_holds(&launch, "fresh", "studio/v3");
-    launch.start("update withdrawn.manifest --install late").expect_failure(11, "it crashes");
+    for launch in COMMITS.map(studio) {
+        fs::remove_dir_all(launch.path("studio/www/objects")).unwrap();
+        let _origin = origin(&launch);
+        launch.start(&format!("update {LIVE} --install fresh {}", pin(&launch))).expect_success();
+        assert_holds(&launch, "fresh", "studio/v3");
+        launch.start("update withdrawn.manifest --install late").expect_failure(11, "it crashes");
+    }
 }
 
 #[test]
 fn an_install_refuses_the_key_that_was_handed_over() {
-    let launch = studio();
-    launch.copy("studio/before-the-rollback", LIVE);
-    let withdrawn = files::read_manifest(&launch.path("withdrawn.manifest")).unwrap();
-    let folder = format!("studio/www/releases/{:.16}", withdrawn.id());
-    fs::remove_dir_all(launch.path(&folder)).unwrap();
-    fs::create_dir(launch.path(&folder)).unwrap();
-    launch.copy("withdrawn.manifest", &format!("{folder}/release.manifest"));
-    renew(&launch, LIVE);
-    let new_key = line_in(&launch, "studio/new-key.id");
-    launch.start(&format!("update {LIVE} --install studio/game")).expect_failure(3, &new_key);
+    for launch in COMMITS.map(studio) {
+        launch.copy("studio/before-the-rollback", LIVE);
+        let withdrawn = files::read_manifest(&launch.path("withdrawn.manifest")).unwrap();
+        let folder = format!("studio/www/releases/{:.16}", withdrawn.id());
+        fs::remove_dir_all(launch.path(&folder)).unwrap();
+        fs::create_dir(launch.path(&folder)).unwrap();
+        launch.copy("withdrawn.manifest", &format!("{folder}/release.manifest"));
+        renew(&launch, LIVE, "r1");
+        let new_key = line_in(&launch, "studio/new-key.id");
+        launch.start(&format!("update {LIVE} --install studio/game")).expect_failure(3, &new_key);
+    }
 }
 
 #[test]
 fn a_pre_load_is_installed_with_the_chosen_part_and_nothing_fetched() {
-    let launch = studio();
-    let _origin = origin(&launch);
-    launch.succeed(&format!("verify {LIVE} --install studio/game"));
-    launch.succeed(&format!("unlock {NEXT} --key studio/r4/unlock.key --publisher-key {NEW_KEY}"));
-    let mut player = launch.start(&format!("update {NEXT} --install studio/game"));
-    assert_eq!(player.expect("planned")["download_bytes"], 0);
-    player.expect_success();
-    assert_has_the_base_part_of(&launch, "studio/v4");
+    for launch in COMMITS.map(studio) {
+        let _origin = origin(&launch);
+        launch.succeed(&format!("verify {LIVE} --install studio/game"));
+        launch.succeed(&format!(
+            "unlock {NEXT} --key studio/r4/unlock.key --publisher-key {NEW_KEY}"
+        ));
+        let mut player = launch.start(&format!("update {NEXT} --install studio/game"));
+        assert_eq!(player.expect("planned")["download_bytes"], 0);
+        player.expect_success();
+        assert_has_the_base_part_of(&launch, "studio/v4");
+    }
 }
 
 #[test]
 fn a_release_of_today_inherits_parts_and_kept_files_and_follows_on_the_channel() {
-    let launch = studio();
-    let _origin = origin(&launch);
-    launch.copy("studio/v3", "v5");
-    fs::copy(launch.path("studio/v3/game"), launch.path("v5/game")).unwrap();
-    launch.write("v5/data/pak", [launch.read("v5/data/pak"), b"today".into()].concat());
-    let keys = format!("--keys studio/r3 --publisher-key {NEW_KEY}");
-    release(
-        &launch,
-        "v5",
-        &format!("--open --product sky {keys} --base studio/r3/public --out r5"),
-    );
-    let manifest = "r5/public/release.manifest";
-    launch
-        .succeed(&format!("promote {manifest} --copy --channel {LIVE} --publisher-key {NEW_KEY}"));
-    launch.start(&format!("update {LIVE} --install studio/game")).expect_success();
-    assert_has_the_base_part_of(&launch, "v5");
+    for launch in COMMITS.map(studio) {
+        let _origin = origin(&launch);
+        launch.copy("studio/v3", "v5");
+        fs::copy(launch.path("studio/v3/game"), launch.path("v5/game")).unwrap();
+        launch.write("v5/data/pak", [launch.read("v5/data/pak"), b"today".into()].concat());
+        let keys = format!("--keys studio/r3 --publisher-key {NEW_KEY}");
+        release(
+            &launch,
+            "v5",
+            &format!("--open --product sky {keys} --base studio/r3/public --out r5"),
+        );
+        let manifest = "r5/public/release.manifest";
+        launch.succeed(&format!(
+            "promote {manifest} --copy --channel {LIVE} --publisher-key {NEW_KEY}"
+        ));
+        launch.start(&format!("update {LIVE} --install studio/game")).expect_success();
+        assert_has_the_base_part_of(&launch, "v5");
+    }
 }
