@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Wishes;
 use super::disk::Disk;
-use super::pin::Pin;
 use super::record::Record;
 use super::state::{State, Version};
 use super::web_place::lasting_hash;
@@ -143,7 +142,7 @@ impl Seen {
     pub(crate) fn note(disk: &Disk, via: &Via) -> Result<(), Error> {
         let state = match Record::read(disk)? {
             Some(record) => record.state,
-            None => State::Unrecorded(Pin::last_version(disk)?),
+            None => State::Unrecorded(super::Profile::read(disk)?.last),
         };
         Self::note_beside(disk, Some(via), &state)
     }

@@ -1,10 +1,8 @@
-//! What an install remembers beside its record: the player's parts, and a sealed release's key.
+//! The player's parts, and a sealed release's key.
 //!
 //! A choice of parts is kept under its own release until that release commits, and only then becomes the game's. An
 //! update's is [`Pending`] here, and a fetch's lies with [its objects](Reserved). The record says when one has committed,
 //! so no crash can leave the game with the choice of a release that it lacks.
-//!
-//! Like the pin, this is kept twice. An install that has met neither parts nor keys has no such note.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,18 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
 use super::fetched::Open;
-use super::notes::Note;
+use super::profile::Profile;
 use super::record::Record;
 use super::reserved::{Asked, Reserved};
 use super::state::{Held, Version};
 use crate::format::{Build, Prints};
 use crate::{Error, Parts, Release};
-
-const COPIES: [&str; 2] = ["choice", "choice.copy"];
-const FORMAT: u8 = 2;
-
-/// It has no pending choices.
-const FIRST_FORMAT: u8 = 1;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Choice {
@@ -42,8 +34,7 @@ pub(crate) struct Choice {
     /// The fetches' choices that a commit has ended since this was written.
     #[serde(skip)]
     pub(super) ended: Asked,
-    /// Both copies are damaged, so nothing is known.
-    #[serde(skip)]
+    /// The choice was in files that are damaged, so nothing is known.
     pub(super) is_lost: bool,
 }
 
@@ -106,23 +97,15 @@ impl Choice {
     }
 
     pub(super) fn as_written(disk: &Disk) -> Result<Self, Error> {
-        let note = match disk.read_twice(COPIES, FORMAT) {
-            Err(Error::NewerInstall(_)) => disk
-                .read_twice(COPIES, FIRST_FORMAT)?
-                .map(|(parts, releases)| Self { parts, releases, ..Self::default() }),
-            note => note?,
-        };
-        Ok(match note {
-            Note::Present(choice) => choice,
-            Note::Absent => Self::default(),
-            Note::Unknown => Self { is_lost: true, ..Self::default() },
-        })
+        let lost = Self { is_lost: true, ..Self::default() };
+        Ok(Profile::read_if_sound(disk)?.map_or(lost, |it| it.choice))
     }
 
-    pub(super) fn write(self, disk: &Disk) -> Result<(), Error> {
-        // First, since only the note that this one replaces can tell of them again.
-        Reserved::forget_choices(disk, &self.ended)?;
-        disk.keep_twice(COPIES, &(FORMAT, Self { ended: Asked::new(), is_lost: false, ..self }))
+    pub(super) fn write(mut self, disk: &Disk) -> Result<(), Error> {
+        Profile::change(disk, |profile| {
+            profile.fetched.forget_choices(&std::mem::take(&mut self.ended));
+            profile.choice = Self { is_lost: false, ..self };
+        })
     }
 
     /// For a game that has become this.

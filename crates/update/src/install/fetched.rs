@@ -14,7 +14,7 @@ const NO_BUILD: Digest = Digest([0; 32]);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Fetched {
-    /// `None` if it is from the [`NAMELESS`] note.
+    /// `None` for a migrated pre-load that named none.
     pub(super) release: Option<PatchId>,
     /// The Unix time at which it was last asked for.
     pub(super) since_ms: u64,
@@ -37,41 +37,30 @@ pub(super) enum Known {
     Open(Open),
     Sealed {
         number: u64,
-        channel: Option<Home>,
+        channel: Option<String>,
     },
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Open {
     pub(super) number: u64,
-    pub(super) channel: Option<Home>,
+    pub(super) channel: Option<String>,
     pub(super) build: Digest,
 }
 
-/// A channel's name, a slash and its id. Earlier programs noted only the name.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Home(String);
+/// The name of the channel by which this release came.
+fn channel_of(release: &Release) -> Option<String> {
+    release.manifest().channel().map(|it| it.grant().name.clone())
+}
 
-impl Home {
-    pub(super) fn of(manifest: &Manifest) -> Option<Self> {
-        let channel = manifest.channel()?;
-        let id = channel.id().map(|byte| format!("{byte:02x}")).concat();
-        Some(Self(format!("{}/{id}", channel.grant().name)))
-    }
-
-    fn name(&self) -> &str {
-        self.0.rsplit_once('/').map_or(&self.0, |it| it.0)
-    }
-
-    /// `None` if the release came by no channel.
-    fn has_brought(&self, release: &Release) -> Option<bool> {
-        Self::of(release.manifest()).map(|it| *self == it || self.0 == it.name())
-    }
+/// `None` unless both `noted` and the release name a channel.
+fn has_brought(noted: Option<&String>, release: &Release) -> Option<bool> {
+    Some(*noted? == channel_of(release)?)
 }
 
 impl Open {
     pub(super) fn of(release: &Release) -> Self {
-        let (index, channel) = (release.whole(), Home::of(release.manifest()));
+        let (index, channel) = (release.whole(), channel_of(release));
         Self { number: index.number, channel, build: Prints::of(&index.build).contents }
     }
 
@@ -82,7 +71,7 @@ impl Open {
 
     /// Whether an update that was begun for it may go on with this later release.
     pub(super) fn is_resumed_by(&self, release: &Release) -> bool {
-        let is_at_home = self.channel.as_ref().and_then(|it| it.has_brought(release));
+        let is_at_home = has_brought(self.channel.as_ref(), release);
         release.whole().number > self.number && is_at_home != Some(false)
     }
 
@@ -100,7 +89,7 @@ impl Fetched {
     ) -> Self {
         let manifest = release.manifest();
         let known = match release.is_sealed() {
-            true => Known::Sealed { number: release.whole().number, channel: Home::of(manifest) },
+            true => Known::Sealed { number: release.whole().number, channel: channel_of(release) },
             false if release.key().is_some() => Known::Open(Open::of_unlocked(release)),
             false => Known::Open(Open::of(release)),
         };
@@ -136,8 +125,7 @@ impl Fetched {
     pub(super) fn is_replaced_by(&self, release: &Release) -> bool {
         let has_its_place = match &self.known {
             Known::Open(_) => return false,
-            Known::Sealed { number, channel } => (channel.as_ref())
-                .and_then(|it| it.has_brought(release))
+            Known::Sealed { number, channel } => has_brought(channel.as_ref(), release)
                 .unwrap_or(*number <= release.whole().number),
             Known::Nothing => true,
         };
@@ -149,7 +137,7 @@ impl Fetched {
     pub(super) fn is_succeeded_by(&self, release: &Release) -> bool {
         self.open().is_some_and(|it| {
             release.whole().number > it.number
-                && it.channel.as_ref().and_then(|it| it.has_brought(release)) == Some(true)
+                && has_brought(it.channel.as_ref(), release) == Some(true)
         })
     }
 
@@ -219,7 +207,7 @@ impl Fetched {
         if release.whole().number <= number || !release.is_sealed() && release.key().is_none() {
             return None;
         }
-        let own = release.channel_beside(home.name(), controls)?;
+        let own = release.channel_beside(home, controls)?;
         let is_withdrawn = || {
             let mut listed = own.channel.grant().releases.iter();
             let listed = listed.find(|it| Some(it.patch) == self.release);
@@ -229,7 +217,7 @@ impl Fetched {
         let keeps_all = |asked| release.numbers(asked).is_superset(&release.numbers(installed));
         let is_replaced = own.channel.live().patch == release.manifest().id()
             || self.asked.as_ref().is_none_or(keeps_all) && is_withdrawn();
-        let channel = Home::of(release.manifest());
+        let channel = channel_of(release);
         is_replaced.then(|| match release.is_sealed() {
             true => Known::Sealed { number, channel },
             // Its build was never shown.

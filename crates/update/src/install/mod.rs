@@ -46,18 +46,18 @@ mod litter;
 mod mapping;
 mod marks;
 mod measuring;
-mod migration;
+mod migrate;
 mod modes;
 mod notes;
 mod obstacles;
 mod onlookers;
 mod order;
 mod pace;
-mod packed;
 mod parking;
 mod pin;
 mod plan;
 mod prints;
+mod profile;
 mod queue;
 mod reading;
 mod record;
@@ -105,8 +105,8 @@ pub(crate) use pace::{POLL, Pace};
 pub use pace::{Phase, Report};
 use patchswarm_runtime::Code;
 use patchswarm_trust::{Manifest, PeerId};
-use pin::Pin;
 pub(crate) use pin::{pin_first, pinned_publisher};
+pub(crate) use profile::Profile;
 use record::Record;
 pub(crate) use stages::run;
 use staging::Staged;
@@ -189,7 +189,8 @@ impl<'a> Job<'a> {
         let record = match Record::read(disk)? {
             Some(record) => record,
             None => {
-                Record { state: State::Unrecorded(Pin::last_version(disk)?), leftovers: Vec::new() }
+                let last = Profile::read_if_sound(disk)?.and_then(|it| it.last);
+Record { state: State::Unrecorded(last), leftovers: Vec::new() }
             }
         };
         Ok(Self {
@@ -339,7 +340,7 @@ impl<'a> Job<'a> {
         record.write(self.disk)?;
         self.record = record;
         self.pace.heed_withdrawals(!self.is_committing());
-        self.copy_version_to_pin()
+        self.copy_version_to_profile()
     }
 
     fn tell_plan(&self, Fitted { plan, disk_bytes, .. }: &Fitted) {

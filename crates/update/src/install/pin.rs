@@ -1,65 +1,28 @@
-//! The publisher to whom an install is pinned.
+//! The game or the publisher to which an install is pinned.
 //!
-//! The pin is kept from the start of the first pinned run, apart from the record, and twice. So
-//! neither a failed or refused run nor a rotten record lets another signer in.
+//! The pin is kept from the start of the first pinned run, in the profile, and the record says whether there is one. So
+//! neither a failed or refused run nor a damaged file lets another signer in.
 
 use std::path::Path;
 
 use patchswarm_trust::PeerId;
-use serde::{Deserialize, Serialize};
 
 use super::Job;
 use super::disk::Disk;
-use super::reading::is_present;
+use super::profile::{Pin, Profile};
 use super::record::Record;
 use super::state::{State, Version};
 use crate::Error;
 
-const COPIES: [&str; 2] = ["pin", "pin.copy"];
-
-/// A note that is there until a release has been admitted under the first pin.
-const UNTRIED: &str = "pin.untried";
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Pin {
-    publisher: PeerId,
-    /// What the record last said, so that losing it lets no older release in either. The byte
-    /// after it is 0.
-    last: Option<(Version, u8)>,
-}
-
-impl Pin {
-    fn new(publisher: PeerId, last: Option<&Version>) -> Self {
-        Self { publisher, last: last.map(|version| (version.clone(), 0)) }
-    }
-
-    /// Fails if there was a pin and all of it is damaged. `recorded` is the record's version.
-    fn read(disk: &Disk, recorded: Option<&Version>) -> Result<Option<Self>, Error> {
-        let mut is_lost = false;
-        for name in COPIES {
-            if let Some(pin) = disk.recall(name)? {
-                return Ok(Some(pin));
-            }
-            is_lost |= is_present(&disk.own(name))?;
+impl Profile {
+    /// Fails if there was a pin, and nothing tells what it was. `recorded` is the record's version.
+    fn pinned(&self, disk: &Disk, recorded: Option<&Version>) -> Result<Option<PeerId>, Error> {
+        match (self.pin, recorded.filter(|version| version.pinned)) {
+            (Pin::Untried(pin) | Pin::Held(pin), _) => Ok(Some(pin)),
+            (_, Some(version)) => Ok(Some(version.publisher)),
+            (Pin::Lost, None) => Err(Error::PinDamaged(disk.root().into())),
+            (Pin::None, None) => Ok(None),
         }
-        match recorded.filter(|version| version.pinned) {
-            Some(version) => Ok(Some(Self::new(version.publisher, recorded))),
-            None if is_lost => Err(Error::PinDamaged(disk.root().into())),
-            None => Ok(None),
-        }
-    }
-
-    /// What stands in for a record that is lost.
-    pub(super) fn last_version(disk: &Disk) -> Result<Option<Version>, Error> {
-        match Self::read(disk, None) {
-            Err(Error::PinDamaged(_)) => Ok(None),
-            pin => Ok(pin?.and_then(|pin| pin.last).map(|(version, _)| version)),
-        }
-    }
-
-    /// Also mends a copy that is damaged.
-    fn keep(&self, disk: &Disk) -> Result<(), Error> {
-        disk.keep_twice(COPIES, self)
     }
 }
 
@@ -68,27 +31,27 @@ impl Pin {
 pub(crate) fn pin_first(disk: &Disk, publisher: PeerId) -> Result<(), Error> {
     let record = Record::read(disk)?;
     let recorded = record.as_ref().and_then(|record| record.state.version());
-    if !matches!(Pin::read(disk, recorded), Ok(None)) {
-        return Ok(());
-    }
-    disk.keep(UNTRIED, &())?;
-    Pin::new(publisher, recorded).keep(disk)
+    Profile::change(disk, |profile| {
+        if matches!(profile.pinned(disk, recorded), Ok(None)) {
+            (profile.pin, profile.last) = (Pin::Untried(publisher), recorded.cloned());
+        }
+    })
 }
 
-/// The publisher to whom this folder is pinned.
+/// The game or the publisher to which this folder is pinned.
 pub(crate) fn pinned_publisher(install: &Path) -> Result<Option<PeerId>, Error> {
     let Some(disk) = Disk::existing(install)? else { return Ok(None) };
     let record = Record::read(&disk)?;
-    let pin = Pin::read(&disk, record.as_ref().and_then(|record| record.state.version()))?;
-    Ok(pin.map(|pin| pin.publisher))
+    Profile::read(&disk)?.pinned(&disk, record.as_ref().and_then(|record| record.state.version()))
 }
 
 impl Job<'_> {
     /// Refuses another signer, unless the caller has named it, or the pinned key has handed over to it.
     pub(super) fn read_pin(&mut self, is_named: bool) -> Result<(), Error> {
-        self.pin = match Pin::read(self.disk, self.record.state.version()) {
+        let profile = Profile::read_if_sound(self.disk)?.unwrap_or_default();
+        self.pin = match profile.pinned(self.disk, self.record.state.version()) {
             Err(Error::PinDamaged(_)) if is_named => None,
-            pin => pin?.map(|pin| pin.publisher),
+            pin => pin?,
         };
         let manifest = self.release.manifest();
         match self.pin.filter(|&pinned| !is_named && !manifest.is_from(pinned)) {
@@ -102,28 +65,34 @@ impl Job<'_> {
     /// about, so the pin passes to this game's signer, and is never dropped.
     pub(super) fn correct_stray_pin(&self) -> Result<(), Error> {
         let (state, manifest) = (&self.record.state, self.release.manifest());
-        if let Some(version) = state.version().filter(|_| !matches!(state, State::Unrecorded(_)))
-            && self.pin.is_some_and(|pinned| manifest.is_from(pinned))
-            && !manifest.is_from(version.publisher)
-            && is_present(&self.disk.own(UNTRIED))?
-        {
-            Pin::new(version.publisher, Some(version)).keep(self.disk)?;
-            self.disk.forget(UNTRIED)?;
-        }
-        Ok(())
+        Profile::change(self.disk, |profile| {
+            if let Some(version) =
+                state.version().filter(|_| !matches!(state, State::Unrecorded(_)))
+                && matches!(profile.pin, Pin::Untried(pin) if manifest.is_from(pin))
+                && !manifest.is_from(version.publisher)
+            {
+                (profile.pin, profile.last) = (Pin::Held(version.publisher), Some(version.clone()));
+            }
+        })
     }
 
     /// For a release that has been admitted.
-    pub(super) fn keep_pin(&mut self, is_named: bool) -> Result<(), Error> {
+    pub(super) fn keep_pin(&mut self, is_named: bool, profile: &mut Profile) {
         if is_named || self.pin.is_some() {
-            self.pin = Some(self.release.manifest().signer());
-            self.disk.remove(&self.disk.own(UNTRIED))?;
+            let pin = self.release.manifest().signer();
+            (self.pin, profile.pin) = (Some(pin), Pin::Held(pin));
+            profile.last = self.record.state.version().cloned();
         }
-        self.copy_version_to_pin()
     }
 
-    pub(super) fn copy_version_to_pin(&self) -> Result<(), Error> {
-        let pin = self.pin.map(|publisher| Pin::new(publisher, self.record.state.version()));
-        pin.map_or(Ok(()), |pin| pin.keep(self.disk))
+    pub(super) fn copy_version_to_profile(&self) -> Result<(), Error> {
+        let last = self.record.state.version().cloned();
+        match self.pin.map(|_| Profile::change(self.disk, |profile| profile.last = last)) {
+            // A half updated game must not stay so for want of a spare copy.
+            Some(Err(error)) if !error.is_disk_full() && !matches!(error, Error::NoteDamaged(_)) => {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use patchswarm_runtime::files::FileContext;
 
 use super::disk::Disk;
-use super::migration;
+use super::migrate;
 use super::reading::metadata;
 pub(super) use super::state::Record;
 use crate::Error;
@@ -42,7 +42,7 @@ impl Record {
             Ok(((label, _), _)) if label == HEADING.0 => {
                 Err(Error::NewerInstall(disk.root().into()))
             }
-            _ => migration::read(disk, name, &body),
+            _ => migrate::record(disk, name, &body),
         }
     }
 
@@ -58,7 +58,7 @@ impl Record {
                 disk.keep(name, &(HEADING, self))?;
             }
         }
-        migration::clear_away(disk)
+        migrate::clear_away_record(disk)
     }
 
     /// Whoever wrote the notes may have died before they reached the disk.
@@ -82,6 +82,6 @@ impl Record {
             }
             written => written?,
         }
-        migration::clear_away(disk)
+        migrate::clear_away_record(disk)
     }
 }

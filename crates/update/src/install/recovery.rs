@@ -8,7 +8,7 @@ use super::reading::is_present;
 use super::rewrite::Rewrite;
 use super::state::{Progress, State};
 use super::taking::Trusted;
-use super::{Job, found, packed};
+use super::{Job, found, migrate};
 use crate::Error;
 use crate::format::Kind;
 
@@ -26,7 +26,7 @@ impl Job<'_> {
         if let Some(rewrite) = Rewrite::unfinished(self.disk)? {
             self.finish_rewrite(&rewrite, supply)?;
         }
-        packed::unpack(self.disk, self.release.manifest())?;
+        migrate::unpack_download(self.disk, self.release.manifest())?;
         self.judge_taken()?;
         if !self.is_committing() {
             if self.record.state.intent().is_some() {

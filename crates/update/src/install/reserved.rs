@@ -8,26 +8,13 @@ use std::time::Duration;
 
 use patchswarm_runtime::{Controls, unix_ms};
 use patchswarm_trust::{Manifest, Object, PatchId};
+use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
 use super::fetched::{Fetched, signed_ms};
-use super::found::time_of;
-use super::notes::Note;
-use super::reading::{is_present, metadata};
+use super::profile::Profile;
 use super::record::Record;
 use crate::{Error, Parts, Release};
-
-const COPIES: [&str; 2] = ["fetched", "fetched.copy"];
-const FORMAT: u8 = 2;
-
-/// It has no [`Known::Sealed`](super::fetched::Known::Sealed), and is otherwise the same.
-const EARLIER_FORMAT: u8 = 1;
-
-/// Earlier programs noted one sealed pre-load here: its time and its objects, but not its release.
-const NAMELESS: &str = "preload";
-
-/// Names the sealed pre-load, once a run has met its withdrawal.
-const WITHDRAWN_PRELOAD: &str = "withdrawn-preload";
 
 /// The release may never go live, and its objects must not take the disk for good.
 const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -35,36 +22,19 @@ const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 /// The parts that were named for some fetches, each after its release.
 pub(super) type Asked = Vec<(PatchId, Parts)>;
 
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Reserved {
-    all: Vec<Fetched>,
-    /// If both copies are damaged, when they were written. Any object may then be a pre-load's.
-    unknown_since_ms: Option<u64>,
+    pub(super) all: Vec<Fetched>,
+    /// If the list was in files that are damaged, when they were written. Any object may then be a pre-load's.
+    pub(super) unknown_since_ms: Option<u64>,
+    /// The sealed pre-load, once a run has met its withdrawal.
+    pub(super) withdrawn_preload: Option<PatchId>,
 }
 
 impl Reserved {
     pub(super) fn read(disk: &Disk) -> Result<Self, Error> {
-        let note = match disk.read_twice(COPIES, FORMAT) {
-            Err(Error::NewerInstall(_)) => disk.read_twice(COPIES, EARLIER_FORMAT),
-            note => note,
-        };
-        let (name, note) = match note? {
-            Note::Absent => {
-                let fetched =
-                    |(since_ms, objects)| vec![Fetched { since_ms, objects, ..Fetched::default() }];
-                (NAMELESS, disk.read_note(NAMELESS)?.map(fetched))
-            }
-            note => (COPIES[0], note),
-        };
-        Ok(match note {
-            Note::Present(all) => Self { all, unknown_since_ms: None },
-            Note::Absent => Self::default(),
-            Note::Unknown => {
-                let time =
-                    metadata(&disk.own(name))?.and_then(|it| time_of(&it)).unwrap_or_default();
-                Self { all: Vec::new(), unknown_since_ms: Some(time.as_millis() as u64) }
-            }
-        })
+        let unknown = Self { unknown_since_ms: Some(u64::MAX), ..Self::default() };
+        Ok(Profile::read_if_sound(disk)?.map_or(unknown, |it| it.fetched))
     }
 
     /// `None` if that is unknown.
@@ -129,15 +99,13 @@ impl Reserved {
         self.all.iter().enumerate().filter_map(ended).collect()
     }
 
-    pub(super) fn forget_choices(disk: &Disk, ended: &Asked) -> Result<(), Error> {
-        Self::change(disk, |reserved| {
-            for (id, parts) in ended {
-                reserved.all.retain_mut(|it| {
-                    let ended = it.asked.take_if(|asked| it.release == Some(*id) && asked == parts);
-                    ended.is_none() || !it.objects.is_empty()
-                });
-            }
-        })
+    pub(super) fn forget_choices(&mut self, ended: &Asked) {
+        for (id, parts) in ended {
+            self.all.retain_mut(|it| {
+                let ended = it.asked.take_if(|asked| it.release == Some(*id) && asked == parts);
+                ended.is_none() || !it.objects.is_empty()
+            });
+        }
     }
 
     /// Reserves its objects. If the release is sealed, that ends what was fetched for any other sealed one. Its own
@@ -272,7 +240,7 @@ impl Reserved {
     pub(super) fn note_withdrawal(disk: &Disk, release: PatchId) -> Result<(), Error> {
         let is_preloaded = |it: &Fetched| it.open().is_none() && it.release == Some(release);
         match Self::read(disk)?.all.iter().any(is_preloaded) {
-            true => disk.keep(WITHDRAWN_PRELOAD, &release),
+            true => Self::change(disk, |it| it.withdrawn_preload = Some(release)),
             false => Self::end(disk, |it| it == release).map(drop),
         }
     }
@@ -282,7 +250,7 @@ impl Reserved {
         disk: &Disk,
         is_withdrawn: impl Fn(PatchId) -> bool,
     ) -> Result<bool, Error> {
-        let noted = disk.recall(WITHDRAWN_PRELOAD)?;
+        let noted = Self::read(disk)?.withdrawn_preload;
         Self::end(disk, |it| noted == Some(it) || is_withdrawn(it))
     }
 
@@ -323,20 +291,6 @@ impl Reserved {
     }
 
     pub(super) fn change(disk: &Disk, change: impl FnOnce(&mut Self)) -> Result<(), Error> {
-        let before = Self::read(disk)?;
-        let mut after = before.clone();
-        change(&mut after);
-        if after == before {
-            return Ok(());
-        }
-        let mut stale = vec![NAMELESS];
-        match after.all.is_empty() {
-            true => stale.extend(COPIES),
-            false => disk.keep_twice(COPIES, &(FORMAT, after.all))?,
-        }
-        for name in stale {
-            is_present(&disk.own(name))?.then(|| disk.forget(name)).transpose()?;
-        }
-        Ok(())
+        Profile::change(disk, |profile| change(&mut profile.fetched))
     }
 }

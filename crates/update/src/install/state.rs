@@ -13,7 +13,7 @@ use super::web_place::WebPlace;
 use crate::Release;
 use crate::format::{Build, Entry};
 
-/// All that an install remembers of itself, but for its pin.
+/// What an install remembers of its files. The [profile](super::profile) has the rest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Record {
     pub(super) state: State,
@@ -25,7 +25,7 @@ pub(super) struct Record {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum State {
     /// The folder is empty, or its game came by other means, or its record is lost. In the last case
-    /// a pin may remember the version.
+    /// the profile may remember the version.
     Unrecorded(Option<Version>),
     Holds(Held),
     /// From before an update's first change to the game until after its last.

@@ -105,9 +105,7 @@ fn a_preload_goes_after_a_month_but_not_if_its_note_is_damaged_or_from_the_futur
         let (mut player, first) = installed("linux");
         let next = adjusted_on(&first, &game(1, 20), |_| true, seal);
         player.fetch(None, &next.locked()).unwrap();
-        ["fetched", "fetched.copy"]
-            .iter()
-            .for_each(|it| _ = fs::remove_file(player.path(".patchswarm").join(it)));
+        player.move_to_earlier_notes();
         let objects = Vec::from_iter(next.release.manifest().objects());
         match since_ms {
             Some(it) => Disk::new(player.root()).unwrap().keep("preload", &(it, objects)).unwrap(),

@@ -91,7 +91,7 @@ fn a_killed_update_is_finished_and_needs_no_network_once_it_has_changed_the_game
             let notes: Vec<_> = notes.filter(|name| !name.ends_with(".new")).collect();
             assert_eq!(
                 notes,
-                ["ancestry", "installed", "installed.copy", "lock", "pin", "pin.copy"]
+                ["ancestry", "installed", "installed.copy", "lock", "profile", "profile.copy"]
             );
         }
     }

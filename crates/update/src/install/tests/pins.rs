@@ -20,22 +20,50 @@ pub(super) fn rot(player: &Player, note: &str) {
 }
 
 #[test]
-fn a_pin_outlasts_rot_while_the_record_or_one_of_its_own_notes_is_sound() {
-    for rotten in [["installed", "pin"], ["installed", "pin.copy"], ["pin", "pin.copy"]] {
+fn a_pin_outlasts_rot_while_one_copy_of_the_profile_is_sound() {
+    for copy in ["profile", "profile.copy"] {
         let (mut player, foreign, older) = pinned();
-        rotten.iter().chain(&["installed.copy"]).for_each(|note| rot(&player, note));
+        ["installed", "installed.copy", copy].iter().for_each(|note| rot(&player, note));
         assert!(matches!(player.refusal(&foreign), Error::OtherPublisher { .. }));
         assert!(matches!(player.refusal(&older), Error::Older { .. }));
     }
 }
 
 #[test]
-fn a_pin_that_is_all_rotten_must_be_given_again() {
+fn a_pin_outlasts_a_profile_that_has_rotted_and_been_deleted() {
+    let (mut player, foreign, older) = pinned();
+    ["installed.copy", "profile", "profile.copy"].iter().for_each(|note| rot(&player, note));
+    assert!(matches!(player.refusal(&foreign), Error::OtherPublisher { .. }));
+    assert!(matches!(player.refusal(&older), Error::NoteDamaged(_)));
+    for note in ["profile", "profile.copy"] {
+fs::remove_file(player.path(".patchswarm").join(note)).unwrap();
+}
+    assert!(matches!(player.refusal(&foreign), Error::OtherPublisher { .. }));
+    assert!(matches!(player.refusal(&older), Error::Older { .. }));
+}
+
+#[test]
+fn an_earlier_programs_pin_that_is_all_rotten_must_be_given_again() {
     let (mut player, foreign, _) = pinned();
-    ["installed", "installed.copy", "pin", "pin.copy"].iter().for_each(|note| rot(&player, note));
+    player.move_to_earlier_notes();
+    for note in ["installed", "installed.copy", "pin", "pin.copy"] {
+        fs::write(player.path(".patchswarm").join(note), "rot").unwrap();
+    }
     assert!(matches!(player.refusal(&foreign), Error::PinDamaged(_)));
     player.wishes.is_pinned = true;
     player.update(&foreign).unwrap();
+}
+
+#[test]
+fn no_release_is_admitted_while_the_record_and_the_profile_are_all_rotten() {
+    let (mut player, foreign, _) = pinned();
+    for note in ["installed", "installed.copy", "profile", "profile.copy"] {
+        rot(&player, note);
+    }
+    for is_pinned in [false, true] {
+        player.wishes.is_pinned = is_pinned;
+        assert!(matches!(player.refusal(&foreign), Error::NoteDamaged(_)));
+    }
 }
 
 #[test]

@@ -148,6 +148,7 @@ fn a_note_of_fetches_in_format_1_is_read() {
     let asked = Some(crate::Parts::from("linux,hd"));
     let fetched =
         (Some(manifest.id()), u64::MAX, objects, Vec::<Object>::new(), open, asked, vec![2_u8, 3]);
+    player.move_to_earlier_notes();
     Disk::new(player.root())
         .unwrap()
         .keep_twice(["fetched", "fetched.copy"], &(1_u8, vec![fetched]))

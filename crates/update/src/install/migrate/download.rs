@@ -4,14 +4,14 @@ use patchswarm_runtime::PARTIAL;
 use patchswarm_runtime::files::{FileContext, with_suffix};
 use patchswarm_trust::Manifest;
 
-use super::disk::Disk;
-use super::download::{Download, PACKED};
-use super::reading;
+use crate::install::disk::Disk;
+use crate::install::download::{Download, PACKED};
+use crate::install::reading;
 use crate::Error;
 
 /// Cuts the file into objects if it is of this release, and deletes it. It shrinks as they are
 /// written, so that this takes no room.
-pub(super) fn unpack(disk: &Disk, manifest: &Manifest) -> Result<(), Error> {
+pub(in crate::install) fn unpack_download(disk: &Disk, manifest: &Manifest) -> Result<(), Error> {
     for path in [disk.own(PACKED), with_suffix(&disk.own(PACKED), PARTIAL)] {
         let Some(found) = reading::metadata(&path)?.filter(|it| it.is_file()) else { continue };
         let generations = Download::begun(disk, manifest)?.map(|it| it.generations);

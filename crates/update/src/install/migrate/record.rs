@@ -1,4 +1,4 @@
-//! Reads format 1, which spread an install's state over several notes.
+//! Reads the record's format 1, which spread an install's state over several notes.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,13 +6,13 @@ use std::sync::Arc;
 use patchswarm_trust::PatchId;
 use serde::Deserialize;
 
-use super::disk::Disk;
-use super::found;
-use super::reading::{is_present, metadata};
-use super::state::Record;
-use super::state::{Commit, Held, Intent, Planned, Progress, Start, State, Target, Version};
-use super::times::times_now;
-use super::web_place::WebPlace;
+use crate::install::disk::Disk;
+use crate::install::found;
+use crate::install::reading::{is_present, metadata};
+use crate::install::state::Record;
+use crate::install::state::{Commit, Held, Intent, Planned, Progress, Start, State, Target, Version};
+use crate::install::times::times_now;
+use crate::install::web_place::WebPlace;
 use crate::Error;
 use crate::format::{Build, Entry};
 
@@ -41,7 +41,7 @@ struct Before {
 }
 
 /// `body` is that of the note with this `name`.
-pub(super) fn read(disk: &Disk, name: &str, body: &[u8]) -> Result<Option<Record>, Error> {
+pub(in crate::install) fn record(disk: &Disk, name: &str, body: &[u8]) -> Result<Option<Record>, Error> {
     let Ok(installed) = postcard::from_bytes::<Installed>(body) else { return Ok(None) };
     let Some(mut state) = state_of(disk, installed, name)? else { return Ok(None) };
     if let State::Committing(commit) = &mut state {
@@ -63,7 +63,7 @@ pub(super) fn read(disk: &Disk, name: &str, body: &[u8]) -> Result<Option<Record
 }
 
 /// Once format 2 is written.
-pub(super) fn clear_away(disk: &Disk) -> Result<(), Error> {
+pub(in crate::install) fn clear_away_record(disk: &Disk) -> Result<(), Error> {
     let mut notes = BEFORE.into_iter().chain([MANIFEST, STRAYS, MISSING]);
     notes.try_for_each(|name| disk.remove(&disk.own(name)))
 }
