@@ -28,6 +28,7 @@ const OPTIONS = {
   // All are off by default. Beside each in bindings/c/src/options.rs is what it gains, why it is
   // off, when to turn it on, and its journal entry.
   ...all(flag, "playing map_port correct_clock strict_clock repair allow_older replace quick"),
+  ...all(flag, "trust_source"),
 };
 
 /** `code` is a `PatchswarmCode`. */
@@ -73,7 +74,7 @@ function checked(options) {
     if (value !== undefined) given[name] = convert(name, value);
   }
   if (given.publisher !== null && !given.publisher) {
-    throw new TypeError("publisher must be the publisher's key, or null to trust any manifest");
+    throw new TypeError("publisher must be the game's id or the publisher's key, or null for no pin");
   }
   return given;
 }

@@ -63,7 +63,7 @@ typedef enum PatchswarmKind {
   // `patchswarm_fetch` has all that the update needs. The job may linger.
   PATCHSWARM_KIND_FETCHED = 7,
   // The answer to `patchswarm_status`. `message` is the latest version, and `total_bytes` is what an
-  // update has yet to fetch. The JSON also has `installed`, `up_to_date`, `sealed`, `parts` and `disk_bytes`.
+  // update has yet to fetch. The JSON also has `installed`, `up_to_date`, `confirmed`, `sealed`, `parts` and `disk_bytes`.
   PATCHSWARM_KIND_STATUS = 8,
   // The channel has gone on to the release whose id is in `message`. The update waits for
   // `patchswarm_set_ticket`.
@@ -115,9 +115,9 @@ typedef struct PatchswarmJob PatchswarmJob;
 typedef struct PatchswarmOptions {
   // `sizeof(PatchswarmOptions)`, by which the library knows a header of another version.
   size_t size;
-  // The manifest, or a channel: a file, an https:// URL or, given a publisher, an http:// URL.
+  // The manifest, or a channel: a file or, given a publisher, a URL.
   const char *manifest;
-  // The key that must have signed it, as `publish` or `release` printed it. Anyone can sign a
+  // The game's id or its publisher's key, as `release` or `publish` printed it. Anyone can sign a
   // manifest, so build this into the launcher.
   const char *publisher;
   // Where the patch is to appear or, for an update, the game's folder.
@@ -163,10 +163,12 @@ typedef struct PatchswarmOptions {
   // they are those that were last chosen for the game, or else all.
   const char *parts;
   // For an update: the `--product` of the game that is meant, so that a first install takes no other
-  // game of the same key. By default, any.
+  // game of the same key. It is needed if `publisher` is a key, and the game has a product.
   const char *product;
   // Whether to wait while this computer's clock is refused. By default the origins' time is used instead.
   bool strict_clock;
+  // With no `publisher`: whether to take whatever a URL gives.
+  bool trust_source;
 } PatchswarmOptions;
 
 // Something that has happened. A field that its kind does not name is zero or empty, never NULL.

@@ -58,7 +58,7 @@ pub enum Kind {
     /// `patchswarm_fetch` has all that the update needs. The job may linger.
     Fetched = 7,
     /// The answer to `patchswarm_status`. `message` is the latest version, and `total_bytes` is what an
-    /// update has yet to fetch. The JSON also has `installed`, `up_to_date`, `sealed`, `parts` and `disk_bytes`.
+    /// update has yet to fetch. The JSON also has `installed`, `up_to_date`, `confirmed`, `sealed`, `parts` and `disk_bytes`.
     Status = 8,
     /// The channel has gone on to the release whose id is in `message`. The update waits for
     /// `patchswarm_set_ticket`.

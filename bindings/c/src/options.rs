@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use patchswarm_runtime::{self as runtime, Code, Controls, Goal, Limits, Manners, PeerId, Ticket};
+use patchswarm_runtime::{self as runtime, Code, Controls, Goal, Limits, Manners, Ticket, Trust};
 use patchswarm_update::Parts;
 
 use crate::failure::Failure;
@@ -20,9 +20,9 @@ use crate::text;
 pub struct Options {
     /// `sizeof(PatchswarmOptions)`, by which the library knows a header of another version.
     pub size: usize,
-    /// The manifest, or a channel: a file, an https:// URL or, given a publisher, an http:// URL.
+    /// The manifest, or a channel: a file or, given a publisher, a URL.
     pub manifest: *const c_char,
-    /// The key that must have signed it, as `publish` or `release` printed it. Anyone can sign a
+    /// The game's id or its publisher's key, as `release` or `publish` printed it. Anyone can sign a
     /// manifest, so build this into the launcher.
     pub publisher: *const c_char,
     /// Where the patch is to appear or, for an update, the game's folder.
@@ -85,17 +85,21 @@ pub struct Options {
     /// they are those that were last chosen for the game, or else all.
     pub parts: *const c_char,
     /// For an update: the `--product` of the game that is meant, so that a first install takes no other
-    /// game of the same key. By default, any.
+    /// game of the same key. It is needed if `publisher` is a key, and the game has a product.
     pub product: *const c_char,
     // Off by default: see the runtime's `Options::strict_clock`.
     /// Whether to wait while this computer's clock is refused. By default the origins' time is used instead.
     pub strict_clock: bool,
+    // Spares a pin. Off because whoever controls the site then chooses the game. Turn it on for a site of
+    // your own that has no lasting key. See journal/an-install-follows-the-ledger.md.
+    /// With no `publisher`: whether to take whatever a URL gives.
+    pub trust_source: bool,
 }
 
 /// [`Options`], checked and copied.
 pub(crate) struct Request {
     pub(crate) manifest: PathBuf,
-    pub(crate) publisher: Option<PeerId>,
+    pub(crate) trust: Trust,
     pub(crate) path: PathBuf,
     pub(crate) linger: Duration,
     limits: Limits,
@@ -139,7 +143,10 @@ impl Request {
             mirrors.split_whitespace().try_for_each(runtime::check_mirror)?;
             Ok(Self {
                 manifest: anchored(text::required("manifest", options.manifest)?)?,
-                publisher: parsed("publisher", options.publisher, Code::Usage)?,
+                trust: Trust::new(
+                    parsed("publisher", options.publisher, Code::Usage)?,
+                    options.trust_source,
+                ),
                 path: anchored(text::required("path", options.path)?)?,
                 linger: Duration::from_secs(options.linger_s),
                 limits: limits(options.up_bits_per_s, options.down_bits_per_s),
@@ -175,7 +182,7 @@ impl Request {
     pub(crate) fn over(&self, defaults: runtime::Options) -> runtime::Options {
         runtime::Options {
             location: Some(self.manifest.clone()),
-            publisher: self.publisher,
+            publisher: self.trust.pin(),
             state: self.state.clone().unwrap_or(defaults.state),
             listen: self.listen,
             ticket: self.ticket.clone().unwrap_or_default(),

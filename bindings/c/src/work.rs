@@ -45,7 +45,7 @@ fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
         || runtime::cancel_download(&request.path, request.state.as_ref().unwrap_or(&state));
     let tell = |report| owner.tell_if_room(Told::of_peer(&report));
     let loaded =
-        runtime::load_manifest_unless_stopped(&request.manifest, request.publisher, &early, &tell);
+        runtime::load_manifest_unless_stopped(&request.manifest, request.trust, &early, &tell);
     let runtime::Loaded { manifest, found_at } = loaded.map_err(|error| match error {
         runtime::Error::Stopped if early.is_cancelled() => cancel(),
         error => error,
@@ -80,9 +80,9 @@ fn fetch(request: Request, owner: &Owner) -> Result<(), Failure> {
 }
 
 fn status(request: Request, owner: &Owner) -> Result<(), Failure> {
-    let Request { manifest, publisher, path, .. } = &request;
+    let Request { manifest, trust, path, .. } = &request;
     let controls = owner.controls();
-    let manifest = update::load_manifest_for_status(manifest, *publisher, path, &controls)?;
+    let manifest = update::load_manifest_for_status(manifest, *trust, path, &controls)?;
     let defaults = update::Options::new(manifest, path.clone());
     let Request { allow_older, replace, disk_max, .. } = request;
     let options = update::Options {
@@ -103,16 +103,15 @@ fn update_options(
     fetch_only: bool,
     owner: &Owner,
 ) -> Result<update::Options, Failure> {
-    let Request { manifest, publisher, path, .. } = &request;
+    let Request { manifest, trust, path, .. } = &request;
     let (early, tell) = (owner.controls(), |report| owner.tell_if_room(Told::of_peer(&report)));
-    let loaded =
-        match update::load_manifest_unless_stopped(manifest, *publisher, path, &early, &tell) {
-            Err(update::Error::Stopped | update::Error::CancelledButKept) => {
-                return Err(stopped(&early, || Ok(update::cancel_run(path, fetch_only)?)));
-            }
-            Err(error) if !fetch_only => return Err(finish_after(error.into(), &request, owner)),
-            loaded => loaded?,
-        };
+    let loaded = match update::load_manifest_unless_stopped(manifest, *trust, path, &early, &tell) {
+        Err(update::Error::Stopped | update::Error::CancelledButKept) => {
+            return Err(stopped(&early, || Ok(update::cancel_run(path, fetch_only)?)));
+        }
+        Err(error) if !fetch_only => return Err(finish_after(error.into(), &request, owner)),
+        loaded => loaded?,
+    };
     let name = Release::patch_name(&loaded.manifest);
     request.mirrors.iter_mut().for_each(|url| *url = Release::patch_url(name, url));
     let defaults = update::Options::new(loaded.manifest, request.path.clone());

@@ -7,8 +7,8 @@ use std::time::Duration;
 use clap::Args;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_runtime::{
-    Controls, Error, Goal, Limits, Loaded, Manners, Options, Part, RATES, Report, cancel_download,
-    check_rates, files, load_manifest_unless_stopped, peer_key,
+    Controls, Error, Goal, Limits, Loaded, Manners, Options, Part, RATES, Report, Trust,
+    cancel_download, check_rates, files, load_manifest_unless_stopped, peer_key,
 };
 use patchswarm_trust::{Identity, PeerId};
 
@@ -37,7 +37,7 @@ pub(crate) struct OriginArgs {
 pub(crate) struct SeedArgs {
     #[command(flatten)]
     pub(crate) peer: PeerArgs,
-    /// The patch's manifest, or a channel: a file, an https:// URL or, with --publisher, an http:// URL
+    /// The patch's manifest, or a channel: a file or, with --publisher, a URL
     #[arg(required_unless_present_any = ["follow", "store"])]
     manifest: Option<PathBuf>,
     /// The patch: a file, a folder, or a release's public folder
@@ -67,7 +67,7 @@ pub(crate) struct SeedArgs {
 /// The options of `patchswarm get`.
 #[derive(Debug, Args)]
 pub struct GetArgs {
-    /// The patch's manifest: a file, an https:// URL or, with --publisher, an http:// URL
+    /// The patch's manifest: a file or, with --publisher, a URL
     manifest: PathBuf,
     #[command(flatten)]
     pub(crate) peer: PeerArgs,
@@ -88,11 +88,34 @@ pub struct GetArgs {
     repair: bool,
 }
 
-#[derive(Debug, Args)]
-pub(crate) struct PeerArgs {
-    /// Refuse a manifest that this key, which `publish` or `release` printed, did not sign
+/// For a command that reads a manifest, and runs no peer.
+#[derive(Clone, Copy, Debug, Args)]
+pub(crate) struct TrustArgs {
+    /// Refuse what is not signed by this game's id or key, which `release` or `publish` printed
     #[arg(long, value_name = "KEY")]
     pub(crate) publisher: Option<PeerId>,
+    // Spares a pin. Off because whoever controls the site, or the way to an http:// one, then chooses the game.
+    // Turn it on for a site of your own that has no lasting key. See journal/an-install-follows-the-ledger.md.
+    /// With no --publisher, take whatever a URL gives
+    #[arg(long)]
+    trust_source: bool,
+}
+
+impl From<TrustArgs> for Trust {
+    fn from(args: TrustArgs) -> Self {
+        Self::new(args.publisher, args.trust_source)
+    }
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct PeerArgs {
+    /// Refuse what is not signed by this game's id or key, which `release` or `publish` printed
+    #[arg(long, value_name = "KEY")]
+    pub(crate) publisher: Option<PeerId>,
+    // `TrustArgs` says why this is off.
+    /// With no --publisher, take whatever a URL gives
+    #[arg(long)]
+    trust_source: bool,
     /// The folder for this peer's identity, proofs and progress [default: OUTPUT.state for get,
     /// DIR/.patchswarm/state for update, PATH.seed-state for seed, KEY.state for origin, and
     /// STORE/state with --follow]
@@ -260,8 +283,12 @@ impl PeerArgs {
         controls: &Controls,
     ) -> Result<Options, Error> {
         let tell = |report| self.show_early(&report);
-        let loaded = load_manifest_unless_stopped(location, self.publisher, controls, &tell)?;
+        let loaded = load_manifest_unless_stopped(location, self.trust(), controls, &tell)?;
         self.options_for(location, loaded, part, files::with_suffix(beside, suffix))
+    }
+
+    pub(crate) fn trust(&self) -> Trust {
+        Trust::new(self.publisher, self.trust_source)
     }
 
     /// For a report that comes before there is a peer, and so a screen.

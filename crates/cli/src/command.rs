@@ -73,6 +73,8 @@ pub(crate) enum Command {
         key: PathBuf,
         #[command(flatten)]
         grant: crate::offline::GrantArgs,
+        #[command(flatten)]
+        trust: crate::args::TrustArgs,
     },
     /// Work with the proofs on which peers are expelled
     #[command(subcommand)]
@@ -92,6 +94,8 @@ pub(crate) enum EvidenceCommand {
         manifest: PathBuf,
         /// A file from a peer's STATE/evidence/
         proof: PathBuf,
+        #[command(flatten)]
+        trust: crate::args::TrustArgs,
     },
 }
 
@@ -117,7 +121,7 @@ mod tests {
     }
 
     #[test]
-    fn help_lists_every_option_but_one_for_tests_and_one_that_does_nothing() {
+    fn help_lists_every_option_but_one_for_tests() {
         let mut commands = vec![Cli::definition()];
         while let Some(mut command) = commands.pop() {
             let (name, help) = (command.get_name().to_owned(), command.render_long_help());
@@ -125,7 +129,7 @@ mod tests {
             let lines = help.lines().map(str::trim).filter(|it| it.starts_with('-'));
             let listed = Vec::from_iter(lines.flat_map(|it| it.split([' ', '[']).take(2)));
             for option in command.get_arguments().filter_map(|it| it.get_long()) {
-                let is_hidden = option == "clock-shift" || (&*name, option) == ("update", "repair");
+                let is_hidden = option == "clock-shift";
                 assert_ne!(listed.contains(&&*format!("--{option}")), is_hidden, "{name} {option}");
             }
             commands.extend(command.get_subcommands().cloned());

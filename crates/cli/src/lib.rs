@@ -136,11 +136,11 @@ impl Cli {
             Command::Verify(args) => update::verify(&args),
             Command::Installed(args) => update::installed(&args),
             Command::Identity { state } => offline::identity(&state),
-            Command::Ticket { manifest, peer_key, key, grant } => {
-                offline::ticket(&manifest, peer_key, &key, grant.into())
+            Command::Ticket { manifest, peer_key, key, grant, trust } => {
+                offline::ticket(&manifest, peer_key, &key, grant.into(), trust.into())
             }
-            Command::Evidence(EvidenceCommand::Verify { manifest, proof }) => {
-                offline::verify(&manifest, &proof)
+            Command::Evidence(EvidenceCommand::Verify { manifest, proof, trust }) => {
+                offline::verify(&manifest, &proof, trust.into())
             }
             Command::Completions { shell } => offline::completions(shell, Self::definition()),
         };

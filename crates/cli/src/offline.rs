@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use clap_complete::Shell;
-use patchswarm_runtime::{files, load_manifest_as_published, peer_key};
+use patchswarm_runtime::{Trust, files, load_manifest_as_published, peer_key};
 use patchswarm_trust::{Grant, PeerId, Proof, Ticket};
 
 use crate::failure::Failure;
@@ -43,8 +43,9 @@ pub(crate) fn ticket(
     peer: PeerId,
     key: &Path,
     grant: Grant,
+    trust: Trust,
 ) -> Result<(), Failure> {
-    let manifest = load_manifest_as_published(manifest, None)?;
+    let manifest = load_manifest_as_published(manifest, trust)?;
     let ticket = Ticket::grant(&manifest, &peer, &files::read_key(key)?, grant);
     ticket.verify(&manifest, &peer).map_err(|_| Failure::NotAnIssuer(key.into()))?;
     answer(ticket)
@@ -57,8 +58,8 @@ pub(crate) fn completions(shell: Shell, mut command: clap::Command) -> Result<()
     answer(String::from_utf8_lossy(&script).trim_end())
 }
 
-pub(crate) fn verify(manifest: &Path, path: &Path) -> Result<(), Failure> {
-    let manifest = load_manifest_as_published(manifest, None)?;
+pub(crate) fn verify(manifest: &Path, path: &Path, trust: Trust) -> Result<(), Failure> {
+    let manifest = load_manifest_as_published(manifest, trust)?;
     let conviction = Proof::from_bytes(&files::read_small(path)?)
         .and_then(|proof| proof.verify(&manifest))
         .map_err(|reason| Failure::Proof { path: path.into(), reason })?;

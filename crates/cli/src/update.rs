@@ -7,14 +7,13 @@ use clap::Args;
 use indicatif::HumanBytes;
 use patchswarm_monitor::Monitor;
 use patchswarm_runtime::{self as runtime, Part};
-use patchswarm_trust::PeerId;
 use patchswarm_update::{
     Condition, Error, Named, Options, Parts, Phase, Problem, Release, Report, Updater,
     finish_after, load_manifest_for_status, load_manifest_to_verify, load_manifest_unless_stopped,
 };
 use serde_json::json;
 
-use crate::args::PeerArgs;
+use crate::args::{PeerArgs, TrustArgs};
 use crate::failure::Failure;
 use crate::orders::Steering;
 use crate::screen::{Screen, Voice, answer};
@@ -26,7 +25,7 @@ const TICKET_LOOK_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Args)]
 pub(crate) struct UpdateArgs {
-    /// The release's manifest, or a channel: a file, an https:// URL or, with --publisher, an http:// URL
+    /// The release's manifest, or a channel: a file or, with a pin, a URL
     manifest: PathBuf,
     #[command(flatten)]
     pub(crate) peer: PeerArgs,
@@ -81,23 +80,17 @@ pub(crate) struct UpdateArgs {
     /// [default: all that is free]
     #[arg(long, value_name = "BYTES", value_parser = |text: &str| parse_size::parse_size(text))]
     max_disk: Option<u64>,
-    // Gains nothing, so it is off and hidden, and nobody need turn it on. A launcher that passes it
-    // still runs. journal/updates.md says how an update repairs.
-    /// Changes nothing, since an update always repairs
-    #[arg(long, hide = true)]
-    repair: bool,
 }
 
 #[derive(Debug, Args)]
 pub(crate) struct VerifyArgs {
-    /// The release's manifest, or a channel: a file, an https:// URL or, with --publisher, an http:// URL
+    /// The release's manifest, or a channel: a file or, with a pin, a URL
     manifest: PathBuf,
     /// The game's folder
     #[arg(long, value_name = "DIR")]
     install: PathBuf,
-    /// Refuse a manifest that this key, which `release` printed, did not sign
-    #[arg(long, value_name = "KEY")]
-    publisher: Option<PeerId>,
+    #[command(flatten)]
+    trust: TrustArgs,
     /// Refuse a release that was not made with this --product
     #[arg(long, value_name = "NAME")]
     product: Option<String>,
@@ -227,7 +220,7 @@ fn load(
 ) -> Result<runtime::Loaded, Error> {
     let UpdateArgs { manifest, install, peer, .. } = args;
     let tell = |report| peer.show_early(&report);
-    load_manifest_unless_stopped(manifest, peer.publisher, install, controls, &tell)
+    load_manifest_unless_stopped(manifest, peer.trust(), install, controls, &tell)
         .map_err(|it| finish_despite(it, args, controls, voice))
 }
 
@@ -255,10 +248,10 @@ fn watch_ticket(path: PathBuf, controls: runtime::Controls) -> Result<(), runtim
 pub(crate) fn status(args: &StatusArgs) -> Result<(), Failure> {
     let StatusArgs { common: args, parts, allow_older, replace, correct_clock, max_disk } = args;
     let controls = runtime::Controls::default();
-    let manifest =
-        load_manifest_for_status(&args.manifest, args.publisher, &args.install, &controls)?;
+    let manifest = load_manifest_for_status(&args.manifest, args.trust, &args.install, &controls)?;
     let mut options = Options::new(manifest, args.install.clone());
-    (options.peer.publisher, options.peer.location) = (args.publisher, Some(args.manifest.clone()));
+    (options.peer.publisher, options.peer.location) =
+        (args.trust.publisher, Some(args.manifest.clone()));
     options.peer.state = args.state.clone().unwrap_or(options.peer.state);
     options.parts.clone_from(parts);
     options.product.clone_from(&args.product);
@@ -290,7 +283,7 @@ pub(crate) fn status(args: &StatusArgs) -> Result<(), Failure> {
 }
 
 pub(crate) fn verify(args: &VerifyArgs) -> Result<(), Failure> {
-    let mut manifest = load_manifest_to_verify(&args.manifest, args.publisher, &args.install)?;
+    let mut manifest = load_manifest_to_verify(&args.manifest, args.trust, &args.install)?;
     if let Some(state) = &args.state {
         manifest = runtime::amended_manifest(state, &manifest)?;
     }

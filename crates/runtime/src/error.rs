@@ -24,8 +24,8 @@ pub enum Error {
     )]
     WrongPublisher { signer: PeerId, pinned: PeerId },
     #[error(
-        "anyone on the way to {0} could swap the patch for another; use its https:// address or \
-         a copy that you trust, or give the publisher's key with --publisher if the command takes that"
+        "whoever serves {0} could swap the game for another; give --publisher what `release` or \
+         `publish` printed, or add --trust-source to take whatever that address gives"
     )]
     UnpinnedUrl(String),
     #[error("{given} bits a second is no usable rate; give one from {min} to {max}, or none")]

@@ -83,8 +83,8 @@ pub use driver::{
 pub use error::Error;
 pub use host::Host;
 pub use location::{
-    Loaded, LoadedChannel, file_name_of, load_channel, load_manifest, load_manifest_as_published,
-    load_manifest_unless_stopped,
+    Loaded, LoadedChannel, Trust, file_name_of, load_channel, load_manifest,
+    load_manifest_as_published, load_manifest_unless_stopped,
 };
 pub use options::{Limits, Manners, Options, Part, RATES, check_mirror, check_rates};
 pub use patch::{PARTIAL, Selected, cancel_download, ensure_room};

@@ -25,6 +25,44 @@ const MANIFEST_OR_CHANNEL: Wanted = Wanted {
     within: Duration::from_secs(90),
 };
 
+/// On whose word a manifest or a channel is believed. Each carries its own key, so whoever serves one could
+/// substitute another game.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Trust {
+    /// A local file is its own pin, and every URL is refused.
+    #[default]
+    LocalFiles,
+    /// The game's id, or a key of its owner.
+    Pinned(PeerId),
+    /// Whatever the URL gives.
+    Source,
+}
+
+impl Trust {
+    /// A pin counts for more than `trusts_source`.
+    pub fn new(pin: Option<PeerId>, trusts_source: bool) -> Self {
+        let unpinned = if trusts_source { Self::Source } else { Self::LocalFiles };
+        pin.map_or(unpinned, Self::Pinned)
+    }
+
+    /// The pin, if there is one.
+    pub fn pin(self) -> Option<PeerId> {
+        if let Self::Pinned(pin) = self { Some(pin) } else { None }
+    }
+}
+
+impl From<Option<PeerId>> for Trust {
+    fn from(pin: Option<PeerId>) -> Self {
+        Self::new(pin, false)
+    }
+}
+
+impl From<PeerId> for Trust {
+    fn from(pin: PeerId) -> Self {
+        Self::Pinned(pin)
+    }
+}
+
 /// A manifest, and what was seen on the way to it.
 #[derive(Clone, Debug)]
 pub struct Loaded {
@@ -59,7 +97,7 @@ pub struct LoadedChannel {
 ///
 /// A manifest carries its own key, so whoever serves it could substitute another patch. Over plain
 /// HTTP that is anyone on the path, and so there the publisher must be `pinned`.
-pub fn load_manifest(location: &Path, pinned: Option<PeerId>) -> Result<Manifest, Error> {
+pub fn load_manifest(location: &Path, pinned: impl Into<Trust>) -> Result<Manifest, Error> {
     load_manifest_unless_stopped(location, pinned, &Controls::default(), &drop).map(Manifest::from)
 }
 
@@ -67,11 +105,11 @@ pub fn load_manifest(location: &Path, pinned: Option<PeerId>) -> Result<Manifest
 /// Meanwhile it will `tell` of itself with [`Report::Fetching`], which must not block.
 pub fn load_manifest_unless_stopped(
     location: &Path,
-    pinned: Option<PeerId>,
+    pinned: impl Into<Trust>,
     controls: &Controls,
     tell: Tell,
 ) -> Result<Loaded, Error> {
-    with_statements(load_alone(location, pinned, controls, tell)?, location, controls, tell)
+    with_statements(load_alone(location, pinned.into(), controls, tell)?, location, controls, tell)
 }
 
 fn with_statements(
@@ -109,7 +147,7 @@ fn amended(
 /// The manifest as it was published, whatever lies beside it. That is not enough to fetch or serve it.
 pub fn load_manifest_as_published(
     location: &Path,
-    pinned: impl Into<Option<PeerId>>,
+    pinned: impl Into<Trust>,
 ) -> Result<Manifest, Error> {
     load_alone(location, pinned.into(), &Controls::default(), &drop).map(|it| it.manifest)
 }
@@ -209,11 +247,12 @@ impl LoadedChannel {
 
 fn load_alone(
     location: &Path,
-    pinned: Option<PeerId>,
+    trust: Trust,
     controls: &Controls,
     tell: Tell,
 ) -> Result<Loaded, Error> {
-    let (bytes, found_at) = read(location, pinned.is_some(), controls, tell)?;
+    let pinned = trust.pin();
+    let (bytes, found_at) = read(location, trust != Trust::LocalFiles, controls, tell)?;
     let is_named_so = file_name_of(location).ends_with(Channel::SUFFIX);
     if is_named_so && Manifest::looks_like_file(&bytes) {
         // It has no serial and no expiry, so whoever could put one there could freeze players.
@@ -289,7 +328,7 @@ fn read(
     let Some(url) = as_url(location) else {
         return Ok((files::read_small(location)?, behind_link(location)?));
     };
-    if !is_pinned && url[..5].eq_ignore_ascii_case("http:") {
+    if !is_pinned {
         return Err(Error::UnpinnedUrl(without_password(url)));
     }
     let file = on_the_web(url, controls, tell, async |client, throttle| {

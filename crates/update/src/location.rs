@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use patchswarm_runtime::{self as runtime, Controls, Error as Failed, Manifest, PeerId};
+use patchswarm_runtime::{self as runtime, Controls, Error as Failed, Manifest, Trust};
 
 use crate::install::{kept_manifest, pinned_publisher};
 use crate::{Error, Options, updater};
@@ -14,7 +14,7 @@ use crate::{Error, Options, updater};
 /// manifest is the one that came from it then.
 pub fn load_manifest(
     location: &Path,
-    pinned: Option<PeerId>,
+    pinned: impl Into<Trust>,
     install: &Path,
 ) -> Result<Manifest, Error> {
     load_manifest_unless_stopped(location, pinned, install, &Controls::default(), &drop)
@@ -26,22 +26,23 @@ pub fn load_manifest(
 /// the parts that stopped updates have chosen stay until [`cancel`](crate::cancel).
 pub fn load_manifest_unless_stopped(
     location: &Path,
-    pinned: Option<PeerId>,
+    pinned: impl Into<Trust>,
     install: &Path,
     controls: &Controls,
     tell: runtime::Tell,
 ) -> Result<runtime::Loaded, Error> {
-    updater::remember_pin(install, pinned)?;
+    let pinned = pinned.into();
+    updater::remember_pin(install, pinned.pin())?;
     load(location, pinned, install, controls, tell)
 }
 
 /// Like [`load_manifest`], but it writes nothing. A withdrawal that the install has kept applies too.
 pub fn load_manifest_to_verify(
     location: &Path,
-    pinned: Option<PeerId>,
+    pinned: impl Into<Trust>,
     install: &Path,
 ) -> Result<Manifest, Error> {
-    let loaded = load(location, pinned, install, &Controls::default(), &drop)?;
+    let loaded = load(location, pinned.into(), install, &Controls::default(), &drop)?;
     Ok(runtime::amended_manifest(&Options::default_state(install), &loaded.manifest)?)
 }
 
@@ -49,24 +50,34 @@ pub fn load_manifest_to_verify(
 /// manifest, which may not be the latest.
 pub fn load_manifest_for_status(
     location: &Path,
-    pinned: Option<PeerId>,
+    pinned: impl Into<Trust>,
     install: &Path,
     controls: &Controls,
 ) -> Result<Manifest, Error> {
-    let pinned = if pinned.is_none() { pinned_publisher(install)? } else { pinned };
+    let pinned = pinned.into();
+    let pinned = if pinned.pin().is_none() {
+        pinned_publisher(install)?.map_or(pinned, Trust::from)
+    } else {
+        pinned
+    };
     Ok(runtime::load_manifest_unless_stopped(location, pinned, controls, &drop)?.manifest)
 }
 
 fn load(
     location: &Path,
-    pinned: Option<PeerId>,
+    trust: Trust,
     install: &Path,
     controls: &Controls,
     tell: runtime::Tell,
 ) -> Result<runtime::Loaded, Error> {
+    let pinned = trust.pin();
     let recorded = if pinned.is_none() { pinned_publisher(install)? } else { None };
-    let loaded =
-        runtime::load_manifest_unless_stopped(location, pinned.or(recorded), controls, tell);
+    let loaded = runtime::load_manifest_unless_stopped(
+        location,
+        recorded.map_or(trust, Trust::from),
+        controls,
+        tell,
+    );
     // A captive portal answers with a web page.
     if let Err(
         error @ (Failed::Fetch { .. }

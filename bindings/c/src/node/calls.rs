@@ -92,6 +92,7 @@ impl Jobs {
             parts: text("parts")?,
             product: text("product")?,
             strict_clock: flag("strict_clock"),
+            trust_source: flag("trust_source"),
         };
         let mut job = ptr::null_mut();
         // SAFETY: The strings outlive the call. A job that has started was made from a box.

@@ -34,7 +34,10 @@ impl Job<'_> {
             self.check_order(wishes)?;
         }
         Seen::note_beside(self.disk, self.release.manifest().via(), &self.record.state)?;
-let before = super::Profile::read(self.disk)?; let mut p = before.clone(); self.keep_pin(wishes.is_pinned, &mut p); p.replace(&before, self.disk)?;
+        let before = super::Profile::read(self.disk)?;
+        let mut p = before.clone();
+        self.keep_pin(wishes.is_pinned, &mut p);
+        p.replace(&before, self.disk)?;
         self.keep_choice(wishes.parts.as_ref())
     }
 

@@ -125,8 +125,9 @@ impl Fetched {
     pub(super) fn is_replaced_by(&self, release: &Release) -> bool {
         let has_its_place = match &self.known {
             Known::Open(_) => return false,
-            Known::Sealed { number, channel } => has_brought(channel.as_ref(), release)
-                .unwrap_or(*number <= release.whole().number),
+            Known::Sealed { number, channel } => {
+                has_brought(channel.as_ref(), release).unwrap_or(*number <= release.whole().number)
+            }
             Known::Nothing => true,
         };
         release.is_sealed()

@@ -190,7 +190,7 @@ impl<'a> Job<'a> {
             Some(record) => record,
             None => {
                 let last = Profile::read_if_sound(disk)?.and_then(|it| it.last);
-Record { state: State::Unrecorded(last), leftovers: Vec::new() }
+                Record { state: State::Unrecorded(last), leftovers: Vec::new() }
             }
         };
         Ok(Self {

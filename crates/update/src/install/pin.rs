@@ -89,7 +89,9 @@ impl Job<'_> {
         let last = self.record.state.version().cloned();
         match self.pin.map(|_| Profile::change(self.disk, |profile| profile.last = last)) {
             // A half updated game must not stay so for want of a spare copy.
-            Some(Err(error)) if !error.is_disk_full() && !matches!(error, Error::NoteDamaged(_)) => {
+            Some(Err(error))
+                if !error.is_disk_full() && !matches!(error, Error::NoteDamaged(_)) =>
+            {
                 Err(error)
             }
             _ => Ok(()),

@@ -4,10 +4,10 @@ use patchswarm_runtime::PARTIAL;
 use patchswarm_runtime::files::{FileContext, with_suffix};
 use patchswarm_trust::Manifest;
 
+use crate::Error;
 use crate::install::disk::Disk;
 use crate::install::download::{Download, PACKED};
 use crate::install::reading;
-use crate::Error;
 
 /// Cuts the file into objects if it is of this release, and deletes it. It shrinks as they are
 /// written, so that this takes no room.

@@ -6,15 +6,17 @@ use std::sync::Arc;
 use patchswarm_trust::PatchId;
 use serde::Deserialize;
 
+use crate::Error;
+use crate::format::{Build, Entry};
 use crate::install::disk::Disk;
 use crate::install::found;
 use crate::install::reading::{is_present, metadata};
 use crate::install::state::Record;
-use crate::install::state::{Commit, Held, Intent, Planned, Progress, Start, State, Target, Version};
+use crate::install::state::{
+    Commit, Held, Intent, Planned, Progress, Start, State, Target, Version,
+};
 use crate::install::times::times_now;
 use crate::install::web_place::WebPlace;
-use crate::Error;
-use crate::format::{Build, Entry};
 
 const BEFORE: [&str; 2] = ["before", "before.copy"];
 const MANIFEST: &str = "manifest";
@@ -41,7 +43,11 @@ struct Before {
 }
 
 /// `body` is that of the note with this `name`.
-pub(in crate::install) fn record(disk: &Disk, name: &str, body: &[u8]) -> Result<Option<Record>, Error> {
+pub(in crate::install) fn record(
+    disk: &Disk,
+    name: &str,
+    body: &[u8],
+) -> Result<Option<Record>, Error> {
     let Ok(installed) = postcard::from_bytes::<Installed>(body) else { return Ok(None) };
     let Some(mut state) = state_of(disk, installed, name)? else { return Ok(None) };
     if let State::Committing(commit) = &mut state {

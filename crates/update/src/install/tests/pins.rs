@@ -36,8 +36,8 @@ fn a_pin_outlasts_a_profile_that_has_rotted_and_been_deleted() {
     assert!(matches!(player.refusal(&foreign), Error::OtherPublisher { .. }));
     assert!(matches!(player.refusal(&older), Error::NoteDamaged(_)));
     for note in ["profile", "profile.copy"] {
-fs::remove_file(player.path(".patchswarm").join(note)).unwrap();
-}
+        fs::remove_file(player.path(".patchswarm").join(note)).unwrap();
+    }
     assert!(matches!(player.refusal(&foreign), Error::OtherPublisher { .. }));
     assert!(matches!(player.refusal(&older), Error::Older { .. }));
 }
