@@ -32,6 +32,9 @@ pub(crate) enum GamePart {
     Ledger,
     Renewal,
     Ticket,
+    /// The two signatures in a channel from before ledgers.
+    EarlierGrant,
+    EarlierRenewal,
 }
 
 /// The manifest's label, and so the first bytes of its file. It is followed by no patch id,
@@ -94,6 +97,8 @@ impl Message {
             GamePart::Ledger => b"patchswarm ledger\n",
             GamePart::Renewal => b"patchswarm ledger renewal\n",
             GamePart::Ticket => b"patchswarm game ticket\n",
+            GamePart::EarlierGrant => b"patchswarm channel grant\n",
+            GamePart::EarlierRenewal => b"patchswarm channel renewal\n",
         };
         Self(postcard::to_extend(fields, label.to_vec()).expect("these fields are plain data"))
     }

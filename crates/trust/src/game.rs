@@ -89,13 +89,17 @@ impl Game {
 
     /// The game after its `owner` has given it to `next`.
     pub fn handed_over(&self, owner: &Identity, next: PeerId) -> Self {
-        self.with_handover(next, owner.sign(&self.handover_message(next)))
+        let mut game = self.clone();
+        game.handovers.push((next, owner.sign(&self.handover_message(next))));
+        game
     }
 
-    pub(crate) fn with_handover(&self, next: PeerId, signature: Signature) -> Self {
-        let mut game = self.clone();
-        game.handovers.push((next, signature));
-        game
+    pub(crate) fn with_handovers(
+        first: PeerId,
+        product: &str,
+        handovers: &[(PeerId, Signature)],
+    ) -> Self {
+        Self { handovers: handovers.to_vec(), ..Self::new(first, product) }
     }
 
     /// Whether the game is within the limits, no owner comes twice, and each handover is signed.

@@ -22,6 +22,7 @@ mod chain_id;
 mod channel;
 mod deadline;
 mod domain;
+mod earlier;
 mod error;
 mod excerpt;
 #[cfg(test)]
@@ -62,6 +63,7 @@ pub use chain::{CHAIN_LEN_MAX, Chain, Key, KeyRelease};
 pub use chain_id::ChainId;
 pub use channel::{Channel, ChannelError, ChannelGrant, Handover, Lineage, Listed, Via};
 pub use deadline::Deadline;
+pub use earlier::EarlierChannel;
 pub use error::{ParseError, VerifyError};
 pub use excerpt::{Excerpt, PRINTS_MAX, Print, Sketch};
 pub use game::Game;

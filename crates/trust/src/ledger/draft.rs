@@ -344,6 +344,10 @@ impl Draft {
 
     /// Replaces the servers of one release.
     pub fn set_servers(&mut self, patch: PatchId, servers: Servers) {
+        self.import_servers(patch, Servers { imported: None, ..servers });
+    }
+
+    pub(crate) fn import_servers(&mut self, patch: PatchId, servers: Servers) {
         self.entries.servers.set(patch, servers, self.change);
     }
 

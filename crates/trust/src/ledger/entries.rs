@@ -88,6 +88,8 @@ pub struct Servers {
     pub former_origins: Vec<(u8, String)>,
     /// The mirrors that were removed. A player may still know only of those.
     pub former_mirrors: Vec<String>,
+    /// The serial of the statement from which these lists were imported, until the next amendment.
+    pub imported: Option<u64>,
 }
 
 /// A push that has begun to upload, and has not committed.
@@ -247,7 +249,14 @@ impl Entries {
     pub(super) fn fold(&mut self, theirs: &Self, branches: &Branches) {
         self.channels.fold(&theirs.channels, branches, ChannelState::reconciled);
         self.releases.fold(&theirs.releases, branches, |ours, theirs| branches.later(ours, theirs));
-        self.servers.fold(&theirs.servers, branches, |ours, theirs| branches.later(ours, theirs));
+        // An amendment outranks any import, and of two imports the higher serial wins.
+        let rank = |servers: &Servers| servers.imported.unwrap_or(u64::MAX);
+        self.servers.fold(&theirs.servers, branches, |ours, theirs| {
+            match rank(ours) == rank(theirs) {
+                true => branches.later(ours, theirs),
+                false => std::cmp::max_by_key(ours, theirs, |it| rank(it)).clone(),
+            }
+        });
         self.deadlines.fold(&theirs.deadlines, branches, |ours, other| branches.later(ours, other));
         self.pushes.fold(&theirs.pushes, branches, |ours, theirs| branches.later(ours, theirs));
         let first = |ours: &Unlocking, theirs: &Unlocking| {
