@@ -18,9 +18,35 @@ pub enum Error {
     Manifest { path: PathBuf, reason: ManifestError },
     #[error("{path}: {reason}")]
     Channel { path: PathBuf, reason: ChannelError },
+    #[error("{path}: {reason}")]
+    Ledger { path: PathBuf, reason: patchswarm_trust::LedgerError },
+    #[error("{0}: this is a manifest, in the place of a channel; tell the publisher")]
+    NotAChannel(PathBuf),
     #[error(
-        "the manifest is signed by {signer}, not by the pinned publisher {pinned}; get it again \
-         from the publisher"
+        "{0}: this is not the release that the channel names; the publisher must keep each release \
+         in a folder of its own, and upload it before the channel"
+    )]
+    OtherRelease(PathBuf),
+    #[error("{0}: this channel is of one game, but names a release of another; tell the publisher")]
+    OtherGame(PathBuf),
+    #[error(
+        "{0}: this copy of the channel is older than the one that this install has seen, and lacks the \
+         live release; a cache may be behind, so try again later"
+    )]
+    OlderChannel(PathBuf),
+    #[error(
+        "{0}: this channel names no release, since it was changed in two places at once; try again \
+         once the publisher has promoted one"
+    )]
+    NoRelease(PathBuf),
+    #[error(
+        "this rests on the key {0}, which has been handed over or revoked; use a channel that the \
+         game's present key has signed"
+    )]
+    StoppedKey(PeerId),
+    #[error(
+        "the manifest is signed by {signer}, not by the pinned publisher or game {pinned}; \
+         check the address, or get it again from the publisher"
     )]
     WrongPublisher { signer: PeerId, pinned: PeerId },
     #[error(
@@ -219,6 +245,9 @@ impl Error {
             Self::Statement { .. } | Self::Channel { .. } | Self::NoAddress => Code::Manifest,
             Self::Stopped | Self::Cancelled | Self::CancelledButKept(_) => Code::Stopped,
             Self::Unconfirmed | Self::ChannelExpired | Self::Superseded(_) => Code::Unconfirmed,
+            Self::Ledger { .. } | Self::NotAChannel(_) | Self::OtherRelease(_) => Code::Manifest,
+            Self::OtherGame(_) | Self::OlderChannel(_) | Self::StoppedKey(_) => Code::Manifest,
+            Self::NoRelease(_) => Code::Unconfirmed,
             Self::Withdrawn(_) => Code::Withdrawn,
             Self::NoSpace { .. } | Self::DiskFull { .. } => Code::NoSpace,
         }

@@ -53,6 +53,7 @@ pub mod files;
 mod host;
 pub mod listing;
 mod location;
+mod old_channel;
 mod opened;
 mod options;
 mod patch;
@@ -83,9 +84,10 @@ pub use driver::{
 pub use error::Error;
 pub use host::Host;
 pub use location::{
-    Loaded, LoadedChannel, Trust, file_name_of, load_channel, load_manifest,
-    load_manifest_as_published, load_manifest_unless_stopped,
+    ChannelCopy, Loaded, Loader, Trust, file_name_of, load_manifest, load_manifest_as_published,
+    load_manifest_unless_stopped, resolve_hint,
 };
+pub use old_channel::{LoadedChannel, load_channel};
 pub use options::{Limits, Manners, Options, Part, RATES, check_mirror, check_rates};
 pub use patch::{PARTIAL, Selected, cancel_download, ensure_room};
 pub use patchswarm_mirror::{Miss, Reason as MirrorReason, without_password};

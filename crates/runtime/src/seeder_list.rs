@@ -1,4 +1,4 @@
-//! Finding the publisher's list of seeders, beside a manifest or a channel.
+//! Finding the list of seeders, beside a manifest or a channel. The game's owner signs it, or a key with that role.
 //!
 //! A peer can do without one, by calling the origins. So no fault of the list stops a start.
 

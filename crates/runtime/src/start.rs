@@ -165,7 +165,7 @@ fn open(
 fn ensure_usable(options: &Options) -> Result<(), Error> {
     options.check()?;
     let manifest = &options.manifest;
-    if let Some(pinned) = options.publisher.filter(|&pinned| !manifest.is_from(pinned)) {
+    if let Some(pinned) = options.publisher.filter(|&pinned| !manifest.matches_pin(pinned)) {
         return Err(Error::WrongPublisher { signer: manifest.signer(), pinned });
     }
     if let Part::Player { output, .. } = &options.part
