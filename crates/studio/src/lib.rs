@@ -2,6 +2,7 @@
 //!
 //! Each command takes a plain struct of options, and returns what happened. Nothing here prints.
 
+pub mod change;
 mod error;
 
 pub use error::Error;
