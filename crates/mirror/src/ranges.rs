@@ -23,8 +23,8 @@ impl Piece {
 /// files or a release's objects lie under it, and a studio uploads the folder as it is.
 pub(crate) fn pieces(manifest: &Manifest, mirror: &WebUrl, generation: u32) -> Vec<Piece> {
     let layout = manifest.layout();
-    if let Some(object) = manifest.object(generation).filter(|_| layout.has_objects()) {
-        let (url, file_len) = (mirror.inside(&object.path()).into(), object.len.into());
+    if let Some(path) = manifest.object_path(generation).filter(|_| layout.has_objects()) {
+        let (url, file_len) = (mirror.inside(&path).into(), layout.file_len(generation) as u64);
         return vec![Piece { url, range: 0..file_len, file_len }];
     }
     let from = layout.offset(generation);

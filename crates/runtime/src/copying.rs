@@ -96,7 +96,7 @@ async fn find(
     let mut first_error = None;
     for at in 0..sources.len() {
         let found = match &sources[at] {
-            (path, None) => read(manifest, path, generation),
+            (path, None) => read_source(manifest, path, generation),
             (url, Some(mirror)) => {
                 match client.generation(manifest, mirror, generation, &THROTTLE).await {
                     Ok(verified) => Ok(verified.bytes().to_vec()),
@@ -122,6 +122,15 @@ fn place(manifest: &Manifest, patch: &Path, generation: u32) -> (PathBuf, u64) {
     match manifest.object(generation).filter(|_| manifest.layout().has_objects()) {
         Some(object) => (patch.join(object.path()), 0),
         None => (patch.into(), manifest.layout().offset(generation)),
+    }
+}
+
+/// A store has each object in the folder that the manifest names, and a server's own copy has no such folders.
+fn read_source(manifest: &Manifest, patch: &Path, generation: u32) -> Result<Vec<u8>, Error> {
+    match manifest.object_folder(generation) {
+        "" => read(manifest, patch, generation),
+        folder => read(manifest, &patch.join(folder), generation)
+            .or_else(|error| read(manifest, patch, generation).map_err(|_| error)),
     }
 }
 
