@@ -4,6 +4,10 @@
 //! that the origin has dropped. So each caller gets the withdrawal or else the channels, and then a no.
 //! A live release that the origin has yet to copy gets no such no, since that would overrule the web's yes.
 
+mod calls;
+mod line;
+mod wire;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
@@ -14,6 +18,8 @@ use patchswarm_trust::{PatchId, Statement};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until};
 
+pub use self::calls::{Answer, OriginCalls, OriginReport};
+pub use self::wire::{Lack, Offer, Receipt};
 use crate::Archive;
 use crate::workers::joined;
 

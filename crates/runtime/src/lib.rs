@@ -77,6 +77,7 @@ pub use archive::Archive;
 pub use code::Code;
 pub use controls::{Controls, on_stop_signal};
 pub use copying::{copy_patch, count_beside_copies};
+pub use desk::{Answer, Lack, Offer, OriginCalls, OriginReport, Receipt};
 pub use driver::backlog::Backlog;
 pub use driver::{
     ask_the_origins, ask_without_a_peer, exchange_statements, open_port, report_failure, vouch_for,

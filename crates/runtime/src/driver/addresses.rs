@@ -54,7 +54,7 @@ fn in_turn(mut found: Vec<SocketAddr>, turn: usize) -> Option<SocketAddr> {
 }
 
 /// `own` is this peer's entry in the manifest. IPv6 is used if the origins have nothing else.
-pub(super) fn default_listen(own: Option<&Origin>, origins: &[Origin]) -> SocketAddr {
+pub(crate) fn default_listen(own: Option<&Origin>, origins: &[Origin]) -> SocketAddr {
     let port = own.and_then(|origin| origin.address.rsplit_once(':')?.1.parse().ok()).unwrap_or(0);
     match origins.iter().all(Origin::is_ipv6) {
         true => (Ipv6Addr::UNSPECIFIED, port).into(),

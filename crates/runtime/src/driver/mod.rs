@@ -48,6 +48,7 @@ use crate::report::{Reports, Speedometer};
 use crate::statements::{Asker, Lookups};
 use crate::workers::{Workers, joined};
 use crate::{Controls, Ending, Error, Options, Report, Status, Totals};
+pub(crate) use addresses::default_listen;
 use budget::Budget;
 pub use caller::{ask_the_origins, ask_without_a_peer, exchange_statements, vouch_for};
 pub use farewell::report_failure;
