@@ -86,6 +86,11 @@ pub struct GetArgs {
     /// If PATH exists and does not match, overwrite what the manifest lists, edits included
     #[arg(long)]
     repair: bool,
+    // Gains a save that is known not to be withdrawn or replaced. Off because a path to honest peers must be
+    // enough to finish. Turn it on where the output is put to use at once. See journal/ledgers-in-the-swarm.md.
+    /// Save only once an origin has confirmed that the patch is not withdrawn, and wait for that
+    #[arg(long)]
+    confirmed: bool,
 }
 
 /// For a command that reads a manifest, and runs no peer.
@@ -260,7 +265,8 @@ impl GetArgs {
     pub(crate) fn steered_options(&self, controls: &Controls) -> Result<Options, Error> {
         let part =
             Part::Player { output: self.output.clone(), linger: self.linger, repair: self.repair };
-        self.peer.options(&self.manifest, part, &self.output, ".state", controls).map_err(|error| {
+        let options = self.peer.options(&self.manifest, part, &self.output, ".state", controls);
+        options.map(|it| Options { needs_confirmation: self.confirmed, ..it }).map_err(|error| {
             match error {
                 Error::Stopped if controls.is_cancelled() => {
                     let beside = files::with_suffix(&self.output, ".state");
@@ -322,6 +328,7 @@ impl PeerArgs {
             is_replaced: false,
             awaits_vouch: false,
             is_vouched: false,
+            needs_confirmation: false,
             ticket: self.ticket.as_deref().map(files::read_ticket).transpose()?,
             limits: self.limits(),
             map_port: self.map_port,

@@ -84,7 +84,9 @@ pub(crate) fn report(report: &Report) {
             debug!(origins = ?it.origins, failures = ?it.failures, "surroundings")
         }
         Report::Decoded { generation } => debug!(generation, "decoded"),
-        Report::Saved { swarm_bytes, mirror_bytes } => info!(swarm_bytes, mirror_bytes, "saved"),
+        Report::Saved { swarm_bytes, mirror_bytes, confirmed } => {
+            info!(swarm_bytes, mirror_bytes, confirmed, "saved")
+        }
         Report::MirrorUsed { reason } => info!(?reason, "using a web mirror"),
         Report::MirrorFailed { message, .. } => warn!(reason = message, "a web mirror has failed"),
         Report::Changed { generation } => {

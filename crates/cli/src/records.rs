@@ -89,8 +89,8 @@ fn as_written(options: &Options) -> Vec<PathBuf> {
 fn refuse_damaged(path: PathBuf, options: &Options) -> Result<(), Error> {
     let bytes = files::read_small(&path)?;
     let is_anothers = Statement::from_file(&bytes).is_err() && path.with_extension("").exists();
-    let answer = Answer::File { bytes, servers: Vec::new() };
-    let meaning = answer.read(&options.manifest, &Place::File(path.with_extension("")), 0).meaning;
+    let answer = Answer::File { bytes, second: Vec::new() };
+    let meaning = answer.read(&options.manifest, &Place::File(path.with_extension(""))).meaning;
     if meaning == Meaning::DamagedWithdrawal && !is_anothers {
         Err(Error::Statement { path, reason: StatementError::Malformed })
     } else {

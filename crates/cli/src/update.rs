@@ -192,7 +192,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
             Report::Peer(report) => Some((**report).clone()),
             &Report::Saved { swarm_bytes, mirror_bytes, .. }
             | &Report::Fetched { swarm_bytes, mirror_bytes, .. } => {
-                Some(runtime::Report::Saved { swarm_bytes, mirror_bytes })
+                Some(runtime::Report::Saved { swarm_bytes, mirror_bytes, confirmed: true })
             }
             Report::Phase { phase, .. } if *phase != Phase::Downloading => {
                 monitor.note_other_work(patch);

@@ -84,7 +84,7 @@ pub enum Event {
     Admitted,
     /// We hold the publisher's withdrawal. Nothing is fetched, served or cleared after this.
     Withdrawn,
-    /// The driver may save or commit. If that `is_confirmed`, it is on a yes.
+    /// The driver may save or commit. A commit lacks a confirmation only by the launcher's choice.
     Cleared { act: Act, is_confirmed: bool },
     /// Written by the driver: the output is verified and synced. `received_bytes` counts every
     /// message of this run, above the transport, and all that mirrors sent.

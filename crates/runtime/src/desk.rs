@@ -101,7 +101,7 @@ impl Desk {
         let channels = self.archive.channels();
         let news = match self.archive.withdrawal(patch) {
             Some(withdrawal) => vec![Message::Statement(withdrawal.into())],
-            None => channels.iter().map(|it| Message::channel(it, &channels)).collect(),
+            None => Vec::new(),
         };
         let mut live = Vec::from_iter(channels.iter().map(|it| it.live().patch));
         live.retain(|&it| self.archive.is_live(it, crate::unix_ms()));

@@ -80,7 +80,7 @@ pub use copying::{copy_patch, count_beside_copies};
 pub use desk::{Answer, Lack, Offer, OriginCalls, OriginReport, Receipt};
 pub use driver::backlog::Backlog;
 pub use driver::{
-    ask_the_origins, ask_without_a_peer, exchange_statements, open_port, report_failure, vouch_for,
+    ask_the_origins, ask_without_a_peer, exchange_statements, open_port, report_failure,
 };
 pub use error::Error;
 pub use host::Host;
@@ -104,9 +104,9 @@ pub use report::{Ending, Report, Status, Tell, serialize_path};
 pub use seeder_list::{read_seeder_list, seeder_list_location};
 pub use stall::Stall;
 pub use state::{
-    amended_manifest, claim_state, forget_vouches, holds_unlisted_proof, move_records, peer_key,
-    proofs, remember_ticket, remember_withdrawal, remembered_contacts, retire_state,
-    settle_identity, share_identity,
+    amended_manifest, claim_state, holds_unlisted_proof, move_records, peer_key, proofs,
+    remember_ticket, remember_withdrawal, remembered_contacts, retire_state, settle_identity,
+    share_identity,
 };
 pub use statements::{
     Asker, NOTE, read_statements, read_with_servers, servers_location, statement_location,

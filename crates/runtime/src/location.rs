@@ -339,7 +339,7 @@ impl<'a> Loader<'a> {
                     "ignoring a statement beside the manifest: it is damaged, or another patch's"
                 );
             }
-            manifest = manifest.amended_by_any(&reading.statements);
+            manifest = reading.applied_to(&manifest);
         }
         Ok(manifest)
     }

@@ -20,6 +20,8 @@ pub(crate) struct Opened {
     pub(crate) kept: Kept,
     pub(crate) custody: Custody,
     pub(crate) found: Found,
+    /// Whether an output that was found has been confirmed since.
+    pub(crate) is_confirmed: bool,
     pub(crate) clock: Clock,
     pub(crate) record: Record,
 }

@@ -52,6 +52,8 @@ pub struct Options {
     pub awaits_vouch: bool,
     /// For an origin: its caller has read all that the publisher would have, so no later start need await that.
     pub is_vouched: bool,
+    /// For a player: save only once an origin has confirmed the patch, and wait for that.
+    pub needs_confirmation: bool,
     /// Needed by all but origins, unless the patch is open.
     pub ticket: Option<Ticket>,
     /// The rates to start with.
@@ -178,6 +180,7 @@ impl Options {
             is_replaced: false,
             awaits_vouch: false,
             is_vouched: false,
+            needs_confirmation: false,
             ticket: None,
             limits: Limits::default(),
             map_port: false,
@@ -220,7 +223,7 @@ impl Options {
 
     /// Where statements may lie, besides on the publisher's mirrors.
     pub(crate) fn places(&self) -> Vec<patchswarm_protocol::statements::Place> {
-        let via = self.manifest.via();
+        let via = self.manifest.followed();
         let given = via.map_or(self.location.as_slice(), |via| &via.manifest_at);
         let manifests = given.iter().chain(&self.found_at).chain(&self.also_at);
         // What an origin has kept may be the only sign of a withdrawal, even if it is damaged.

@@ -36,6 +36,6 @@ pub(crate) fn read_place_telling(
             fetch(url, manifest, client, throttle, FIRST_TRIES).await
         })?,
     };
-    let reading = answer.read(manifest, &place_of(beside), crate::unix_ms());
+    let reading = answer.read(manifest, &place_of(beside));
     if reading.meaning.is_damaged() { Err(damage_to(&file)) } else { Ok(reading) }
 }

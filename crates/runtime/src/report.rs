@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use patchswarm_protocol::statements::Why;
 use patchswarm_protocol::{Census, Progress, Role, Surroundings, Time};
-use patchswarm_trust::{Channel, PatchId, PeerId, UnlockKey};
+use patchswarm_trust::{Manifest, PatchId, PeerId, UnlockKey};
 use serde::Serialize;
 use tokio::sync::mpsc;
 
@@ -62,9 +62,12 @@ pub enum Report {
     Superseded {
         release: PatchId,
         #[serde(skip)]
-        channel: Channel,
+        channel: String,
+        /// Our own release, under the ledger that says so.
+        #[serde(skip)]
+        manifest: Box<Manifest>,
     },
-    /// An update has no yes, and so leaves the game as it is. It keeps asking, unless its owner chooses to
+    /// An update has no confirmation, and so leaves the game as it is. It keeps asking, unless its owner chooses to
     /// [go on](crate::Controls::go_on_unconfirmed). This comes again if the reason changes.
     Unconfirmed { reason: Why, message: String },
     /// The peer has sent all that [its budget](crate::Manners::upload_budget) allows.
@@ -75,8 +78,9 @@ pub enum Report {
     Surroundings(Surroundings),
     /// One of [`Options::selected`](crate::Options::selected) is decoded, and may be read.
     Decoded { generation: u32 },
-    /// The output is verified and synced. The counts are of all that came in this run.
-    Saved { swarm_bytes: u64, mirror_bytes: u64 },
+    /// The output is verified and synced. The counts are of all that came in this run. The save is
+    /// `confirmed` if an origin had just said that the patch is not withdrawn or replaced.
+    Saved { swarm_bytes: u64, mirror_bytes: u64, confirmed: bool },
     /// A web mirror is used for this reason. Each reason is told once.
     MirrorUsed { reason: crate::MirrorReason },
     /// A mirror that was working, or untried, has failed.
@@ -153,6 +157,7 @@ pub struct Status {
 }
 
 /// The peer's end of the reports.
+#[derive(Clone)]
 pub(crate) struct Reports(mpsc::Sender<Report>);
 
 impl Reports {
@@ -237,7 +242,7 @@ mod tests {
         let status =
             Speedometer::default().status(Time::ZERO, Totals::default(), 1, Progress::default());
         (0..2 * REPORTS_MAX).for_each(|_| reports.send(Report::Progress(status)));
-        let saved = Report::Saved { swarm_bytes: 1, mirror_bytes: 0 };
+        let saved = Report::Saved { swarm_bytes: 1, mirror_bytes: 0, confirmed: false };
         reports.send(saved.clone());
         assert_eq!(std::iter::from_fn(|| receiver.try_recv().ok()).last(), Some(saved));
     }
@@ -249,7 +254,7 @@ mod tests {
             reports.send(Report::Suspended { culprits: vec![culprit] });
             reports.send(Report::Expelled { culprit, proof: PathBuf::new() });
         }
-        let saved = Report::Saved { swarm_bytes: 1, mirror_bytes: 0 };
+        let saved = Report::Saved { swarm_bytes: 1, mirror_bytes: 0, confirmed: false };
         reports.send(saved.clone());
         assert_eq!(std::iter::from_fn(|| receiver.try_recv().ok()).last(), Some(saved));
     }

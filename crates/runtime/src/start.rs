@@ -1,11 +1,13 @@
 //! From options to a running peer. Whatever the user can get wrong is found out here.
 
+use std::cell::Cell;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Sender;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
+use patchswarm_protocol::statements::Why;
 use patchswarm_protocol::{Event, Progress, Settings, Stored};
 use patchswarm_trust::{CHAIN_LEN_MAX, Identity, Manifest, PeerId, Ticket};
 
@@ -19,7 +21,10 @@ use crate::record::Record;
 use crate::report::Reports;
 use crate::state::{Kept, State, is_any_unlisted};
 use crate::workers::joined;
-use crate::{Act, Controls, Ending, Error, Options, Part, Report, ask_without_a_peer, platform};
+use crate::{
+    Act, Cleared, Controls, Ending, Error, Options, Part, Report, Tell, ask_without_a_peer,
+    platform,
+};
 
 const CHECKING_EVERY: Duration = Duration::from_secs(1);
 
@@ -47,8 +52,10 @@ pub(crate) async fn run(
         own_hashed.fetch_add(1, Ordering::Relaxed);
         own_controls.is_stopped() || own_controls.wishes().leave
     };
+    let own_reports = reports.clone();
+    let tell = move |report| own_reports.send(report);
     let opened = tokio::select! {
-        opened = tokio::task::spawn_blocking(move || open(&own_options, watcher, &stopped, &asking)) => opened,
+        opened = tokio::task::spawn_blocking(move || open(&own_options, watcher, &stopped, &asking, &tell)) => opened,
         never = report_checking(&options, &hashed, &reports) => match never {},
     };
     let Some(opened) = joined(opened)? else { return Ok(Ending::Stopped) };
@@ -89,6 +96,7 @@ fn open(
     watcher: Sender<Infallible>,
     stopped: GiveUp,
     controls: &Controls,
+    tell: Tell,
 ) -> Result<Option<Opened>, Error> {
     ensure_usable(options)?;
     let manifest = &options.manifest;
@@ -110,13 +118,18 @@ fn open(
     let evidence = state.evidence()?;
     let floods = evidence.recover()?;
     let (journal, memos) = state.memos()?;
+    let is_confirmed = Cell::new(false);
     let clear = || {
-        let (manifest, cleared) =
-            ask_without_a_peer(options, Act::Save, (controls, &drop, &|| false))?;
-        ensure_not_withdrawn(&manifest, &state).map(|()| cleared)
+        let cleared = clear_without_a_peer(options, &state, controls, tell)?;
+        is_confirmed.set(cleared.as_ref().is_some_and(Cleared::is_confirmed));
+        Ok(cleared)
     };
     let opened = open_patch(options, &identity, &state, stopped, &clear)?;
     let Some((custody, stored, found)) = opened else { return Ok(None) };
+    let must_ask = options.needs_confirmation && matches!(found, Found::Output(_));
+    if must_ask && !is_confirmed.get() && clear()?.is_none() {
+        return Ok(None);
+    }
     let stored =
         if stored == Stored::Nothing && state.has_labels() { Stored::OnlyLabels } else { stored };
 
@@ -158,7 +171,43 @@ fn open(
         seed: rand::random(),
     };
     let kept = Kept { evidence, floods, memos: journal };
-    Ok(Some(Opened { settings, state, kept, custody, found, clock, record }))
+    Ok(Some(Opened {
+        settings,
+        state,
+        kept,
+        custody,
+        found,
+        is_confirmed: is_confirmed.get(),
+        clock,
+        record,
+    }))
+}
+
+/// Asks before a save that no running peer makes. `None` if the peer was stopped meanwhile.
+fn clear_without_a_peer(
+    options: &Options,
+    state: &State,
+    controls: &Controls,
+    tell: Tell,
+) -> Result<Option<Cleared>, Error> {
+    let act = if options.needs_confirmation { Act::Commit } else { Act::Save };
+    let refusal = Mutex::new(None);
+    let refused = || refusal.lock().unwrap_or_else(PoisonError::into_inner);
+    let tell = |report: Report| {
+        match report {
+            _ if !options.needs_confirmation => return,
+            Report::Superseded { release, .. } => *refused() = Some(Error::Superseded(release)),
+            Report::Unconfirmed { reason: Why::Expired, .. } => {
+                *refused() = Some(Error::ChannelExpired)
+            }
+            _ => {}
+        }
+        tell(report);
+    };
+    let (manifest, cleared) =
+        ask_without_a_peer(options, act, (controls, &tell, &|| refused().is_some()))?;
+    ensure_not_withdrawn(&manifest, state)?;
+    refused().take().map_or(Ok(cleared), Err)
 }
 
 /// What can be refused before anything is written.
@@ -178,7 +227,8 @@ fn ensure_usable(options: &Options) -> Result<(), Error> {
 
 /// A clock that is to be corrected leaves this to the question before the save, which has an origin's time.
 fn ensure_unexpired(options: &Options, wall_ms: u64) -> Result<(), Error> {
-    let has_expired = options.manifest.channel().is_some_and(|it| it.has_expired(wall_ms));
+    let channel = options.manifest.ledger().zip(options.manifest.followed());
+    let has_expired = channel.is_some_and(|(ledger, it)| ledger.has_expired(&it.name, wall_ms));
     let trusts_origins = options.clock_policy() == crate::ClockPolicy::TrustOrigins;
     match has_expired && options.is_a_lone_player() && !trusts_origins {
         true => Err(Error::ChannelExpired),
@@ -281,7 +331,7 @@ fn open_patch(
 
 /// For a player that has nothing to fetch and will serve nobody.
 fn end_offline(opened: Opened, reports: &Reports) -> Result<Ending, Error> {
-    let Opened { settings, custody, found, mut clock, mut record, .. } = opened;
+    let Opened { settings, custody, found, is_confirmed, mut clock, mut record, .. } = opened;
     if let (Custody::Download(download), Found::Output(verified)) = (&custody, found)
         && !download.hand_over(verified)?
     {
@@ -297,6 +347,6 @@ fn end_offline(opened: Opened, reports: &Reports) -> Result<Ending, Error> {
     record.add(t_us, Event::Saved { received_bytes: 0 });
     record.add(t_us, Event::Sample { received_bytes: 0, progress });
     record.flush()?;
-    reports.send(Report::Saved { swarm_bytes: 0, mirror_bytes: 0 });
+    reports.send(Report::Saved { swarm_bytes: 0, mirror_bytes: 0, confirmed: is_confirmed });
     Ok(Ending::Saved)
 }

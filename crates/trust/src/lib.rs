@@ -87,7 +87,7 @@ pub use page::{Page, PageId, PageKey, PageTagger, TagPage};
 pub use proof::{Conviction, Proof, ProofError, Quote};
 pub use register::{PeerSet, Register};
 pub use seeder_list::{ListedSeeder, SeederList, SeederListError};
-pub use stamp::{Fresh, GRANTS_MAX, GrantMark, Stamp, Word};
+pub use stamp::{Fresh, LedgerMark, Stamp, Word};
 #[cfg(feature = "stand-in-signatures")]
 pub use stand_in::{StandIn, take_signature_counts};
 pub use statement::{Change, Notice, Statement, StatementError, UnlockKey, Unlocking};

@@ -4,7 +4,7 @@ mod word;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::word::{GRANTS_MAX, GrantMark, Word};
+pub use self::word::{LedgerMark, Word};
 use crate::domain::{Kind, Message};
 use crate::{
     ChainId, Digest, Identity, MacKey, Manifest, NONCE_STEPS_MAX, NoncePath, Signature, VerifyError,

@@ -5,10 +5,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::{
-    self as runtime, Act, Cleared, Controls, UnconfirmedReason, file_name_of,
-};
-use patchswarm_trust::ChannelError;
+use patchswarm_runtime::{self as runtime, Act, Cleared, Controls, UnconfirmedReason};
 
 use crate::Error;
 
@@ -46,7 +43,7 @@ impl Latest {
     /// Whether an origin that follows the channel has no later copy. Fails if one has a copy that names
     /// another release. The first call may block for some seconds.
     pub(crate) fn is_confirmed(&self) -> Result<bool, Error> {
-        Ok(self.ask()?.is_some_and(Cleared::is_latest))
+        Ok(self.ask()?.is_some_and(Cleared::is_confirmed))
     }
 
     /// The same, for whether nothing speaks against the channel, such as its expiry.
@@ -57,7 +54,7 @@ impl Latest {
     /// Like [`Self::is_confirmed`], but silence is no refusal. It waits for an origin's yes as a commit does, and
     /// fails as that does once its patience is over. The web's yes is none, since a stale copy has that too.
     pub(crate) fn is_confirmed_in_time(&self, tell: runtime::Tell) -> Result<bool, Error> {
-        let is_an_origins = |it: &Cleared| it.is_latest() || it.origins_time_ms().is_some();
+        let is_an_origins = |it: &Cleared| it.is_confirmed() || it.origins_time_ms().is_some();
         let first = self.ask()?.filter(|it| !is_an_origins(it));
         let Some((question, first)) = self.question.as_deref().zip(first) else {
             return self.is_confirmed();
@@ -83,7 +80,7 @@ impl Latest {
                 _ => has_the_webs = true,
             }
         }
-        Ok(question.awaited.get().is_some_and(Cleared::is_latest))
+        Ok(question.awaited.get().is_some_and(Cleared::is_confirmed))
     }
 
     fn ask(&self) -> Result<Option<&Cleared>, Error> {
@@ -126,20 +123,5 @@ impl Question {
             (None, Some(reason)) => Err(runtime::Error::Withdrawn(reason.into()).into()),
             (None, None) => Ok(cleared),
         }
-    }
-}
-
-/// Fails if the peer's manifest lay under the name of a channel that an origin follows, and is not live on it.
-/// Nothing else shows a first install that a name with no suffix is a channel's.
-pub(crate) fn ensure_no_channel(peer: &runtime::Options, cleared: &Cleared) -> Result<(), Error> {
-    let Some(name) = peer.location.as_deref().map(file_name_of) else { return Ok(()) };
-    match peer.manifest.channel().is_none()
-        && cleared.knows_a_channel_without(&name, peer.manifest.id())
-    {
-        true => {
-            Err(runtime::Error::Channel { path: name.into(), reason: ChannelError::NotAChannel }
-                .into())
-        }
-        false => Ok(()),
     }
 }

@@ -15,7 +15,6 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Channel, UnlockKey, Via};
 
 use crate::install::{Cleared, Download, News, POLL, Pace, Supply};
-use crate::latest::ensure_no_channel;
 use crate::{Error, Report};
 
 /// For so many key intervals nobody must have offered a block before another route is tried. That outlasts the
@@ -76,8 +75,8 @@ impl Heard {
             runtime::Report::Unlocked { key, at_ms } => {
                 *self.key.lock().unwrap_or_else(PoisonError::into_inner) = Some((*key, *at_ms));
             }
-            runtime::Report::Superseded { channel, .. } => {
-                self.superseded.get_or_init(|| channel.clone());
+            runtime::Report::Superseded { manifest, .. } => {
+                manifest.channel().inspect(|&it| _ = self.superseded.set(it.clone()));
             }
             _ => {}
         }
@@ -155,7 +154,9 @@ impl Swarm<'_> {
     pub(crate) fn ensure_live(&mut self) -> Result<(), Error> {
         // In this order, since the peer offers a channel before it reports it.
         let superseded = self.heard.superseded.get().cloned();
-        self.follow(self.running.as_ref().and_then(|it| it.asker.take_channel()))?;
+        self.follow(
+            self.running.as_ref().and_then(|it| it.asker.take_manifest()?.channel().cloned()),
+        )?;
         superseded.map_or(Ok(()), |it| Err(Error::Superseded(it)))
     }
 
@@ -212,7 +213,7 @@ impl Swarm<'_> {
         let has_expired = *heard.unconfirmed() == Some(UnconfirmedReason::Expired);
         match (self.withdrawal()?, cleared) {
             (Some(reason), _) => Err(runtime::Error::Withdrawn(reason).into()),
-            (None, Some(cleared)) => ensure_no_channel(&self.options, &cleared).map(|()| cleared),
+            (None, Some(cleared)) => Ok(cleared),
             (None, None) if self.pace.controls.is_stopped() => Err(Error::Stopped),
             (None, None) if has_expired => Err(Error::ChannelExpired),
             (None, None) => Err(runtime::Error::Unconfirmed.into()),
@@ -241,7 +242,9 @@ impl Swarm<'_> {
         };
         controls.leave();
         let ended = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-        ended.map_err(Error::from).and(self.follow(asker.take_channel()))
+        ended
+            .map_err(Error::from)
+            .and(self.follow(asker.take_manifest().and_then(|it| it.channel().cloned())))
     }
 }
 
@@ -254,7 +257,9 @@ fn is_new(reason: runtime::MirrorReason, told: &Mutex<Vec<runtime::MirrorReason>
 
 fn bytes_in(report: &runtime::Report) -> Option<(u64, u64)> {
     match report {
-        &runtime::Report::Saved { swarm_bytes, mirror_bytes } => Some((swarm_bytes, mirror_bytes)),
+        &runtime::Report::Saved { swarm_bytes, mirror_bytes, .. } => {
+            Some((swarm_bytes, mirror_bytes))
+        }
         runtime::Report::Progress(it) => Some((it.totals.received_bytes, it.totals.mirror_bytes)),
         _ => None,
     }

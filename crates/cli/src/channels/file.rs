@@ -29,9 +29,6 @@ pub(super) fn ensure_latest(own: &LoadedChannel, live: &Manifest) -> Result<bool
     };
     ensure(live)?;
     let exchange = exchange_statements(live, &live.terms().origins)?;
-    if exchange.may_be_stale {
-        return Err(Failure::OldCopy(own.location.clone()));
-    }
     ensure(&exchange.manifest).map(|()| !exchange.answered.is_empty())
 }
 

@@ -10,7 +10,7 @@ use std::sync::Mutex;
 
 use patchswarm_runtime::files::{self, FileContext, Readers, with_suffix};
 use patchswarm_runtime::{Error, LoadedChannel, file_name_of};
-use patchswarm_trust::{Channel, Digest, GrantMark, PeerId, SeederList};
+use patchswarm_trust::{Channel, Digest, PeerId, SeederList};
 
 use super::lock;
 
@@ -74,13 +74,8 @@ impl KeptChannels {
         let channels = lock(&self.channels).clone();
         let own = channels.get(&self.path(location));
         let mut seen = strays.iter().filter(|it| is_the_same(it, read)).chain(own);
-        let marks = Vec::from_iter(strays.iter().map(GrantMark::of));
         if seen.any(|it| !read.follows(it)) {
             Err("it is older than the one that was seen, or another's")
-        } else if own.is_none() && GrantMark::of(read).may_be_stale(&marks) {
-            Err(
-                "it is older than one of its name that was followed before; if it is right, promote on it again",
-            )
         } else if is_handed_over(read, channels.values()) {
             Err("its key has been handed over; promote on it with the new key")
         } else {

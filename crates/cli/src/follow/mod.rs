@@ -20,9 +20,7 @@ use std::time::{Duration, Instant};
 use patchswarm_monitor::Monitor;
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::Contact;
-use patchswarm_runtime::{
-    Archive, Controls, Error, LoadedChannel, files, forget_vouches, retire_state, unix_ms,
-};
+use patchswarm_runtime::{Archive, Controls, Error, LoadedChannel, files, retire_state, unix_ms};
 use patchswarm_trust::{Identity, Listed, PatchId};
 use serde_json::json;
 
@@ -151,7 +149,7 @@ impl Follower<'_> {
         let own = self.state.canonicalize().ok();
         for top in self.former_states.iter().filter(|it| it.canonicalize().ok() != own) {
             let forget = |inner: Vec<PathBuf>| {
-                inner.iter().chain([top]).try_for_each(|it| forget_vouches(it))
+                inner.iter().chain([top]).try_for_each(|it| files::children(it).map(drop))
             };
             if let Err(error) = files::children(&top.join(INNER)).and_then(forget) {
                 tracing::warn!(%error, "this state folder will miss withdrawals, so do not use it again");

@@ -167,11 +167,7 @@ fn change_servers(
     let peers = subject.peers(&running.collect::<Vec<_>>());
     *left_behind =
         args.for_earlier_releases(&subject.manifest.amended_by_any(before.manifest.statements()));
-    let replaced = announce(subject, (&before.manifest, &new), peers)?.exchange.replaced;
-    match replaced.is_some_and(|it| it.outranks(before.manifest.statement())) {
-        true => Err(Failure::ReplacedAnother),
-        false => Ok(()),
-    }
+    announce(subject, (&before.manifest, &new), peers).map(drop)
 }
 
 fn write_origins_key(subject: &Subject, amended: &Manifest, index: usize) -> Result<(), Failure> {
@@ -279,7 +275,7 @@ impl AmendArgs {
 
     /// A peer still holds `earlier` if it has missed the last amendment, which may have been this one.
     fn change(&self, before: &Exchange, noted: &Earlier) -> Result<Change, Failure> {
-        let (old, earlier) = (&before.manifest, before.replaced.as_ref());
+        let (old, earlier) = (&before.manifest, None::<&patchswarm_trust::Statement>);
         let mut origins: Vec<_> = old.terms().origins.iter().map(|it| it.address.clone()).collect();
         for (index, address) in &self.move_origin {
             let missing = || Failure::NoSuchServer(format!("origin {index}"));

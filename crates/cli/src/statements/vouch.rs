@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use patchswarm_runtime::{exchange_statements, vouch_for};
+use patchswarm_runtime::exchange_statements;
 
 use super::subject::{Purpose, StatementArgs};
 use crate::failure::Failure;
@@ -29,7 +29,7 @@ pub(crate) fn vouch(args: &VouchArgs) -> Result<(), Failure> {
         {
             return Err(Failure::CopyUnread(copy.clone()));
         }
-        let exchange = vouch_for(&manifest, &subject.publisher)?;
+        let exchange = exchange_statements(&manifest, &manifest.terms().origins)?;
         ensure_stands(&exchange.manifest)?;
         for origin in
             manifest.terms().origins.iter().filter(|it| exchange.informed.contains(&it.key))

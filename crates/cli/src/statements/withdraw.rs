@@ -139,7 +139,7 @@ fn read_back(subject: &Subject, withdrawn: &Manifest) -> Vec<String> {
     for (url, meaning) in meanings {
         let shown = statement_location(without_password(url).as_ref()).display().to_string();
         match meaning {
-            Meaning::Yes | Meaning::OldYes => {
+            Meaning::Foreign => {
                 print(format_args!("still yes  {shown}"));
                 unaware.push(shown);
             }
@@ -188,8 +188,8 @@ fn read_copy(url: &str, withdrawn: &Manifest, controls: &Controls) -> Option<Mea
         reading.statements.iter().any(|it| matches!(it.change, Change::Withdrawal { .. }));
     Some(match reading.meaning {
         _ if is_aware => Meaning::Nothing,
-        Meaning::Yes | Meaning::OldYes | Meaning::Silence => reading.meaning,
-        _ if is_there()? => Meaning::Yes,
+        Meaning::Silence => reading.meaning,
+        _ if is_there()? => Meaning::Foreign,
         _ => Meaning::Nothing,
     })
 }

@@ -130,8 +130,9 @@ impl Node {
             Message::LackProofs(names) => proofs.refused(cx, link, &names),
             Message::Proof(proof) | Message::UrgentProof(proof) => self.on_proof(link, *proof),
 
-            Message::Statement(_) | Message::Receipt | Message::Vouch => {}
-            Message::Channel(..) | Message::NotServed | Message::CollectProofs(_) => {}
+            Message::Statement(_) | Message::Receipt | Message::GetReceipt => {}
+            Message::LedgerHead(_) | Message::GetLedger { .. } | Message::LedgerPart(_) => {}
+            Message::NotServed | Message::CollectProofs(_) => {}
             Message::Survey(survey) => self.on_survey(link, survey),
             Message::Answer(answer) => self.surveys.answered(cx, link, *answer),
             Message::Failed(failure) => self.surveys.failed(cx, neighbour.role, &failure),

@@ -27,7 +27,7 @@ impl Node {
         }
     }
 
-    /// Whoever wants only a yes needs no ticket and no place. An origin answers at once, since it may
+    /// Whoever wants only a confirmation needs no ticket and no place. An origin answers at once, since it may
     /// be about to turn the caller away.
     pub(super) fn on_strangers_seal(&mut self, link: LinkId, seal: Digest) {
         if !self.statements.lets_stranger_ask(link) {

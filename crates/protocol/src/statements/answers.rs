@@ -1,24 +1,21 @@
-//! What each answer means, from each source. A statement that the publisher has signed counts from
-//! all of them; the table is about what else can be concluded.
+//! What each answer means, from each source. A signed ledger or withdrawal counts from all of them; the
+//! table is about what else can be concluded.
 //!
 //! | answer | on a link | from a URL | from a file |
 //! | --- | --- | --- | --- |
-//! | a stamp for a fresh nonce of ours | yes, and the say of each origin that it speaks for | | |
-//! | one that speaks for nobody | that origin's say, and no yes | | |
-//! | one that marks an unknown grant of our channel | no yes from anyone, until we have seen that grant | | |
-//! | an origin's word that it does not serve the patch | that origin's say, and no yes | | |
-//! | a current statement that has not expired | nothing: anyone can replay it | yes, if the studio has chosen so | nothing |
-//! | no such file, or only a list of servers | | nothing | nothing |
-//! | a channel that names the patch, and has not expired | | yes, if the studio has chosen so | nothing |
-//! | any of those, from a cache that says it is old | | nothing | |
-//! | another patch's statement | the link is cut | nothing | nothing |
+//! | a stamp for a fresh nonce of ours, which names our ledger | a confirmation, and the say of each origin that it speaks for | | |
+//! | one that speaks for nobody | that origin's say, and no confirmation | | |
+//! | one that names a ledger that we have not seen | no confirmation from anyone, until we have | | |
+//! | an origin's word that it does not serve the patch | that origin's say, and no confirmation | | |
+//! | a ledger, an earlier program's statement, or no such file | nothing | nothing | nothing |
+//! | another game's ledger, or another patch's statement | nothing, or the link is cut | nothing | nothing |
 //! | a refusal, or a site's page for any missing file | | nothing, and it is asked again | |
 //! | a file that is empty, cut or garbled | | damaged | damaged |
 //! | an error, or silence | nothing | silence | unreadable |
 
 use std::path::PathBuf;
 
-use patchswarm_trust::{Change, Manifest, Stamp, Statement};
+use patchswarm_trust::{Ledger, Manifest, Stamp, Statement, WebUrl};
 
 /// Something beside which the publisher puts a statement's file.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,10 +36,18 @@ pub enum Place {
 }
 
 impl Place {
-    /// Any file may be a stale copy, and nothing in it shows that. So the studio must have chosen the risk.
-    pub(super) fn may_say_yes(&self, manifest: &Manifest) -> bool {
-        manifest.terms().web_confirms
-            && !matches!(self, Self::File(_) | Self::Channel { is_on_the_web: false, .. })
+    /// The file's name, if this is where a manifest lay.
+    pub(super) fn manifests_name(&self) -> Option<String> {
+        match self {
+            Self::File(path) => Some(path.file_name()?.to_str()?.into()),
+            Self::Site(url) => Some(WebUrl::parse(url).ok()?.file_name().into()),
+            Self::Mirror(_) | Self::Channel { .. } => None,
+        }
+    }
+
+    /// Whether the user has named it as the studio's own, so that it may tell of a handover.
+    pub(super) fn is_own_site(&self) -> bool {
+        !matches!(self, Self::Mirror(_))
     }
 }
 
@@ -53,8 +58,9 @@ pub enum Answer {
     File {
         /// All of it.
         bytes: Vec<u8>,
-        /// The last list of servers, if that lies in a file of its own beside a withdrawal.
-        servers: Vec<u8>,
+        /// A second file of statements: the withdrawal beside a ledger that lacks it, or an earlier
+        /// program's list of servers beside a withdrawal.
+        second: Vec<u8>,
     },
     /// There is none: a 404, a 410, or no such path.
     Absent,
@@ -69,13 +75,9 @@ pub enum Answer {
 /// What an [`Answer`] says of a withdrawal, if it brings none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Meaning {
-    /// There is none.
-    Yes,
-    /// There was none when a cache last asked, and that is no yes.
-    OldYes,
-    /// The place has had its say, and that is no yes.
+    /// The place has had its say.
     Nothing,
-    /// The same, and its statement is not signed for this patch. Usually it is left over from another.
+    /// The place has had its say, with a file of another game or patch. Usually that is left over.
     Foreign,
     /// It may be a passing fault, such as a portal.
     Refused,
@@ -92,59 +94,74 @@ pub enum Meaning {
 pub struct Reading {
     /// Those that the publisher has signed for this patch.
     pub statements: Vec<Statement>,
+    /// The ledger, if it is of this patch's game.
+    pub ledger: Option<Ledger>,
     /// What else it says.
     pub meaning: Meaning,
 }
 
 impl Answer {
-    /// The table's last two columns. `wall_ms` is the Unix time.
-    pub fn read(&self, manifest: &Manifest, place: &Place, wall_ms: u64) -> Reading {
-        let reading = self.at_face_value(manifest, place, wall_ms);
-        match reading.meaning {
-            Meaning::Yes | Meaning::OldYes if !place.may_say_yes(manifest) => {
-                Reading { meaning: Meaning::Nothing, ..reading }
+    /// The table's last two columns.
+    pub fn read(&self, manifest: &Manifest, place: &Place) -> Reading {
+        let (bytes, second) = match self {
+            Self::File { bytes, second } => (bytes, second),
+            Self::Absent => return Reading::of(Meaning::Nothing),
+            Self::Refused => return Reading::of(Meaning::Refused),
+            Self::Silent => return Reading::of(Meaning::Silence),
+            Self::Cached(answer) => return answer.read(manifest, place),
+        };
+        match Ledger::from_copy(bytes) {
+            Ok(ledger) if manifest.may_be_of(ledger.game()) => {
+                let statements = signed_in(second, &manifest.with_ledger(&ledger).0);
+                Reading { statements, ledger: Some(ledger), meaning: Meaning::Nothing }
             }
-            _ => reading,
+            Ok(_) => Reading::of(Meaning::Foreign),
+            // A withdrawal lies beside the manifest too, so damage to a channel hides none.
+            Err(_) if matches!(place, Place::Channel { .. }) => Reading::of(Meaning::Nothing),
+            Err(_) => read_statements(manifest, bytes, second),
         }
     }
+}
 
-    fn at_face_value(&self, manifest: &Manifest, place: &Place, wall_ms: u64) -> Reading {
-        let only = |meaning| Reading { statements: Vec::new(), meaning };
-        let (bytes, servers) = match self {
-            Self::File { .. } | Self::Absent if matches!(place, Place::Channel { .. }) => {
-                return only(super::channel::meaning(manifest, self, wall_ms));
-            }
-            Self::File { bytes, servers } => (bytes, servers),
-            Self::Absent => return only(Meaning::Nothing),
-            Self::Refused => return only(Meaning::Refused),
-            Self::Silent => return only(Meaning::Silence),
-            Self::Cached(answer) => {
-                let Reading { statements, meaning } = answer.read(manifest, place, wall_ms);
-                let meaning = if meaning == Meaning::Yes { Meaning::OldYes } else { meaning };
-                return Reading { statements, meaning };
-            }
-        };
-        let Ok(found) = Statement::from_file(bytes) else {
-            let was_one = Statement::begins_as_withdrawal(bytes);
-            return only(if was_one { Meaning::DamagedWithdrawal } else { Meaning::Damaged });
-        };
-        let (mut statements, unsigned): (Vec<_>, Vec<_>) =
-            found.into_iter().partition(|it| manifest.is_signed(it));
-        let says_yes = |it: &Statement| match it.change {
-            Change::Current { expires_ms, .. } => expires_ms.is_none_or(|end| wall_ms < end),
-            _ => false,
-        };
-        let meaning = match () {
-            () if unsigned.iter().any(|it| it.seems_to_withdraw(manifest.id())) => {
-                Meaning::DamagedWithdrawal
-            }
-            () if !unsigned.is_empty() => Meaning::Foreign,
-            () if statements.iter().any(says_yes) => Meaning::Yes,
-            () => Meaning::Nothing,
-        };
-        let servers = Statement::from_file(servers).unwrap_or_default();
-        statements.extend(servers.into_iter().filter(|it| manifest.is_signed(it)));
-        Reading { statements, meaning }
+fn read_statements(manifest: &Manifest, bytes: &[u8], second: &[u8]) -> Reading {
+    let Ok(found) = Statement::from_file(bytes) else {
+        let was_one = Statement::begins_as_withdrawal(bytes);
+        return Reading::of(if was_one { Meaning::DamagedWithdrawal } else { Meaning::Damaged });
+    };
+    let (mut statements, unsigned): (Vec<_>, Vec<_>) =
+        found.into_iter().partition(|it| manifest.is_signed(it));
+    let meaning = match () {
+        () if unsigned.iter().any(|it| it.seems_to_withdraw(manifest.id())) => {
+            Meaning::DamagedWithdrawal
+        }
+        () if !unsigned.is_empty() => Meaning::Foreign,
+        () => Meaning::Nothing,
+    };
+    statements.extend(signed_in(second, manifest));
+    Reading { statements, ledger: None, meaning }
+}
+
+fn signed_in(file: &[u8], manifest: &Manifest) -> Vec<Statement> {
+    let mut statements = Statement::from_file(file).unwrap_or_default();
+    statements.retain(|it| manifest.is_signed(it));
+    statements
+}
+
+impl Reading {
+    pub(super) fn of(meaning: Meaning) -> Self {
+        Self { statements: Vec::new(), ledger: None, meaning }
+    }
+
+    /// The manifest under all that was found, as far as that goes forward from what it holds.
+    pub fn applied_to(&self, manifest: &Manifest) -> Manifest {
+        let under_ledger = self.ledger.as_ref().map(|it| manifest.with_ledger(it).0);
+        under_ledger.as_ref().unwrap_or(manifest).amended_by_any(&self.statements)
+    }
+
+    /// Whether a withdrawal of this patch is among what was found.
+    pub fn withdraws(&self, manifest: &Manifest) -> bool {
+        self.ledger.as_ref().is_some_and(|it| it.withdrawal(manifest.id()).is_some())
+            || self.statements.iter().any(|it| it.withdrawal_reason().is_some())
     }
 }
 
@@ -161,14 +178,14 @@ impl Meaning {
 
     /// Whether asking again in a moment would bring the same.
     pub(super) fn is_final(self) -> bool {
-        matches!(self, Self::Yes | Self::OldYes | Self::Nothing | Self::Foreign)
+        matches!(self, Self::Nothing | Self::Foreign)
     }
 }
 
 /// The table's first column, for a verified stamp: the origins that have had their say by it, as bits,
-/// and whether it is a yes.
+/// and whether its signer is sure that the release stands.
 pub(super) fn read_stamp(stamp: &Stamp) -> (u16, bool) {
     let signer = 1 << stamp.chain.origin;
-    let is_yes = stamp.word.speaks_for & signer != 0;
-    (if is_yes { stamp.word.speaks_for } else { signer }, is_yes)
+    let is_sure = stamp.word.speaks_for & signer != 0;
+    (if is_sure { stamp.word.speaks_for } else { signer }, is_sure)
 }

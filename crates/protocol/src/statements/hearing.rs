@@ -1,7 +1,7 @@
 //! One question: whose say it waits for, and how it ends.
 //!
 //! The usual question ends with one stamp that speaks for every origin. Otherwise each origin that has
-//! not had its say is called. Without a yes, so are the peers that we know of, and the web is asked.
+//! not had its say is called. Without a confirmation, so are the peers that we know of, and the web is asked.
 //! A commit asks the web in any case.
 
 mod verdict;
@@ -23,7 +23,7 @@ use crate::{LinkId, Output, Time};
 const HEAD_START: Duration = Duration::from_secs(1);
 
 /// An origin has time for two dials: in a crowd it may ignore one, and on a long path by TCP the first
-/// may only open the way. With another origin's yes in hand it has time for one.
+/// may only open the way. With another origin's confirmation in hand it has time for one.
 const ORIGINS_TIME: Duration = Duration::from_millis(7500);
 
 /// A download that keeps seeming nearly done calls the missing origins only so many times.
@@ -34,15 +34,19 @@ const CALLS_AHEAD_MAX: u32 = 8;
 const DEAD_DIAL_BITS: u64 = 8 * 7_200;
 const UPLINKS: (u64, u64) = (32_000, 512_000);
 
+/// An origin that is behind us is asked again this often, while it takes our ledger. It answers a
+/// stranger at most twice a second.
+const RESEAL_EVERY: Duration = Duration::from_millis(600);
+
 /// Between the publisher's dials.
 const PUBLISHERS_GAP: Duration = Duration::from_millis(75);
 
-/// The pause before a commit that has no yes asks again doubles within these bounds.
+/// The pause before a commit that has no confirmation asks again doubles within these bounds.
 const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(8));
 
 pub(super) enum Purpose {
     Act(Act),
-    /// An origin has started or woken, and says no yes until it has heard the others, a seeder and the web.
+    /// An origin has started or woken, and confirms nothing until it has heard the others, a seeder and the web.
     CatchUp,
     /// The publisher's.
     Tell {
@@ -56,7 +60,7 @@ pub(super) struct Hearing {
     asked_at: Time,
     /// When this round of asking began, and the age of the oldest stamp that counts for it.
     began_at: Time,
-    since: Time,
+    pub(super) since: Time,
     /// Drawn for this round, once the stamps that came by themselves have not been enough.
     nonce: Option<(Digest, Time)>,
     /// Links that have sent a false stamp for it, or a true one. No more of theirs are checked.
@@ -64,7 +68,7 @@ pub(super) struct Hearing {
     /// Those who have spoken on a link of this round.
     greeted: BTreeSet<PeerId>,
     pub(super) calls: Calls,
-    /// Set when a round has ended with no yes.
+    /// Set when a round has ended with no confirmation.
     again_at: Option<Time>,
     pause: Duration,
     told: Option<Why>,
@@ -73,15 +77,15 @@ pub(super) struct Hearing {
 impl Hearing {
     fn new(cx: &Shared, purpose: Purpose) -> Self {
         // A node's stamps come by themselves, and a withdrawal would have come the same way.
-        let age = match purpose {
-            Purpose::Act(Act::Save) => cx.word_lasts(),
-            _ => Duration::ZERO,
+        let since = match purpose {
+            Purpose::Act(Act::Save) => cx.recently(),
+            _ => cx.now,
         };
         Self {
             purpose,
             asked_at: cx.now,
             began_at: cx.now,
-            since: cx.awake_since.max(Time::ZERO + cx.now.since_start().saturating_sub(age)),
+            since,
             nonce: None,
             have_replied: BTreeSet::new(),
             greeted: BTreeSet::new(),
@@ -144,7 +148,7 @@ impl Statements {
         for (index, origin) in (0..).zip(&cx.manifest.terms().origins) {
             let said_at = says.by_origin.get(&origin.key).copied();
             let is_missing =
-                said_at < says.yes || said_at.is_some_and(|at| cx.now - at > cx.word_lasts());
+                said_at < says.sure || said_at.is_some_and(|at| cx.now - at > cx.word_lasts());
             if is_missing && self.links.live_origins(cx).all(|it| it != origin.key) {
                 says.called_ahead = Some((calls.unwrap_or(0) + 1, cx.now));
                 cx.outputs.push_back(Output::DialOrigin(index));
@@ -159,6 +163,7 @@ impl Statements {
             let next = Hearing::new(&self.cx, hearing.purpose);
             hearing = Hearing { asked_at, told, pause: pause.min(PAUSES.1), ..next };
         }
+        self.settle_differences(&mut hearing);
         let has_ended = match hearing.purpose {
             Purpose::Tell { .. } => self.tell_peers(&mut hearing),
             // A caller may have been given the withdrawal to begin with. A node never gets here.
@@ -175,54 +180,68 @@ impl Statements {
         self.hearing = Some(hearing).filter(|_| !has_ended);
     }
 
+    /// An origin has confirmed another ledger than ours. A link to it makes one of us take the other's,
+    /// and if that is the origin, only a new stamp can show it.
+    fn settle_differences(&mut self, hearing: &mut Hearing) {
+        let (cx, since) = (&self.cx, hearing.since);
+        let differs = |origin: &PeerId| {
+            cx.manifest.origin_index(origin).is_some_and(|it| self.says.differs(cx, it, since))
+        };
+        if !cx.other_origins().any(|it| differs(&it.key)) || hearing.again_at.is_some() {
+            return;
+        }
+        self.links.insist_on_ledgers(cx, differs);
+        let is_due = hearing.nonce.is_some_and(|(_, at)| cx.now - at >= RESEAL_EVERY);
+        if is_due && !self.says.is_behind(cx, since) {
+            self.draw_nonce(hearing);
+        }
+    }
+
+    /// Whether this origin has had its say, and has no ledger for us.
+    fn has_spoken(&self, origin: &PeerId, since: Time) -> bool {
+        self.says.has_spoken(&self.cx, origin, since) && !self.links.awaits_ledger_of(origin)
+    }
+
     fn tell_peers(&mut self, hearing: &mut Hearing) -> bool {
         let (Purpose::Tell { peers, brought }, Some(exchange)) = (&hearing.purpose, &self.exchange)
         else {
             return true;
         };
-        let untold = peers.iter().filter(|it| match self.vouching.is_offered {
-            true => !exchange.informed.contains(&it.key),
-            false => !exchange.is_done_with(brought, &it.key),
+        self.links.ask_for_receipts(&mut self.cx);
+        let untold = peers.iter().filter(|it| {
+            !exchange.is_done_with(brought, &it.key) || self.links.awaits_ledger_of(&it.key)
         });
         let wanted = Vec::from_iter(untold.map(|it| (Target::Named(it.clone()), ORIGINS_TIME)));
         let is_linked = |peer: &_| self.links.is_linked(peer, Time::ZERO);
-        let mut has_ended = hearing.calls.step(&mut self.cx, &wanted, PUBLISHERS_GAP, is_linked);
-        // An amendment's file says "current", and must not be uploaded over a withdrawal from elsewhere.
-        let is_in_doubt = !wanted.is_empty() && self.cx.manifest.withdrawal().is_none();
-        if is_in_doubt && self.cx.now - hearing.began_at >= HEAD_START {
-            has_ended &= self.places.hear_out(&mut self.cx, hearing.began_at, true);
-        }
+        let has_ended = hearing.calls.step(&mut self.cx, &wanted, PUBLISHERS_GAP, is_linked);
         if has_ended {
             let manifest = self.cx.manifest.clone();
-            let may_be_stale = self.says.may_be_behind(&self.cx, hearing.since);
-            self.cx.order(Order::Exchanged(Exchange {
-                manifest,
-                may_be_stale,
-                ..exchange.clone()
-            }));
+            self.cx.order(Order::Exchanged(Exchange { manifest, ..exchange.clone() }));
         }
         has_ended
     }
 
     /// Says whether everyone in reach has had its say.
     fn hear_out(&mut self, hearing: &mut Hearing) -> bool {
-        let (has_yes, age) = (self.says.yes >= Some(hearing.since), self.cx.now - hearing.began_at);
+        let is_confirmed = self.says.has_confirmed(&self.cx, hearing.since);
+        let age = self.cx.now - hearing.began_at;
         let is_catching_up = matches!(hearing.purpose, Purpose::CatchUp);
         let has_spoken = |origin: &&Origin| {
-            self.says.has_spoken(&self.cx, &origin.key, hearing.since)
-                || (is_catching_up && hearing.greeted.contains(&origin.key))
+            let has_greeted = is_catching_up && hearing.greeted.contains(&origin.key);
+            self.has_spoken(&origin.key, hearing.since)
+                || (has_greeted && !self.links.awaits_ledger_of(&origin.key))
         };
         let unheard = Vec::from_iter(self.cx.other_origins().filter(|it| !has_spoken(it)).cloned());
-        if hearing.nonce.is_none() && !(unheard.is_empty() && (has_yes || is_catching_up)) {
+        if hearing.nonce.is_none() && !(unheard.is_empty() && (is_confirmed || is_catching_up)) {
             self.draw_nonce(hearing);
         }
-        let is_silent = |it: &Origin| self.says.has_been_silent(&self.cx, &it.key, has_yes);
+        let is_silent = |it: &Origin| self.says.has_been_silent(&self.cx, &it.key, is_confirmed);
         // Seeders hear of a withdrawal from each other, so one of those that it remembers will do.
         let seeders = || self.cx.contacts.iter().filter(|it| it.seeder && is_catching_up);
         let awaits_seeder =
             seeders().count() > 0 && !seeders().any(|it| hearing.greeted.contains(&it.peer));
         let is_late = age >= HEAD_START || (unheard.iter().all(is_silent) && !awaits_seeder);
-        let mut wanted = self.wanted(hearing, &unheard, has_yes, is_late && !is_catching_up);
+        let mut wanted = self.wanted(hearing, &unheard, is_confirmed, is_late && !is_catching_up);
         wanted
             .extend(seeders().filter(|_| awaits_seeder).map(|&it| (Target::Known(it), DIAL_TIME)));
         let (cx, links) = (&mut self.cx, &self.links);
@@ -230,9 +249,9 @@ impl Statements {
         let may_call = is_late || (cx.peer.is_none() && links.is_empty());
         let have_called = may_call && hearing.calls.step(cx, &wanted, dial_gap(cx), is_linked);
 
-        // A machine that was left running where an origin once was says yes, and knows no better than we do.
+        // A machine that was left running where an origin once was confirms, and knows no better than we do.
         let has_moved = cx.other_origins().any(|it| former_place(&cx.manifest, it).is_some());
-        let doubts = !has_yes || (has_moved && age >= DIAL_TIME);
+        let doubts = !is_confirmed || (has_moved && age >= DIAL_TIME);
         // A withdrawal that no origin has been told of may lie anywhere.
         let is_commit = matches!(hearing.purpose, Purpose::Act(Act::Commit));
         let everywhere = is_catching_up || is_commit || (doubts && is_late);
@@ -240,22 +259,31 @@ impl Statements {
         have_called && (have_answered || (is_commit && !doubts && age >= DIAL_TIME))
     }
 
-    /// The same for a player that waits to play: the first yes will do, and each origin has one dial.
+    /// The same for a player that waits to play: the first confirmation will do, and each origin has one dial.
     fn hear_an_origin(&mut self, hearing: &mut Hearing) -> bool {
         if hearing.nonce.is_none() {
             self.draw_nonce(hearing);
         }
-        let (cx, says, links) = (&mut self.cx, &self.says, &self.links);
+        let (since, links) = (hearing.since, &self.links);
         let is_linked = |peer: &_| links.is_linked(peer, hearing.began_at);
         let is_awaited = |it: &&Origin| {
-            !says.has_spoken(cx, &it.key, hearing.since)
+            !self.has_spoken(&it.key, since)
                 && (is_linked(&it.key) || !hearing.calls.has_tried(&it.key))
         };
-        let awaited = cx.other_origins().filter(is_awaited);
+        let awaited = self.cx.other_origins().filter(is_awaited);
         let wanted = Vec::from_iter(awaited.map(|it| (Target::Named(it.clone()), DIAL_TIME)));
-        (says.yes >= Some(hearing.since) && !says.is_behind(cx, hearing.since))
+        let has_all = self.says.has_confirmed(&self.cx, since) && !self.is_behind(since);
+        let cx = &mut self.cx;
+        has_all
             || cx.now - hearing.began_at >= DIAL_TIME
             || hearing.calls.step(cx, &wanted, dial_gap(cx), is_linked)
+    }
+
+    /// Whether an origin holds what may be a later ledger or renewal than ours.
+    fn is_behind(&self, since: Time) -> bool {
+        self.says.is_behind(&self.cx, since)
+            || self.cx.other_origins().any(|it| self.links.awaits_ledger_of(&it.key))
+            || self.links.awaits_an_origins_keys()
     }
 
     /// A node's neighbours carry its usual seal. Ours goes straight to the origins, or to everyone
@@ -263,6 +291,7 @@ impl Statements {
     fn draw_nonce(&mut self, hearing: &mut Hearing) {
         let (nonce, cx) = (Digest(self.cx.rng.random()), &mut self.cx);
         hearing.nonce = Some((nonce, cx.now));
+        hearing.have_replied.clear();
         cx.wants_stamp = matches!(hearing.purpose, Purpose::Act(_));
         let links = self.links.ids(cx.peer.is_none()).into_iter();
         cx.outputs.extend(links.map(|link| Output::Send(link, Message::Seal(nonce))));
@@ -273,7 +302,7 @@ impl Statements {
         &self,
         hearing: &Hearing,
         unheard: &[Origin],
-        has_yes: bool,
+        is_confirmed: bool,
         may_call_peers: bool,
     ) -> Vec<(Target, Duration)> {
         let (cx, mut wanted) = (&self.cx, Vec::new());
@@ -281,11 +310,11 @@ impl Statements {
             let former = former_place(&cx.manifest, origin);
             if former.is_none()
                 && !hearing.calls.may_have_several(&origin.key)
-                && self.says.has_been_silent(cx, &origin.key, has_yes)
+                && self.says.has_been_silent(cx, &origin.key, is_confirmed)
             {
                 continue;
             }
-            let time = if has_yes && former.is_none() { DIAL_TIME } else { ORIGINS_TIME };
+            let time = if is_confirmed && former.is_none() { DIAL_TIME } else { ORIGINS_TIME };
             wanted.push((Target::Named(origin.clone()), time));
             let former = former.filter(|_| cx.now - hearing.began_at >= DIAL_TIME);
             wanted.extend(former.map(|it| (Target::Named(it.clone()), DIAL_TIME)));
@@ -297,7 +326,7 @@ impl Statements {
                 .links
                 .heard_at
                 .is_some_and(|at| at >= cx.awake_since && cx.now - at < cx.word_lasts());
-        if may_call_peers && !has_yes && !has_neighbours {
+        if may_call_peers && !is_confirmed && !has_neighbours {
             let silent = cx.contacts.iter().filter(|it| !hearing.greeted.contains(&it.peer));
             wanted.extend(silent.map(|&it| (Target::Known(it), DIAL_TIME)));
         }

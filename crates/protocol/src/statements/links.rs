@@ -1,18 +1,19 @@
-//! Statements go from neighbour to neighbour.
+//! Withdrawals go from neighbour to neighbour, and so do [ledgers](super::spread).
 //!
-//! A peer sends those that it holds first on every new link, and a better one on all links as soon as
-//! it has checked it. They are public, so no ticket is asked for. Whoever has sent us one gets a
-//! receipt, but only once no power cut can make us forget it.
+//! A peer sends its ledger's head and any withdrawal first on every new link, and on all links as soon
+//! as it has checked a new one. They are public, so no ticket is asked for. Whoever has sent us a
+//! withdrawal gets a receipt, but only once no power cut can make us forget it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use patchswarm_pacing::SlimMap;
-use patchswarm_trust::{Change, PeerId, Statement};
+use patchswarm_trust::{LedgerHead, PeerId, Statement};
 
-use super::{Shared, Statements};
-use crate::wire::{Lane, Message};
-use crate::{Input, LinkId, Output, Role, Time};
+use super::spread::{Fetched, Spread};
+use super::{Candidate, Shared, Statements};
+use crate::wire::{Lane, LedgerPart, Message};
+use crate::{Input, LinkId, Output, Time};
 
 /// A stranger's seals are answered at most this often.
 const STRANGERS_PAUSE: Duration = Duration::from_millis(500);
@@ -26,7 +27,12 @@ pub(super) struct Links {
     all: SlimMap<LinkId, Link>,
     /// Those to origins. A source has too many others to search.
     origins: BTreeSet<LinkId>,
+    pub(super) spread: Spread,
+    /// Withdrawals whose signers we do not know, from neighbours whose ledgers we have yet to fetch.
+    unverified: BTreeMap<LinkId, Statement>,
     owed_receipts: BTreeSet<LinkId>,
+    /// Those to which the publisher has sent [`Message::GetReceipt`].
+    asked_for_receipts: BTreeSet<LinkId>,
     /// Hundreds more statements may wait behind a forged one, each with a signature to check.
     forgers: BTreeSet<LinkId>,
     disk: Disk,
@@ -36,7 +42,7 @@ pub(super) struct Links {
     pub(super) awaits_a_call: bool,
 }
 
-/// Whether the statements that we hold would outlast a power cut.
+/// Whether what we hold would outlast a power cut.
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Disk {
     #[default]
@@ -49,11 +55,13 @@ struct Link {
     peer: PeerId,
     opened_at: Time,
     heard_at: Option<Time>,
-    /// When it was last sent our statements, and whether it has had a receipt since.
+    /// When it was last sent news, and whether it has had a receipt since.
     told_at: Time,
     has_receipt: bool,
     /// It has sent the withdrawal itself, and so needs nothing more but a receipt.
     is_withdrawn: bool,
+    /// It has sent a withdrawal that did not verify.
+    has_sent_a_doubtful_one: bool,
     sealed_at: Option<Time>,
 }
 
@@ -67,16 +75,14 @@ impl Statements {
             told_at: now,
             has_receipt: false,
             is_withdrawn: false,
+            has_sent_a_doubtful_one: false,
             sealed_at: None,
         };
         self.links.all.insert(id, link);
         self.links.origins.extend(cx.is_origin(&peer).then_some(id));
-        // Ahead of our statements, so that their receipt covers it.
-        if self.vouching.is_offered && cx.manifest.withdrawal().is_none() {
-            cx.outputs.push_back(Output::Send(id, Message::Vouch));
-        }
-        tell_of_channels(cx, id);
-        tell(cx, id);
+        // The head goes first, since the withdrawal may be signed by a key that only the ledger grants.
+        cx.outputs
+            .extend(head(cx).into_iter().chain(withdrawal(cx)).map(|it| Output::Send(id, it)));
         if let Some(hearing) = &mut self.hearing {
             hearing.linked(cx, id, &peer);
         }
@@ -87,51 +93,104 @@ impl Statements {
         if self.links.forgers.contains(&id) {
             return None;
         }
-        match &message {
-            Message::Statement(theirs) => {
-                if !message.is_within_limits() || self.adopt(theirs).is_err() {
-                    self.links.note_forger(id);
-                    return Some(Input::Garbage(id));
-                }
-                self.was_told(id, theirs);
-            }
-            Message::Stamp(reply) => {
-                if let Some(at) =
-                    self.hearing.as_mut().and_then(|it| it.answered_by(&self.cx, id, reply))
-                {
-                    self.says.stamped(&self.cx, &reply.stamp, at);
-                    return None;
-                }
-            }
-            // Not yet the origin's say: our own channel may be the next one.
-            Message::Channel(mark, file) => {
-                let is_origins = self.links.origins.contains(&id);
-                if is_origins && self.cx.peer.is_none() {
-                    self.says.was_told(**mark);
-                }
-                let channel = is_origins.then(|| self.cx.channels.decrypt(file));
-                if channel.flatten().is_some_and(|it| self.cx.follow_servers_channel(&it)) {
-                    self.links.tell_all_of_channels(&mut self.cx);
-                }
+        let is_honest = match &message {
+            Message::Statement(_) | Message::LedgerHead(_) if !message.is_within_limits() => false,
+            Message::Statement(theirs) => self.heard_withdrawal(id, theirs),
+            Message::LedgerPart(part) => self.heard_part(id, part),
+            // Not yet the sender's say, since a withdrawal may follow.
+            Message::LedgerHead(head) => {
+                self.heard_head(id, **head);
                 return Some(Input::Message(id, message));
             }
-            Message::Vouch => {
-                let peer = self.links.all.get(&id).map(|it| it.peer);
-                if self.cx.peer.is_some() && peer.is_some_and(|it| self.take_vouch(&it)) {
-                    self.links.owed_receipts.insert(id);
+            Message::Stamp(reply) => {
+                let hearing = self.hearing.as_mut();
+                if let Some(at) = hearing.and_then(|it| it.answered_by(&self.cx, id, reply)) {
+                    self.says.stamped(&self.cx, &reply.stamp, at);
+                    self.follow_the_origins();
+                    return None;
                 }
+                true
             }
-            Message::NotServed if self.links.origins.contains(&id) => {
-                let Link { peer, opened_at, .. } = self.links.all[&id];
-                self.says.refused(&self.cx, peer, opened_at);
+            other => {
+                self.heard_other(id, other);
+                true
             }
-            _ => {}
+        };
+        if !is_honest {
+            self.links.note_forger(id);
+            return Some(Input::Garbage(id));
         }
-        // Its statements would have come first on this lane. One on another may have overtaken them.
-        if message.lane() == Lane::Control {
+        // A withdrawal would have come first on this lane. A message on another may have overtaken it.
+        if message.lane() == Lane::Control && !self.links.unverified.contains_key(&id) {
             self.spoke(id, &message);
         }
         Some(Input::Message(id, message))
+    }
+
+    fn heard_other(&mut self, id: LinkId, message: &Message) {
+        let Some(&Link { peer, opened_at, .. }) = self.links.all.get(&id) else { return };
+        let (links, cx) = (&mut self.links, &mut self.cx);
+        let is_origin = links.origins.contains(&id);
+        match message {
+            &Message::GetLedger { offset } => links.spread.asked(cx, id, offset, is_origin),
+            Message::GetReceipt => links.owe_receipt(cx, id),
+            Message::NotServed if is_origin => self.says.refused(cx, peer, opened_at),
+            _ => {}
+        }
+    }
+
+    fn heard_head(&mut self, id: LinkId, head: LedgerHead) {
+        let Some(link) = self.links.all.get(&id) else { return };
+        let origin = self.cx.manifest.origin_index(&link.peer);
+        origin.into_iter().for_each(|it| self.says.announced(&self.cx, it, head.mark()));
+        self.links.spread.heard_head(&self.cx, id, head, origin.is_some());
+        self.links.spread.step(&mut self.cx);
+    }
+
+    /// Returns false for a forgery.
+    fn heard_part(&mut self, id: LinkId, part: &LedgerPart) -> bool {
+        let ledger = match self.links.spread.received(&mut self.cx, id, part) {
+            Fetched::Nothing => return true,
+            Fetched::Forgery => return false,
+            Fetched::Whole(ledger) => ledger,
+        };
+        let head = ledger.head();
+        self.consider(Candidate { ledger, is_trusted: self.links.origins.contains(&id) });
+        if self.cx.head() == Some(head) {
+            self.links.spread.credit(id);
+        }
+        self.step_links();
+        true
+    }
+
+    /// Returns false for a forgery. A neighbour with another ledger may know other keys than we do.
+    fn heard_withdrawal(&mut self, id: LinkId, theirs: &Statement) -> bool {
+        if self.adopt(theirs).is_ok() {
+            self.was_told(id);
+            return true;
+        }
+        // Each costs a signature's check, and an honest neighbour has only one.
+        let link = self.links.all.get_mut(&id);
+        if link.is_none_or(|it| std::mem::replace(&mut it.has_sent_a_doubtful_one, true)) {
+            return false;
+        }
+        let is_lacked = self.links.spread.head_of(id).is_some_and(|it| self.cx.lacks(it));
+        self.links.unverified.extend(is_lacked.then(|| (id, theirs.clone())));
+        is_lacked || self.cx.knows_a_stopped_key()
+    }
+
+    /// Goes on fetching and serving, judges the withdrawals that waited for a ledger, and gives receipts.
+    pub(super) fn step_links(&mut self) {
+        self.links.spread.step(&mut self.cx);
+        let (links, cx) = (&mut self.links, &self.cx);
+        let has_come =
+            |id: &LinkId, _: &mut _| links.spread.head_of(*id).is_none_or(|it| !cx.lacks(it));
+        for (id, withdrawal) in Vec::from_iter(links.unverified.extract_if(.., has_come)) {
+            if self.adopt(&withdrawal).is_ok() {
+                self.was_told(id);
+            }
+        }
+        self.links.give_receipts(&mut self.cx);
     }
 
     pub(super) fn closed(&mut self, id: LinkId) {
@@ -141,9 +200,7 @@ impl Statements {
 
     /// The node has closed the link. A little may still arrive on it.
     pub(crate) fn hung_up(&mut self, id: LinkId) {
-        self.links.owed_receipts.remove(&id);
-        self.links.origins.remove(&id);
-        if let Some(link) = self.links.all.remove(&id).filter(|it| it.heard_at.is_some())
+        if let Some(link) = self.links.forget(id).filter(|it| it.heard_at.is_some())
             && self.cx.is_origin(&link.peer)
         {
             // It would not stamp, as if it has expelled us. But it had no withdrawal either.
@@ -158,21 +215,14 @@ impl Statements {
         self.links.all.get_mut(&id).filter(is_due).map(|it| it.sealed_at = Some(now)).is_some()
     }
 
-    fn was_told(&mut self, id: LinkId, theirs: &Statement) {
-        self.exchange.iter_mut().for_each(|it| it.shown(&self.cx.manifest, theirs));
-        let is_withdrawal = matches!(theirs.change, Change::Withdrawal { .. });
+    /// This neighbour has sent the withdrawal.
+    fn was_told(&mut self, id: LinkId) {
         let Some(link) = self.links.all.get_mut(&id) else {
-            return self.links.awaits_a_call |= is_withdrawal;
+            return self.links.awaits_a_call = true;
         };
-        link.is_withdrawn |= is_withdrawal;
-        if let Some(withdrawn) = self.withdrawn.as_mut().filter(|_| is_withdrawal) {
-            withdrawn.note(&self.cx, link.peer, true);
-        }
-        // One who has no disk confirms nothing.
-        if self.cx.peer.is_some() {
-            self.links.owed_receipts.insert(id);
-            self.links.give_receipts(&mut self.cx);
-        }
+        link.is_withdrawn = true;
+        self.withdrawn.iter_mut().for_each(|it| it.note(&self.cx, link.peer, true));
+        self.links.owe_receipt(&mut self.cx, id);
     }
 
     fn spoke(&mut self, id: LinkId, message: &Message) {
@@ -185,7 +235,7 @@ impl Statements {
             hearing.into_iter().for_each(|it| it.greeted(link.peer, link.opened_at));
         }
         if let Some(exchange) = &mut self.exchange {
-            // One that does not serve the patch has shown none of its statements but a withdrawal.
+            // One that does not serve the patch has not shown all that it may hold.
             exchange.answered.extend((*message != Message::NotServed).then_some(link.peer));
             exchange.informed.extend(matches!(message, Message::Receipt).then_some(link.peer));
         }
@@ -216,20 +266,74 @@ impl Links {
     }
 
     pub(super) fn live_origins(&self, cx: &Shared) -> impl Iterator<Item = PeerId> {
-        let is_live = |it: &&Link| it.heard_at.is_some_and(|at| cx.now - at < cx.word_lasts());
-        self.origins.iter().map(|id| &self.all[id]).filter(is_live).map(|it| it.peer)
+        self.live_links_to_origins(cx).map(|id| self.all[&id].peer)
     }
 
-    pub(super) fn tell_all(&mut self, cx: &mut Shared) {
-        for (&id, link) in &mut self.all {
-            (link.told_at, link.has_receipt) = (cx.now, false);
-            tell(cx, id);
+    /// Those of them whose ledgers we do not lack.
+    pub(super) fn origins_with_no_news(&self, cx: &Shared) -> impl Iterator<Item = PeerId> {
+        let has_none = |id: &LinkId| self.spread.head_of(*id).is_none_or(|it| !cx.lacks(it));
+        self.live_links_to_origins(cx).filter(has_none).map(|id| self.all[&id].peer)
+    }
+
+    fn live_links_to_origins(&self, cx: &Shared) -> impl Iterator<Item = LinkId> {
+        let is_live =
+            |id: &_| self.all[id].heard_at.is_some_and(|at| cx.now - at < cx.word_lasts());
+        self.origins.iter().copied().filter(is_live)
+    }
+
+    /// Whether this origin has announced a ledger that we have yet to fetch.
+    pub(super) fn awaits_ledger_of(&self, origin: &PeerId) -> bool {
+        self.origins.iter().any(|id| self.spread.wants_from(*id) && self.all[id].peer == *origin)
+    }
+
+    /// Whether an origin has sent a withdrawal that we cannot check yet.
+    pub(super) fn awaits_an_origins_keys(&self) -> bool {
+        self.origins.iter().any(|id| self.unverified.contains_key(id))
+    }
+
+    /// Fetches the ledger of each linked origin for which this holds, whatever ours says of it.
+    pub(super) fn insist_on_ledgers(&mut self, cx: &Shared, is_wanted: impl Fn(&PeerId) -> bool) {
+        for &id in self.origins.iter().filter(|id| is_wanted(&self.all[id].peer)) {
+            self.spread.insist_on(cx, id);
         }
     }
 
-    /// One who sees an unknown mark in a stamp calls for the channel, but cannot while it has a link.
-    pub(super) fn tell_all_of_channels(&self, cx: &mut Shared) {
-        self.all.keys().for_each(|&id| tell_of_channels(cx, id));
+    pub(super) fn announce_ledger(&mut self, cx: &mut Shared) {
+        self.spread.start_over(cx);
+        self.tell_all(cx, head(cx));
+    }
+
+    pub(super) fn announce_withdrawal(&mut self, cx: &mut Shared) {
+        self.tell_all(cx, withdrawal(cx));
+    }
+
+    fn tell_all(&mut self, cx: &mut Shared, news: Option<Message>) {
+        for (&id, link) in &mut self.all {
+            (link.told_at, link.has_receipt) = (cx.now, false);
+            cx.outputs.extend(news.clone().map(|it| Output::Send(id, it)));
+        }
+    }
+
+    /// For the publisher: asks each peer that has come to hold our ledger whether it has synced that.
+    pub(super) fn ask_for_receipts(&mut self, cx: &mut Shared) {
+        let ours = cx.head().filter(|_| cx.manifest.withdrawal().is_none());
+        for &id in self
+            .all
+            .keys()
+            .filter(|&&id| ours.is_some() && self.spread.head_of(id) == ours.as_ref())
+        {
+            if self.asked_for_receipts.insert(id) {
+                cx.outputs.push_back(Output::Send(id, Message::GetReceipt));
+            }
+        }
+    }
+
+    /// One who has no disk gives none.
+    fn owe_receipt(&mut self, cx: &mut Shared, id: LinkId) {
+        if cx.peer.is_some() {
+            self.owed_receipts.insert(id);
+            self.give_receipts(cx);
+        }
     }
 
     pub(super) fn writing(&mut self) {
@@ -244,7 +348,7 @@ impl Links {
         self.disk == Disk::Writing
     }
 
-    pub(super) fn give_receipts(&mut self, cx: &mut Shared) {
+    fn give_receipts(&mut self, cx: &mut Shared) {
         while self.disk == Disk::Synced
             && let Some(id) = self.owed_receipts.pop_first()
             && let Some(link) = self.all.get_mut(&id)
@@ -252,27 +356,37 @@ impl Links {
             if !std::mem::replace(&mut link.has_receipt, true) {
                 cx.outputs.push_back(Output::Send(id, Message::Receipt));
             }
-            if link.is_withdrawn {
+            // With another ledger than ours, one of us may have yet to fetch the other's.
+            if link.is_withdrawn && self.spread.head_of(id) == cx.head().as_ref() {
                 self.close(cx, id);
             }
         }
     }
 
-    /// Closes those that were told more than `time` ago. A slow disk of ours is not the fault of those
+    /// Closes those that were told, or traded a part of a ledger, more than `time` ago. A slow disk of ours is not the fault of those
     /// who wait for a receipt.
     pub(super) fn close_overdue(&mut self, cx: &mut Shared, time: Duration) {
         let waits = |id| self.is_writing() && self.owed_receipts.contains(id);
-        let overdue = self.all.iter().filter(|(id, it)| cx.now - it.told_at > time && !waits(id));
+        let busy_at = |id, link: &Link| self.spread.last_traded(cx, id).max(Some(link.told_at));
+        let is_idle = |id, link| busy_at(id, link).is_some_and(|at| cx.now - at > time);
+        let overdue = self.all.iter().filter(|&(id, it)| is_idle(*id, it) && !waits(id));
         for id in Vec::from_iter(overdue.map(|(&id, _)| id)) {
             self.close(cx, id);
         }
     }
 
     fn close(&mut self, cx: &mut Shared, id: LinkId) {
-        self.all.remove(&id);
+        self.forget(id);
+        cx.outputs.push_back(Output::Close(id));
+    }
+
+    fn forget(&mut self, id: LinkId) -> Option<Link> {
         self.origins.remove(&id);
         self.owed_receipts.remove(&id);
-        cx.outputs.push_back(Output::Close(id));
+        self.asked_for_receipts.remove(&id);
+        self.unverified.remove(&id);
+        self.spread.unlinked(id);
+        self.all.remove(&id)
     }
 
     fn note_forger(&mut self, id: LinkId) {
@@ -280,17 +394,16 @@ impl Links {
             self.forgers.pop_first();
         }
         self.forgers.insert(id);
+        self.unverified.remove(&id);
+        self.spread.unlinked(id);
     }
 }
 
-fn tell(cx: &mut Shared, id: LinkId) {
-    let message = |it: &Statement| Output::Send(id, Message::Statement(Box::new(it.clone())));
-    cx.outputs.extend(cx.manifest.statements().map(message));
+fn head(cx: &Shared) -> Option<Message> {
+    cx.head().map(|it| Message::LedgerHead(it.into()))
 }
 
-/// Only an origin does, since any other peer could be a thief of a key that has been handed over.
-fn tell_of_channels(cx: &mut Shared, id: LinkId) {
-    if cx.role() == Some(Role::Origin) {
-        cx.outputs.extend(cx.channels.messages().map(|it| Output::Send(id, it)));
-    }
+fn withdrawal(cx: &Shared) -> Option<Message> {
+    let withdrawal = cx.manifest.statement().filter(|it| it.withdrawal_reason().is_some());
+    withdrawal.map(|it| Message::Statement(Box::new(it.clone())))
 }

@@ -1,4 +1,4 @@
-//! Every rule about the publisher's statements: who is told, who is asked, and what an answer means.
+//! Every rule about the game's ledger and its withdrawals: who is told, who is asked, and what an answer means.
 //!
 //! Silence is never taken for "not withdrawn". Whoever is about to save, overwrite or commit asks a
 //! [question](Heard::Question), and may act only on the [`Cleared`] that answers it.
@@ -8,41 +8,40 @@
 //! | `answers` | the table of what each answer means, from each source |
 //! | `hearing` | one question: whose say it waits for, and how it ends |
 //! | `calls`, `places` | when peers are dialled for it, and when files and URLs are read |
-//! | `channel` | the newest state of each channel, and what that forbids |
+//! | `ledger` | which ledger we hold, and what that forbids |
+//! | `spread` | how a ledger gets from one neighbour to the next |
 //! | `says` | what the origins have said since we woke |
-//! | `links` | statements and receipts on the open links |
-//! | `vouching` | when an origin with a new disk may say yes |
+//! | `links` | withdrawals and receipts on the open links |
 //! | `withdrawn` | all that a node still does once it holds a withdrawal |
 //!
 //! Every [`Node`](crate::Node) has this machine. One who runs no node drives it alone.
 
 mod answers;
 mod calls;
-mod channel;
 mod hearing;
 mod io;
+mod ledger;
 mod links;
 mod places;
 mod says;
-mod vouching;
+mod spread;
 mod withdrawn;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use patchswarm_trust::{Manifest, Origin, PeerId, Stamp, Statement, StatementError, Word};
+use patchswarm_trust::{Ledger, Manifest, Origin, PeerId, Stamp, Statement, StatementError, Word};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
 pub use self::answers::{Answer, Meaning, Place, Reading};
-use self::channel::Channels;
 pub use self::hearing::{Cleared, former_place};
 use self::hearing::{Hearing, Purpose};
-pub use self::io::{Act, Exchange, Heard, Order, Why};
+pub use self::io::{Act, Exchange, Heard, Order, Superseded, Why};
+use self::ledger::{Candidate, Ledgers};
 use self::links::Links;
 use self::places::Places;
 use self::says::Says;
-use self::vouching::Vouching;
 use self::withdrawn::Withdrawn;
 use crate::wire::Contact;
 use crate::{ClockPolicy, Event, Input, Now, Output, Role, Settings, Time};
@@ -63,18 +62,19 @@ pub struct Statements {
     links: Links,
     places: Places,
     says: Says,
-    vouching: Vouching,
     hearing: Option<Hearing>,
     withdrawn: Option<Withdrawn>,
     exchange: Option<Exchange>,
     goes_on_unconfirmed: bool,
+    /// The ledger that the node was started with has yet to be written down.
+    is_unkept: bool,
     stepped_at: Time,
 }
 
 /// What every part of the machine needs.
 struct Shared {
     manifest: Manifest,
-    channels: Channels,
+    ledgers: Ledgers,
     /// `None` for a caller, which has no node and no disk.
     peer: Option<(Role, PeerId)>,
     contacts: Vec<Contact>,
@@ -109,7 +109,7 @@ impl Statements {
         };
         let cx = Shared {
             contacts: contacts.iter().filter(is_worth_a_call).take(CONTACTS_MAX).copied().collect(),
-            channels: Channels::of(&manifest),
+            ledgers: Ledgers::new(&places),
             manifest,
             peer: None,
             now: now.monotonic,
@@ -125,17 +125,17 @@ impl Statements {
             links: Links::default(),
             places: Places::new(&cx, places),
             says: Says::default(),
-            vouching: Vouching::default(),
             hearing: None,
             withdrawn: None,
             exchange: None,
             goes_on_unconfirmed: false,
+            is_unkept: false,
             stepped_at: cx.now,
             cx,
         }
     }
 
-    /// For the publisher. It gives each of these peers the manifest's statements, takes theirs, and
+    /// For the publisher. It gives each of these peers the manifest's ledger and withdrawal, takes theirs, and
     /// ends with [`Order::Exchanged`].
     pub fn teller(manifest: Manifest, peers: &[Origin], seed: [u8; 32], now: Now) -> Self {
         let mut teller = Self::asker(manifest.clone(), Vec::new(), &[], seed, now);
@@ -143,14 +143,6 @@ impl Statements {
         teller.exchange = Some(Exchange::new(manifest));
         teller.open(purpose);
         teller
-    }
-
-    /// A [teller](Self::teller) that also vouches for the patch, unless it holds a withdrawal. It must call
-    /// under the publisher's key.
-    pub fn voucher(manifest: &Manifest, seed: [u8; 32], now: Now) -> Self {
-        let mut voucher = Self::teller(manifest.clone(), &manifest.terms().origins, seed, now);
-        voucher.vouching.is_offered = true;
-        voucher
     }
 
     pub(crate) fn of_peer(settings: &Settings, now: Now) -> Self {
@@ -161,8 +153,14 @@ impl Statements {
         let mut machine = Self::asker(manifest, places, &contacts, settings.seed, now);
         machine.cx.peer = Some((settings.role, settings.identity.id()));
         // They may have come from a file or a URL that the next run does not find.
-        if machine.cx.manifest.statements().next().is_some() {
+        let manifest = &machine.cx.manifest;
+        if manifest.statements().next().is_some() || manifest.withdrawal().is_some() {
             machine.keep();
+        } else {
+            machine.is_unkept = machine.cx.manifest.ledger().is_some();
+        }
+        if settings.role != Role::Player {
+            machine.cx.pass_over_successor();
         }
         if settings.role == Role::Origin {
             machine.open(Purpose::CatchUp);
@@ -219,7 +217,7 @@ impl Statements {
         self.stepped_at + if self.hearing.is_some() { TICKS.0 } else { TICKS.1 }
     }
 
-    /// Under the best statements so far.
+    /// Under the latest ledger so far, and any withdrawal.
     pub fn manifest(&self) -> &Manifest {
         &self.cx.manifest
     }
@@ -231,17 +229,22 @@ impl Statements {
     /// For an origin's next [stamp](Stamp::word). It speaks for those that it is linked to,
     /// since they would have told it. So one stamp is every origin's say while all is well.
     pub(crate) fn word(&self) -> Word {
-        if self.hearing.is_some() || self.places.has_trouble(&self.cx) || self.vouching.is_awaited {
-            return self.cx.word(0);
+        let cx = &self.cx;
+        if self.hearing.is_some()
+            || self.places.has_trouble(cx)
+            || self.links.awaits_an_origins_keys()
+        {
+            return cx.status(0);
         }
-        let origins = self.links.live_origins(&self.cx).chain(self.cx.peer.map(|(_, id)| id));
-        let indexes = origins.filter_map(|it| self.cx.manifest.origin_index(&it));
-        self.cx.word(indexes.fold(0, |all, it| all | 1 << it))
+        let origins = self.links.origins_with_no_news(cx).chain(cx.peer.map(|(_, id)| id));
+        let indexes = origins.filter_map(|it| cx.manifest.origin_index(&it));
+        cx.status(indexes.fold(0, |all, it| all | 1 << it))
     }
 
     /// The stamp has been verified, for a nonce of ours that was drawn at this time.
     pub(crate) fn stamped(&mut self, stamp: &Stamp, drawn_at: Time) {
         self.says.stamped(&self.cx, stamp, drawn_at);
+        self.follow_the_origins();
         if self.hearing.is_some() {
             self.step();
         }
@@ -269,49 +272,61 @@ impl Statements {
 
     fn heard(&mut self, heard: Heard) {
         match heard {
-            Heard::Question(act) => self.open(Purpose::Act(act)),
+            Heard::Question(act) => {
+                self.cx.tell_of_successor();
+                self.open(Purpose::Act(act));
+            }
             Heard::GoOnUnconfirmed => self.goes_on_unconfirmed = true,
-            Heard::Answer(place, answer) => {
-                let is_asked = self.hearing.is_some();
-                if let Place::Channel { .. } = place
-                    && channel::offered(&answer).is_some_and(|it| self.cx.follow_channel(&it))
-                {
-                    self.links.tell_all_of_channels(&mut self.cx);
-                }
-                for statement in self.places.answered(&mut self.cx, &place, &answer, is_asked) {
-                    self.adopt(&statement).ok();
-                }
-            }
-            Heard::Channels(channels) => {
-                if self.cx.follow_servers_channels(channels) {
-                    self.links.tell_all_of_channels(&mut self.cx);
-                }
-            }
-            Heard::AwaitsVouch => self.vouching.is_awaited = true,
-            Heard::Replaced => self.cx.channels.is_replaced = true,
+            Heard::Answer(place, answer) => self.answered(&place, answer),
+            Heard::Keeper { memory, is_sure } => self.obey_keeper(&memory, is_sure),
+            Heard::Replaced => self.cx.ledgers.is_replaced = true,
             Heard::Used(mirror) => self.places.used(&mut self.cx, mirror),
             Heard::Addresses(callee, found) => {
                 self.hearing.iter_mut().for_each(|it| it.calls.found(&self.cx, &callee, &found));
             }
-            Heard::Kept(manifest) if manifest.statements().eq(self.cx.manifest.statements()) => {
-                self.links.kept(true);
-            }
+            Heard::Kept(manifest) if self.cx.is_kept_by(&manifest) => self.links.kept(true),
             Heard::Kept(_) => {}
             Heard::NotKept => self.links.kept(false),
         }
     }
 
-    /// Does nothing unless the statement outranks ours of its kind. Even after a withdrawal we must
-    /// know where the origins are, to tell them.
+    fn answered(&mut self, place: &Place, answer: Answer) {
+        let Some(reading) = self.places.answered(&mut self.cx, place, answer) else { return };
+        if let Some(ledger) = reading.ledger {
+            self.consider(Candidate { ledger, is_trusted: place.is_own_site() });
+        }
+        for statement in &reading.statements {
+            self.adopt(statement).ok();
+        }
+    }
+
+    /// Does nothing unless the statement outranks ours of its kind.
     fn adopt(&mut self, statement: &Statement) -> Result<(), StatementError> {
         let manifest = self.cx.manifest.amended(statement)?;
-        if !manifest.statements().eq(self.cx.manifest.statements()) {
-            self.cx.manifest = manifest.clone();
-            self.cx.order(Order::Changed(manifest));
-            self.links.tell_all(&mut self.cx);
+        self.change_to(manifest);
+        Ok(())
+    }
+
+    /// Holds this manifest from now on, and tells everyone what is new in it. That goes on after a
+    /// withdrawal, since we must know where the origins are in order to tell them.
+    fn change_to(&mut self, manifest: Manifest) {
+        if manifest == self.cx.manifest {
+            return;
+        }
+        let cx = &mut self.cx;
+        let former = std::mem::replace(&mut cx.manifest, manifest);
+        cx.order(Order::Changed(cx.manifest.clone()));
+        if former.ledger().map(Ledger::head) != cx.head() {
+            cx.outgrow(&former);
+            self.links.announce_ledger(cx);
+        }
+        if former.withdrawal().is_none() && cx.manifest.withdrawal().is_some() {
+            self.links.announce_withdrawal(cx);
+        }
+        cx.tell_of_successor();
+        if !cx.is_kept_by(&former) {
             self.keep();
         }
-        Ok(())
     }
 
     /// Has what we hold written down, and acts on it.
@@ -325,6 +340,7 @@ impl Statements {
             }
             return;
         }
+        self.is_unkept = false;
         self.links.writing();
         cx.order(Order::Keep(cx.manifest.clone()));
         if cx.manifest.withdrawal().is_some() && self.withdrawn.is_none() {
@@ -335,12 +351,14 @@ impl Statements {
 
     fn step(&mut self) {
         self.stepped_at = self.cx.now;
-        self.links.give_receipts(&mut self.cx);
+        if std::mem::take(&mut self.is_unkept) && !self.cx.ledgers.has_keeper() {
+            self.keep();
+        }
+        self.step_links();
         if let Some(withdrawn) = &mut self.withdrawn {
             return withdrawn.step(&mut self.cx, &mut self.links);
         }
         self.step_hearing();
-        self.vouch_to_origins();
         self.places.keep_looking(&mut self.cx, self.says.last_stamp());
     }
 }
@@ -361,6 +379,19 @@ impl Shared {
     /// Stamps and statuses come about once an interval. One that is older than this is overdue.
     fn word_lasts(&self) -> Duration {
         self.interval() * 3 / 2 + Duration::from_millis(500)
+    }
+
+    /// From when a stamp that came by itself still counts.
+    fn recently(&self) -> Time {
+        self.awake_since.max(Time::ZERO + self.now.since_start().saturating_sub(self.word_lasts()))
+    }
+
+    /// Whether writing down that manifest would keep all that is the node's to keep.
+    fn is_kept_by(&self, other: &Manifest) -> bool {
+        let ours = &self.manifest;
+        ours.statements().eq(other.statements())
+            && ours.withdrawal() == other.withdrawal()
+            && (self.ledgers.has_keeper() || ours.memory() == other.memory())
     }
 
     fn is_origin(&self, peer: &PeerId) -> bool {

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use patchswarm_trust::Statement;
-
-use super::{Answer, Meaning, Order, Place, Shared};
+use super::{Answer, Meaning, Order, Place, Reading, Shared};
 use crate::{Role, Time};
 
 /// For a question, a place that fails is asked after each such pause, and for so long.
@@ -48,7 +46,7 @@ struct Last {
     asked_at: Time,
     came_at: Time,
     answer: Answer,
-    meaning: Meaning,
+    reading: Reading,
 }
 
 impl Places {
@@ -56,19 +54,21 @@ impl Places {
         Self { given, spots: BTreeMap::new(), started_at: cx.now, used_at: None }
     }
 
-    /// Returns the statements to adopt. `is_asked` says that a question is open.
+    /// Returns what there is to adopt.
     pub(super) fn answered(
         &mut self,
         cx: &mut Shared,
         place: &Place,
-        answer: &Answer,
-        is_asked: bool,
-    ) -> Vec<Statement> {
-        let Some(spot) = self.spots.get_mut(place) else { return Vec::new() };
-        let (reading, asked_at) = (answer.read(&cx.manifest, place, cx.wall_ms), spot.asked_at);
-        let (meaning, asked_at) = (reading.meaning, asked_at.unwrap_or_default());
-        let last = Last { asked_at, came_at: cx.now, answer: answer.clone(), meaning };
-        let is_unchanged = spot.last.replace(last).is_some_and(|it| it.answer == *answer);
+        answer: Answer,
+    ) -> Option<Reading> {
+        let spot = self.spots.get_mut(place)?;
+        let unchanged = spot.last.take().filter(|it| it.answer == answer);
+        let is_unchanged = unchanged.is_some();
+        // A ledger may be long, and is read again and again. A statement may rest on a later ledger's keys.
+        let known = unchanged.map(|it| it.reading).filter(|it| it.ledger.is_some());
+        let reading = known.unwrap_or_else(|| answer.read(&cx.manifest, place));
+        let (meaning, asked_at) = (reading.meaning, spot.asked_at.unwrap_or_default());
+        spot.last = Some(Last { asked_at, came_at: cx.now, answer, reading: reading.clone() });
         (spot.is_awaited, spot.was_clear) = (false, spot.was_clear || meaning.is_final());
         spot.failing_since = spot.failing_since.or(Some(asked_at)).filter(|_| !meaning.is_final());
 
@@ -78,12 +78,7 @@ impl Places {
         if is_file && is_server && is_unchanged && meaning == Meaning::DamagedWithdrawal {
             cx.order(Order::Halt(place.clone()));
         }
-        // So too an amendment: the command that has just written it must still be shown what it replaces.
-        let is_withdrawal = cx.manifest.amended_by_any(&reading.statements).withdrawal().is_some();
-        match is_file && !is_unchanged && !is_asked && !is_withdrawal {
-            true => Vec::new(),
-            false => reading.statements,
-        }
+        Some(reading)
     }
 
     /// A mirror that supplies the patch is asked at once, so that a save seldom waits for it.
@@ -117,7 +112,7 @@ impl Places {
             let first =
                 matches!(place, Place::File(_) | Place::Channel { .. }).then_some(self.started_at);
             let spot = self.spots.entry(place.clone()).or_default();
-            // An origin says yes meanwhile, so it must soon hear a place that was down when it started.
+            // An origin confirms meanwhile, so it must soon hear a place that was down when it started.
             let eager = (RETRY_PAUSE + (cx.now - self.started_at) / 16).min(every);
             let every = if role == Role::Origin && !spot.was_clear { eager } else { every };
             if spot.asked_at.or(first).is_none_or(|at| cx.now - at >= every) {
@@ -147,7 +142,7 @@ impl Places {
     pub(super) fn meanings(&self, cx: &Shared, since: Time) -> Vec<(Place, Meaning)> {
         let meaning = |place: Place| {
             let last = self.spots.get(&place)?.last.as_ref().filter(|it| it.asked_at >= since)?;
-            Some((place, last.meaning))
+            Some((place, last.reading.meaning))
         };
         self.present(cx).into_iter().filter_map(meaning).collect()
     }
@@ -156,10 +151,10 @@ impl Places {
     /// with a truncated one that was there from the start. Or it could stop a running launch at will.
     pub(super) fn has_trouble(&self, cx: &Shared) -> bool {
         self.spots.iter().any(|(place, spot)| match (place, &spot.last) {
-            (Place::File(_), Some(last)) => last.meaning.stops_a_start(),
-            (Place::Site(_), Some(last)) => last.meaning.is_damaged(),
+            (Place::File(_), Some(last)) => last.reading.meaning.stops_a_start(),
+            (Place::Site(_), Some(last)) => last.reading.meaning.is_damaged(),
             (Place::Mirror(_), Some(last)) => {
-                last.meaning == Meaning::DamagedWithdrawal
+                last.reading.meaning == Meaning::DamagedWithdrawal
                     && !spot.was_clear
                     && self.present(cx).contains(place)
             }
@@ -169,7 +164,10 @@ impl Places {
 
     fn present(&self, cx: &Shared) -> Vec<Place> {
         let mirrors = cx.manifest.terms().mirrors.iter().cloned().map(Place::Mirror);
-        self.given.iter().cloned().chain(mirrors).collect()
+        // A keeper reads the channels itself.
+        let is_ours =
+            |it: &&Place| !(cx.ledgers.has_keeper() && matches!(it, Place::Channel { .. }));
+        self.given.iter().filter(is_ours).cloned().chain(mirrors).collect()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use patchswarm_trust::{GRANTS_MAX, GrantMark, PeerId, Stamp};
+use patchswarm_trust::{LedgerMark, PeerId, Stamp};
 
 use super::Shared;
 use super::answers::read_stamp;
@@ -16,15 +16,16 @@ pub(super) const DIAL_TIME: Duration = Duration::from_millis(3500);
 #[derive(Default)]
 pub(super) struct Says {
     pub(super) by_origin: BTreeMap<PeerId, Time>,
-    pub(super) yes: Option<Time>,
+    /// The last stamp that spoke for its signer, whichever ledger it named.
+    pub(super) sure: Option<Time>,
     pub(super) unsure: Option<Time>,
     pub(super) not_served: Option<Time>,
     /// The last stamp that called the release [replaced](patchswarm_trust::Word::is_replaced).
     pub(super) replaced: Option<Time>,
-    /// The marks in the last stamp of each origin, by its index.
-    grants: BTreeMap<u8, (Time, Vec<GrantMark>)>,
-    /// Those on a caller's links, which last for one question. Not every link brings a stamp.
-    told: Vec<GrantMark>,
+    /// The ledger in the last stamp of each origin, by its index.
+    stamped: BTreeMap<u8, Named>,
+    /// The last that each has announced on a link. Not every link brings a stamp.
+    announced: BTreeMap<u8, Named>,
     /// The Unix time in the last stamp, and when that came.
     clock: Option<(OriginTime, Time)>,
     /// The first and the last failure of our dials to each, since it last answered.
@@ -33,18 +34,28 @@ pub(super) struct Says {
     pub(super) called_ahead: Option<(u32, Time)>,
 }
 
+/// The ledger that an origin held.
+struct Named {
+    at: Time,
+    /// `None` if it held none.
+    mark: Option<LedgerMark>,
+    /// The origin was sure, and the release stood.
+    is_confirmed: bool,
+}
+
 impl Says {
     pub(super) fn stamped(&mut self, cx: &Shared, stamp: &Stamp, drawn_at: Time) {
         if drawn_at < cx.awake_since {
             return;
         }
         self.clock = Some((OriginTime::of(stamp), cx.now));
-        let (origins, is_yes) = read_stamp(stamp);
-        let latest = if is_yes { &mut self.yes } else { &mut self.unsure };
+        let (origins, is_confirmed) = read_stamp(stamp);
+        let latest = if is_confirmed { &mut self.sure } else { &mut self.unsure };
         *latest = Some(drawn_at).max(*latest);
         self.replaced = self.replaced.max(stamp.word.is_replaced.then_some(drawn_at));
-        if self.grants.get(&stamp.chain.origin).is_none_or(|&(at, _)| at <= drawn_at) {
-            self.grants.insert(stamp.chain.origin, (drawn_at, stamp.word.grants.clone()));
+        if self.stamped.get(&stamp.chain.origin).is_none_or(|it| it.at <= drawn_at) {
+            let named = Named { at: drawn_at, mark: stamp.word.ledger, is_confirmed };
+            self.stamped.insert(stamp.chain.origin, named);
         }
         for (index, origin) in cx.manifest.terms().origins.iter().enumerate() {
             if origins >> index & 1 == 1 {
@@ -61,56 +72,45 @@ impl Says {
         }
     }
 
-    pub(super) fn was_told(&mut self, mark: GrantMark) {
-        if self.told.len() < GRANTS_MAX && !self.told.contains(&mark) {
-            self.told.push(mark);
-        }
+    pub(super) fn announced(&mut self, cx: &Shared, origin: u8, mark: LedgerMark) {
+        self.announced.insert(origin, Named { at: cx.now, mark: Some(mark), is_confirmed: false });
     }
 
-    /// Those of the channels that the origins have said since then that they follow.
-    pub(super) fn marks(&self, since: Time) -> impl Iterator<Item = &GrantMark> {
-        let stamped = self.grants.values().filter(move |(at, _)| *at >= since);
-        stamped.flat_map(|(_, marks)| marks).chain(&self.told)
+    /// The ledgers that sure origins have confirmed since then.
+    pub(super) fn confirmed_marks(&self, since: Time) -> impl Iterator<Item = Option<LedgerMark>> {
+        self.stamped.values().filter(move |it| it.is_confirmed && it.at >= since).map(|it| it.mark)
     }
 
-    /// Whether any origin has told of our channel since then. Only one that follows it does.
-    pub(super) fn have_marked_the_channel(&self, cx: &Shared, since: Time) -> bool {
-        self.marks(since).any(|it| cx.channels.is_ours(it))
+    /// Whether one of those is the very ledger that we hold.
+    pub(super) fn has_confirmed(&self, cx: &Shared, since: Time) -> bool {
+        self.confirmed_marks(since).any(|it| it == cx.mark())
     }
 
-    /// Whether our channel may have gone on, under its id or another.
+    /// Whether any origin has answered since then, with a confirmation or without.
+    pub(super) fn has_any_answered(&self, since: Time) -> bool {
+        let announced = self.announced.values().map(|it| it.at).max();
+        self.by_origin.values().copied().max().max(announced) >= Some(since)
+    }
+
+    /// Whether an origin has named a ledger since then that may be later than ours.
     pub(super) fn is_behind(&self, cx: &Shared, since: Time) -> bool {
-        self.is_in_doubt(cx, since) || self.grants.keys().any(|it| self.is_ahead(cx, it, since))
+        self.stamped.keys().chain(self.announced.keys()).any(|it| self.is_ahead(cx, it, since))
     }
 
-    /// The same, or an origin has told of an unknown grant on a link, and not sent it.
-    pub(super) fn may_be_behind(&self, cx: &Shared, since: Time) -> bool {
-        let is_later = |it: &GrantMark| {
-            cx.channels.is_ours(it)
-                && cx.channels.is_unknown(it)
-                && cx.channels.ours().is_some_and(|ours| it.serial > ours.serial)
-        };
-        self.is_behind(cx, since) || self.told.iter().any(is_later)
-    }
-
-    fn is_in_doubt(&self, cx: &Shared, since: Time) -> bool {
-        cx.channels.ours().is_some_and(|it| it.may_be_stale(self.marks(since)))
-    }
-
-    /// Whether that origin's stamp since then may rest on a later grant of our channel.
     fn is_ahead(&self, cx: &Shared, origin: &u8, since: Time) -> bool {
-        let is_unknown = |it| cx.channels.is_ours(it) && cx.channels.is_unknown(it);
-        self.grants.get(origin).is_some_and(|(at, all)| *at >= since && all.iter().any(is_unknown))
+        let named = [&self.stamped, &self.announced].into_iter().filter_map(|it| it.get(origin));
+        named.filter(|it| it.at >= since).filter_map(|it| it.mark).any(|it| cx.is_unknown(it))
     }
 
-    /// One that is ahead has more to say: a link to it brings its channel. And while ours is in doubt, no
-    /// origin speaks for another, which may be the one that follows it.
+    /// Whether that origin has confirmed another ledger since then, and none has confirmed ours.
+    pub(super) fn differs(&self, cx: &Shared, origin: u8, since: Time) -> bool {
+        self.stamped.get(&origin).is_some_and(|it| it.is_confirmed && it.at >= since)
+            && !self.has_confirmed(cx, since)
+    }
+
+    /// An origin with another ledger has more to say: a link to it brings us its ledger, or brings it ours.
     pub(super) fn has_spoken(&self, cx: &Shared, origin: &PeerId, since: Time) -> bool {
-        let has_more = |it: u8| {
-            self.is_ahead(cx, &it, since)
-                || self.is_in_doubt(cx, since)
-                    && self.grants.get(&it).is_none_or(|(at, _)| *at < since)
-        };
+        let has_more = |it: u8| self.is_ahead(cx, &it, since) || self.differs(cx, it, since);
         self.by_origin.get(origin) >= Some(&since)
             && !cx.manifest.origin_index(origin).is_some_and(has_more)
     }
@@ -130,7 +130,7 @@ impl Says {
     }
 
     pub(super) fn last_stamp(&self) -> Option<Time> {
-        self.yes.max(self.unsure)
+        self.sure.max(self.unsure)
     }
 
     pub(super) fn latest_wall_ms(&self, cx: &Shared) -> u64 {
@@ -139,9 +139,10 @@ impl Says {
     }
 
     /// Whether the node's own dials have just given this origin its time, so that it needs no more.
-    pub(super) fn has_been_silent(&self, cx: &Shared, origin: &PeerId, has_yes: bool) -> bool {
+    pub(super) fn has_been_silent(&self, cx: &Shared, origin: &PeerId, is_confirmed: bool) -> bool {
         self.failing.get(origin).is_some_and(|&(first, last)| {
-            cx.now - last < cx.word_lasts().max(DIAL_TIME) && (has_yes || last - first >= DIAL_TIME)
+            cx.now - last < cx.word_lasts().max(DIAL_TIME)
+                && (is_confirmed || last - first >= DIAL_TIME)
         })
     }
 }

@@ -3,7 +3,7 @@
 use patchswarm_trust::{LOG_PAGE_LEN, Manifest, PeerId, Review};
 
 use super::framing::{HEADER_MAX, PAGE_MAX};
-use super::{Message, REVIEWS_MAX};
+use super::{LEDGER_PART_LEN, Message, REVIEWS_MAX};
 use crate::Role;
 
 /// What a message costs besides its own bytes: a packet's headers, and our time.
@@ -33,6 +33,8 @@ impl Message {
             Self::Seal(_) => 2 * manifest.terms().origins.len() * STAMP_MAX,
             Self::Survey(_) => crate::census::answers_max(Role::Seeder) * ANSWER_MAX,
             Self::GetLog(..) => LOG_PAGE_LEN as usize * size_of::<PeerId>() + 4 * MESSAGE_COST,
+            Self::GetLedger { .. } => LEDGER_PART_LEN + 2 * MESSAGE_COST,
+            Self::LedgerPart(_) => 2 * MESSAGE_COST,
             Self::WrongChunk { .. } => HEADER_MAX,
             // Anyone can have us pass on audits that earn long answers, and make those come late.
             Self::Audit { .. } => REVIEWS_MAX * (2 * MESSAGE_COST + Review::len_max(manifest)),

@@ -3,16 +3,19 @@
 use bytes::Bytes;
 use patchswarm_coding::GENERATION_BLOCKS;
 use patchswarm_trust::{
-    Block, CHUNK_COLUMNS, Change, Channel, LOG_PAGE_LEN, LogPart, MIRRORS_MAX, Manifest,
-    NONCE_STEPS_MAX, ORIGINS_MAX, PRINTS_MAX, Scope, TagPage,
+    Block, CHUNK_COLUMNS, LOG_PAGE_LEN, Ledger, LogPart, Manifest, NONCE_STEPS_MAX, PRINTS_MAX,
+    Scope, TagPage,
 };
 use serde::Serialize;
 
-use super::Message;
+use super::{LedgerPart, Message};
 use crate::transfer::{WANTED_MAX, WARM_MAX};
 
 /// The most entries in any list. Longer lists are split, so that no frame holds up its lane.
 pub const LIST_MAX: usize = 128;
+
+/// A usual ledger fits one part, and a part holds up a stamp for 130 ms at 1 Mbit/s.
+pub const LEDGER_PART_LEN: usize = 16 << 10;
 
 /// The most culprits in a message on the control lane.
 const NEWS_MAX: usize = 16;
@@ -70,12 +73,10 @@ pub fn alpn(manifest: &Manifest) -> Vec<u8> {
 pub struct Malformed;
 
 impl Message {
-    /// A [`Message::Channel`] from a server that follows these. It has only the mark if the channel is
-    /// [disputed](Channel::is_disputed), or too long for a frame. Players then wait for the web's copy.
-    pub fn channel(channel: &Channel, followed: &[Channel]) -> Self {
-        let with = |file| Self::Channel(patchswarm_trust::GrantMark::of(channel).into(), file);
-        let whole = (!channel.is_disputed(followed)).then(|| with(channel.encrypted()));
-        whole.filter(|it| it.encoded_len() <= CONTROL_FRAME_MAX).unwrap_or_else(|| with(Vec::new()))
+    /// Answers a [`Message::GetLedger`], unless the ledger ends before that offset.
+    pub fn ledger_part(ledger: &Ledger, offset: u32) -> Option<Self> {
+        let bytes = ledger.bytes_from(offset as usize, LEDGER_PART_LEN);
+        (!bytes.is_empty()).then(|| Self::LedgerPart(Box::new(LedgerPart { offset, bytes })))
     }
 
     /// The lane that this travels on.
@@ -171,13 +172,10 @@ impl Message {
             Self::Proof(_) | Self::UrgentProof(_) | Self::Excerpt(_) => {
                 self.encoded_len() <= HEADER_MAX
             }
-            // Any stranger may send one, and an empty string takes 24 times its byte in memory.
-            Self::Statement(statement) => match &statement.change {
-                Change::Servers { origins, mirrors, .. } => {
-                    origins.len() <= ORIGINS_MAX && mirrors.len() <= MIRRORS_MAX
-                }
-                _ => true,
-            },
+            // A few may wait for the ledger that grants their signers' keys.
+            Self::Statement(it) => it.withdrawal_reason().is_some(),
+            Self::LedgerHead(head) => (1..=Ledger::LEN_MAX).contains(&(head.len as usize)),
+            Self::LedgerPart(part) => part.bytes.len() <= LEDGER_PART_LEN,
             Self::Inquiry { sketch, .. } => sketch.prints.len() <= PRINTS_MAX,
             Self::Audit { audit, .. } => match &audit.scope {
                 Scope::Whole(_) => true,
@@ -225,7 +223,7 @@ fn extend(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use patchswarm_coding::{Coefficients, Tag};
-    use patchswarm_trust::{BatchSignature, ChainId, Digest, PageId, Signature, Statement};
+    use patchswarm_trust::{BatchSignature, ChainId, Change, Digest, PageId, Signature, Statement};
 
     use super::*;
 
@@ -248,15 +246,14 @@ mod tests {
     }
 
     #[test]
-    fn a_statement_with_more_servers_than_a_patch_can_have_is_malformed() {
-        let is_read = |origins, mirrors| {
-            let [origins, mirrors] = [origins, mirrors].map(|count| vec![String::new(); count]);
-            let change = Change::Servers { serial: 1, origins, mirrors };
+    fn no_statement_but_a_withdrawal_travels() {
+        let is_read = |change| {
             let statement = Box::new(Statement { change, signature: Signature([0; 64]) });
             Message::decode(Lane::Control, &Message::Statement(statement).encode()).is_ok()
         };
-        assert!(is_read(ORIGINS_MAX, MIRRORS_MAX));
-        assert!(!is_read(ORIGINS_MAX + 1, 0) && !is_read(1, MIRRORS_MAX + 1));
+        assert!(is_read(Change::Withdrawal { reason: "r".repeat(500) }));
+        assert!(!is_read(Change::Withdrawal { reason: "r".repeat(501) }));
+        assert!(!is_read(Change::Servers { serial: 1, origins: Vec::new(), mirrors: Vec::new() }));
     }
 
     #[test]

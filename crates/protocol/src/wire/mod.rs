@@ -7,13 +7,13 @@ use std::net::SocketAddr;
 
 use patchswarm_coding::Coefficients;
 use patchswarm_trust::{
-    Answer, Audit, AuditId, Block, ChainId, Digest, Excerpt, Grounds, KeyRelease, LogId, LogPart,
-    NoncePath, PeerId, Proof, Review, Sketch, Stamp, Statement, Survey, TagPage, Ticket,
-    TripwireRelease,
+    Answer, Audit, AuditId, Block, ChainId, Digest, Excerpt, Grounds, KeyRelease, LedgerHead,
+    LogId, LogPart, NoncePath, PeerId, Proof, Review, Sketch, Stamp, Statement, Survey, TagPage,
+    Ticket, TripwireRelease,
 };
 use serde::{Deserialize, Serialize};
 
-pub use framing::{LIST_MAX, Lane, Malformed, alpn};
+pub use framing::{LEDGER_PART_LEN, LIST_MAX, Lane, Malformed, alpn};
 
 /// Peers without the generation that may pass an audit on.
 pub(crate) const AUDIT_HOPS: u8 = 8;
@@ -131,11 +131,11 @@ pub enum Message {
     /// Answers an inquiry, and asks for the whole block: the sender lacks the generation, or is
     /// reading too many sketches that come to nothing.
     GetSuspect(PeerId),
-    /// The publisher's latest word. It counts even before a hello.
+    /// The patch's withdrawal. It counts even before a hello.
     Statement(Box<Statement>),
     /// Ahead of a request: the milliseconds that the whole patch takes on the sender's full downlink.
     SoloWait(u32),
-    /// Answers a statement: the sender has synced that one, or a better one.
+    /// Answers a withdrawal, or [`Message::GetReceipt`]: the sender has synced all that it has announced.
     Receipt,
     /// Asks for those of these proofs that the receiver has, and has room to send. Nobody waits for them.
     CollectProofs(Vec<PeerId>),
@@ -170,12 +170,19 @@ pub enum Message {
     HurryProofs(Vec<PeerId>),
     /// To an origin, in place of a hello: the sender has given up. That origin tells the others.
     Failed(Box<Failure>),
-    /// From an origin: the mark and the file of a channel that it follows. It counts even before a hello.
-    Channel(Box<patchswarm_trust::GrantMark>, Vec<u8>),
+    /// The sender holds this ledger. It goes ahead of a withdrawal and a hello, and counts without one.
+    LedgerHead(Box<LedgerHead>),
     /// From an origin, in place of a hello: it does not serve this patch, or not yet.
     NotServed,
-    /// To an origin, from another or from the publisher: the release is not withdrawn.
-    Vouch,
+    /// Asks for a part of the ledger that the receiver has announced.
+    GetLedger {
+        /// Where the part begins, in bytes.
+        offset: u32,
+    },
+    /// A part that was asked for.
+    LedgerPart(Box<LedgerPart>),
+    /// From the publisher, to a peer that has taken its ledger: asks for a [`Message::Receipt`].
+    GetReceipt,
     /// The sender is starved of these generations. A lingering player may fetch them for it.
     Wanted(Vec<u32>),
     /// From a seeder to an origin on its private network: players reach it there.
@@ -184,6 +191,15 @@ pub enum Message {
     LogPages(Vec<(LogId, u32)>),
     /// Follows a `Status` to an origin: a time service keeps the sender's clock.
     Synchronised,
+}
+
+/// See [`Message::LedgerPart`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LedgerPart {
+    /// Where it begins.
+    pub offset: u32,
+    /// [`LEDGER_PART_LEN`] bytes, or fewer in the last part.
+    pub bytes: Vec<u8>,
 }
 
 /// See [`Message::Failed`]. It has no text, so a player can put none before an operator.

@@ -8,7 +8,7 @@ use patchswarm_net::Config;
 use patchswarm_protocol::statements::{Act, Cleared, Exchange, Heard, Order, Statements};
 use patchswarm_protocol::wire::Contact;
 use patchswarm_protocol::{Input, Now, Output, Time};
-use patchswarm_trust::{Identity, Manifest, Origin};
+use patchswarm_trust::{Manifest, Origin};
 
 use super::links::{Links, base_config};
 use super::turns::Turns;
@@ -18,22 +18,20 @@ use crate::state::{amended_manifest, remembered_contacts};
 use crate::statements::{Lookups, damage_at, superseded, unconfirmed};
 use crate::{Controls, Error, Options, host};
 
-/// Calls these origins or other peers, gives each the manifest's statement, and takes theirs. They
+/// Calls these origins or other peers, gives each the manifest's ledger and withdrawal, and takes theirs. They
 /// pass it on to the whole swarm. Blocks for some seconds; not for asynchronous code.
 pub fn exchange_statements(manifest: &Manifest, peers: &[Origin]) -> Result<Exchange, Error> {
     let machine = |now| Statements::teller(manifest.clone(), peers, rand::random(), now);
-    exchange(base_config(manifest, rand::random()), peers, machine)
-}
-
-/// The same for all the origins, and it lets those say yes that [await that](Options::awaits_vouch). The
-/// manifest must be under any withdrawal that the `publisher` has made.
-pub fn vouch_for(manifest: &Manifest, publisher: &Identity) -> Result<Exchange, Error> {
-    let machine = |now| Statements::voucher(manifest, rand::random(), now);
-    exchange(base_config(manifest, publisher.to_bytes()), &manifest.terms().origins, machine)
+    let mut config = base_config(manifest, rand::random());
+    config.links_max += peers.len();
+    match call((config, peers), machine, (&Controls::default(), &drop, &|| false))? {
+        (_, Some(Order::Exchanged(exchange))) => Ok(exchange),
+        _ => unreachable!("nothing else ends a publisher's calls"),
+    }
 }
 
 /// Asks the origins as a player would, once. Returns the manifest under all that they hold, and whether
-/// one has said yes before it should `give_up`. Blocks likewise.
+/// one has confirmed it before it should `give_up`. Blocks likewise.
 pub fn ask_the_origins(
     manifest: &Manifest,
     give_up: &dyn Fn() -> bool,
@@ -46,18 +44,6 @@ pub fn ask_the_origins(
     let called = (base_config(manifest, rand::random()), &manifest.terms().origins[..]);
     let (heard, last) = call(called, machine, (&Controls::default(), &drop, give_up))?;
     Ok((heard, matches!(last, Some(Order::Cleared(it)) if it.is_confirmed())))
-}
-
-fn exchange(
-    mut config: Config,
-    peers: &[Origin],
-    machine: impl FnOnce(Now) -> Statements,
-) -> Result<Exchange, Error> {
-    config.links_max += peers.len();
-    match call((config, peers), machine, (&Controls::default(), &drop, &|| false))? {
-        (_, Some(Order::Exchanged(exchange))) => Ok(exchange),
-        _ => unreachable!("nothing else ends a publisher's calls"),
-    }
 }
 
 /// Asks whether the patch is withdrawn, for a player whose peer is not running. Returns the manifest
@@ -173,7 +159,7 @@ impl Turns for Caller<'_> {
                 Output::Statements(Order::Unconfirmed(why)) => {
                     tell(unconfirmed(why, self.links.has_met_an_origin_of_another_version()))
                 }
-                Output::Statements(Order::Superseded(channel)) => tell(superseded(channel)),
+                Output::Statements(Order::Superseded(by)) => tell(superseded(by)),
                 Output::Statements(Order::Changed(_)) => {}
                 Output::Statements(last) => self.last = Some(last),
                 _ => {}

@@ -1,4 +1,4 @@
-//! Writes the publisher's statements off the loop, and tries again until they are on the disk.
+//! Writes a peer's memory and statements off the loop, and tries again until they are on the disk.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,8 +25,6 @@ pub(super) struct KeptStatements {
     news: Option<Heard>,
     retry_at: Time,
     has_warned: bool,
-    /// Each write then notes that too.
-    pub(super) is_vouched: bool,
 }
 
 impl KeptStatements {
@@ -40,7 +38,6 @@ impl KeptStatements {
             news: None,
             retry_at,
             has_warned: false,
-            is_vouched: false,
         }
     }
 
@@ -56,7 +53,7 @@ impl KeptStatements {
             (heard, &self.written)
             && self.state.keeps_statements_at(path)
             && (matches!(answer, Answer::Silent)
-                || answer.read(written, place, 0).meaning.is_damaged())
+                || answer.read(written, place).meaning.is_damaged())
             && self.writing.is_idle()
             && self.unwritten.is_none()
         {
@@ -105,14 +102,10 @@ impl KeptStatements {
 
     fn write(&mut self) {
         if let Some(manifest) = self.unwritten.take_if(|_| self.writing.is_idle()) {
-            let (state, is_vouched) =
-                (self.state.clone(), self.is_vouched && manifest.withdrawal().is_none());
+            let state = self.state.clone();
             self.writing.start(move || {
                 let kept = state.keep_statements(&manifest);
-                Ok((
-                    manifest,
-                    kept.and_then(|()| if is_vouched { state.keep_vouch() } else { Ok(()) }),
-                ))
+                Ok((manifest, kept))
             });
         }
     }

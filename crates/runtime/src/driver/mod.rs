@@ -50,7 +50,7 @@ use crate::workers::{Workers, joined};
 use crate::{Controls, Ending, Error, Options, Report, Status, Totals};
 pub(crate) use addresses::default_listen;
 use budget::Budget;
-pub use caller::{ask_the_origins, ask_without_a_peer, exchange_statements, vouch_for};
+pub use caller::{ask_the_origins, ask_without_a_peer, exchange_statements};
 pub use farewell::report_failure;
 use keeper::Keeper;
 use leaving::Leaving;
@@ -59,7 +59,7 @@ pub use links::open_port;
 use mirrors::Mirrors;
 use saving::{Finished, Saving};
 use stalls::{Situation, Stalls};
-use statements::Stage;
+use statements::{Confirmation, Stage};
 use turns::Turns;
 
 /// How often progress is sampled and reported.
@@ -92,8 +92,7 @@ pub(crate) struct Driver {
     /// Those that have yet to [start](Self::start_looks). The machine has one at most for each place.
     waiting_looks: VecDeque<Place>,
     asker: Asker,
-    /// An origin's, which tells of the channels that it follows.
-    host: Option<crate::Host>,
+    confirmation: Confirmation,
     stage: Stage,
     stalls: Stalls,
     own_address: own_address::OwnAddress,
@@ -137,14 +136,11 @@ impl Driver {
         controls: &Controls,
         reports: Reports,
     ) -> Result<Self, Error> {
-        let Opened { settings, state, kept, custody, found, mut clock, record } = opened;
+        let Opened { settings, state, kept, custody, found, is_confirmed, mut clock, record } =
+            opened;
         let workers = Workers::start(&custody.patch().store, settings.role);
         let at = clock.read();
-        let (budget, is_vouched) = (Budget::new(state.resume().sent_bytes), state.is_vouched());
-        if options.is_vouched && !is_vouched {
-            // Without the note, a later start only asks for more.
-            state.keep_vouch().ok();
-        }
+        let budget = Budget::new(state.resume().sent_bytes);
         let keeper = Keeper::new(state, kept, custody.patch(), &settings, at.now);
         let (peer, role, listen) = (settings.identity.id(), settings.role, links.local_addr());
         let is_resumed = role == Role::Player
@@ -161,7 +157,10 @@ impl Driver {
             goal: None,
             saving: Saving::new(custody, settings.stored, found, asker.clone()),
             asker,
-            host: options.host.clone().filter(|_| role == Role::Origin),
+            confirmation: Confirmation {
+                is_needed: options.needs_confirmation,
+                is_given: is_confirmed,
+            },
             machine: build(settings, at.now, links.network()),
             links,
             keeper,
@@ -206,7 +205,7 @@ impl Driver {
             news: vec![Report::Started { peer, role, listen }],
         };
         driver.tell_of_the_system();
-        driver.brief_statements(options, is_vouched);
+        driver.brief_statements(options);
         driver.tell_of_rot(rotten);
         Ok(driver)
     }
@@ -307,7 +306,6 @@ impl Driver {
             self.probe_mirrors();
             self.limit_mirrors();
             self.watch_for_stall();
-            self.pass_on_channels();
             self.sample();
             self.inputs.push(Input::UplinkSpeed(self.links.network().uplink_speed()));
             self.inputs.push(Input::DownlinkLimit(self.wishes.borrow().limits.down));

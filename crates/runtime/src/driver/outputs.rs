@@ -96,7 +96,8 @@ impl Driver {
                     (self.links.received(), self.mirrors.throttle.mirror_bytes());
                 let received_bytes = swarm_bytes + mirror_bytes;
                 self.record.add(self.at.true_us, Event::Saved { received_bytes });
-                self.news.push(Report::Saved { swarm_bytes, mirror_bytes });
+                let confirmed = self.confirmation.is_given;
+                self.news.push(Report::Saved { swarm_bytes, mirror_bytes, confirmed });
                 Vec::new()
             }
             Finished::MayOverwrite(cleared) => return self.saving.begin_overwriting(cleared).await,

@@ -2,9 +2,9 @@
 
 use std::sync::mpsc::Sender;
 
-use patchswarm_protocol::statements::{Cleared, Heard, Order, Place};
+use patchswarm_protocol::statements::{Act, Cleared, Heard, Order, Place, Why};
 use patchswarm_protocol::{Input, Role};
-use patchswarm_trust::{Change, Manifest};
+use patchswarm_trust::Manifest;
 
 use super::Driver;
 use crate::statements::{Question, damage_at, superseded, unconfirmed};
@@ -24,10 +24,17 @@ pub(super) enum Stage {
     Leaving,
 }
 
+/// Whether a player's save must be confirmed, and whether the last answer was.
+pub(super) struct Confirmation {
+    pub(super) is_needed: bool,
+    pub(super) is_given: bool,
+}
+
 impl Driver {
     pub(super) fn ask(&mut self, (act, answer): Question) {
         if !self.machine.node().is_withdrawn() {
             self.stage = Stage::Asked(answer);
+            let act = if self.confirmation.is_needed { Act::Commit } else { act };
             self.inputs.push(Input::Statements(Heard::Question(act)));
         }
     }
@@ -38,10 +45,7 @@ impl Driver {
             Order::Fetch(place) => self.waiting_looks.push_back(place),
             Order::LookUp(origin) => self.lookups.look_up(origin, self.links.local_addr()),
             Order::Keep(manifest) => self.keeper.statements.keep(manifest),
-            Order::Vouched => {
-                tracing::info!("the release has been vouched for, so this origin confirms updates");
-                self.keeper.statements.is_vouched = true;
-            }
+            Order::Offer { .. } => {}
             Order::Changed(manifest) => self.change(manifest),
             Order::Withdrawn => {
                 let reason = self.links.manifest().withdrawal().unwrap_or_default().into();
@@ -53,22 +57,23 @@ impl Driver {
                 return Err(Error::ChannelExpired);
             }
             Order::Cleared(cleared) => {
+                self.confirmation.is_given = cleared.is_confirmed();
                 if let Stage::Asked(answer) = std::mem::take(&mut self.stage) {
                     answer.send(cleared).ok();
                 }
             }
+            Order::Unconfirmed(Why::Expired) if self.needs_a_live_release() => {
+                return Err(Error::ChannelExpired);
+            }
             Order::Unconfirmed(why) => {
                 self.news.push(unconfirmed(why, self.links.has_met_an_origin_of_another_version()))
             }
-            Order::Superseded(channel) if self.needs_a_live_release() => {
-                let live = channel.live().patch;
-                self.news
-                    .drain(..)
-                    .chain([superseded(channel)])
-                    .for_each(|it| self.reports.send(it));
+            Order::Superseded(by) if self.needs_a_live_release() => {
+                let live = by.release;
+                self.news.drain(..).chain([superseded(by)]).for_each(|it| self.reports.send(it));
                 return Err(Error::Superseded(live));
             }
-            Order::Superseded(channel) => self.news.push(superseded(channel)),
+            Order::Superseded(by) => self.news.push(superseded(by)),
             Order::Halt(place) => return Err(damage_at(&place)),
             Order::Exchanged(_) => {}
         }
@@ -98,21 +103,8 @@ impl Driver {
     }
 
     /// Gives the machine what an origin's word depends on, before its first link.
-    pub(super) fn brief_statements(&mut self, options: &Options, is_vouched: bool) {
+    pub(super) fn brief_statements(&mut self, options: &Options) {
         self.inputs.extend(options.is_replaced.then_some(Input::Statements(Heard::Replaced)));
-        if options.awaits_vouch && !is_vouched && options.manifest.withdrawal().is_none() {
-            tracing::warn!(
-                "this origin is new to the release, and confirms no update until another origin \
-                 vouches for it, or the studio runs `patchswarm vouch MANIFEST --publisher-key FILE`"
-            );
-            self.inputs.push(Input::Statements(Heard::AwaitsVouch));
-        }
-        self.pass_on_channels();
-    }
-
-    pub(super) fn pass_on_channels(&mut self) {
-        let channels = self.host.as_ref().map(|it| Heard::Channels(it.channels()));
-        self.inputs.extend(channels.map(Input::Statements));
     }
 
     pub(super) fn stop_work(&mut self) {
@@ -122,19 +114,30 @@ impl Driver {
     }
 
     fn change(&mut self, manifest: Manifest) {
-        self.mirrors.set_urls(&manifest.terms().mirrors);
-        if let Some(Change::Servers { serial, origins, mirrors }) =
-            manifest.statement().map(|it| it.change.clone())
-            && manifest.statement() != self.links.manifest().statement()
-        {
+        let (former, terms) = (self.links.manifest(), manifest.terms());
+        self.mirrors.set_urls(&terms.mirrors);
+        if (&terms.origins, &terms.mirrors) != (&former.terms().origins, &former.terms().mirrors) {
+            let origins = terms.origins.iter().map(|it| it.address.clone()).collect();
+            let (serial, mirrors) = (serial_of_servers(&manifest), terms.mirrors.clone());
             self.news.push(Report::Amended { serial, origins, mirrors });
         }
-        let key = manifest.notice().filter(|&key| Some(key) != self.links.manifest().notice());
-        let at_ms = manifest.notice().map(|it: patchswarm_trust::Unlocking| it.at_ms);
-        self.news.extend(key.map(|key| Report::Unlocked { key, at_ms }));
-        self.asker.offer_channel(manifest.channel());
+        let unlocking = manifest
+            .unlocking()
+            .filter(|it| former.unlocking().is_none_or(|was| was.key != it.key));
+        self.news.extend(unlocking.map(|it| Report::Unlocked {
+            key: it.key,
+            at_ms: Some(it.at_ms).filter(|&ms| ms > 0),
+        }));
+        self.asker.offer_manifest(manifest.clone());
         self.links.set_manifest(manifest);
     }
+}
+
+/// Rises with each amendment: the Unix time of the ledger that lists the servers, in seconds.
+fn serial_of_servers(manifest: &Manifest) -> u64 {
+    let ledger = manifest.ledger().filter(|it| it.servers(manifest.id()).is_some());
+    let stated = || manifest.statement().and_then(|it| it.change.serial());
+    ledger.map(|it| it.signed_ms() / 1000).or_else(stated).unwrap_or_default()
 }
 
 fn url_of(place: &Place) -> Option<&str> {

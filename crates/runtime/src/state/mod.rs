@@ -37,7 +37,7 @@ pub(crate) use noting::{Known, known_in};
 pub(crate) use ownership::{Claim, Fingerprint, Ownership};
 pub(crate) use resume::Resume;
 pub(crate) use statements::keep_statements_in;
-pub use statements::{amended_manifest, forget_vouches, remember_withdrawal};
+pub use statements::{amended_manifest, remember_withdrawal};
 
 const TICKET: &str = "ticket";
 const LABELS: &str = "labels";

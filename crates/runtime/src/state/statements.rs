@@ -1,19 +1,18 @@
-//! The publisher's statements, as a state folder keeps them.
+//! A game's memory and a patch's statements, as a state folder keeps them.
 
-use std::fs::{File, Metadata};
-use std::io::Write;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use patchswarm_trust::{Manifest, PatchId, Statement};
+use patchswarm_trust::{Manifest, Memory, PatchId, Relation, Statement};
 
 use super::State;
-use super::ownership::Fingerprint;
 use crate::files::{self, FileContext, Place, Readers};
 use crate::{Error, platform};
 
-const VOUCHED: &str = "vouched";
+/// The extensions of a memory's two files.
+const MEMORY: [&str; 2] = ["memory", "memory-spare"];
 
-/// The manifest under the statements that a state folder has kept, where they outrank its own. A
+/// The manifest under the memory and the statements that a state folder has kept, besides its own. A
 /// damaged file counts as none, but one that cannot be read may hold a withdrawal, unless its twin is sound.
 pub fn amended_manifest(state: &Path, manifest: &Manifest) -> Result<Manifest, Error> {
     amended(&Place::named_folder(state), manifest)
@@ -40,75 +39,36 @@ impl State {
 
     /// Once this returns, no power cut takes them.
     pub(crate) fn keep_statements(&self, manifest: &Manifest) -> Result<(), Error> {
+        let folder = &self.folder;
+        let memory = manifest.memory().filter(|it| it.ledger().is_some());
+        let keep = |it: &Memory| {
+            keep_twice(memory_paths(folder, &it.game().id().to_string()), &it.to_bytes())
+        };
+        let kept = memory.map_or(Ok(()), keep);
         // A file with none would read as a damaged one.
-        if manifest.statements().next().is_none() {
-            return Ok(());
+        if manifest.statements().next().is_some() {
+            keep_statements_in(folder, manifest.id(), &Statement::to_file(manifest.statements()))?;
         }
-        let file = Statement::to_file(manifest.statements());
-        keep_statements_in(&self.folder, manifest.id(), &file)?;
-        // A restore that deletes the withdrawal would otherwise find the note unchanged, and leave it valid.
-        manifest.withdrawal().map_or(Ok(()), |_| forget_vouch(&self.vouch_note()))
+        kept
     }
 
     /// Whether this folder's file is the one that lies beside that `place`.
     pub(crate) fn keeps_statements_at(&self, place: &Path) -> bool {
         *self.folder.join(self.manifest.id().to_string()) == *place
     }
-
-    /// Whether this folder is known to have been here since somebody vouched for the patch. The note tells
-    /// of its own birth, so a copy of it does not count: that may be from before a withdrawal.
-    pub(crate) fn is_vouched(&self) -> bool {
-        let note = self.vouch_note();
-        match files::read_own(&note) {
-            Ok(Some(told)) => note.metadata().is_ok_and(|it| birth(&it) == told),
-            _ => false,
-        }
-    }
-
-    pub(crate) fn keep_vouch(&self) -> Result<(), Error> {
-        let note = self.vouch_note();
-        // It is empty between the two writes, and then counts for nothing.
-        if self.is_vouched() {
-            return Ok(());
-        }
-        files::write_durably(&note, &[], Readers::Anyone)?;
-        let fill = || {
-            let mut file = File::options().write(true).open(&*note)?;
-            file.write_all(&birth(&file.metadata()?)).and_then(|()| file.sync_all())
-        };
-        fill().to("write", &note)
-    }
-
-    fn vouch_note(&self) -> Place {
-        self.folder.join(format!("{}.{VOUCHED}", self.manifest.id()))
-    }
-}
-
-/// For a state folder that an origin has left, and that will thus miss its withdrawals.
-pub fn forget_vouches(state: &Path) -> Result<(), Error> {
-    let is_one = |path: &&PathBuf| path.extension().is_some_and(|it| it == VOUCHED);
-    files::children(state)?
-        .iter()
-        .filter(is_one)
-        .try_for_each(|it| forget_vouch(&it.as_path().into()))
-}
-
-fn forget_vouch(note: &Place) -> Result<(), Error> {
-    let removed = files::if_present(note.remove_file()).to("delete", note)?;
-    removed.map_or(Ok(()), |()| files::sync_folder_of(note))
-}
-
-fn birth(file: &Metadata) -> Vec<u8> {
-    serde_json::to_vec(&Fingerprint::of_birth(file)).expect("a hash is plain data")
 }
 
 /// Writes the `file` of this patch's statements where [`amended_manifest`] finds it.
 pub(crate) fn keep_statements_in(folder: &Place, patch: PatchId, file: &[u8]) -> Result<(), Error> {
-    let write = |path| files::write_durably(path, file, Readers::Anyone);
-    paths(folder, patch).into_iter().try_for_each(write)
+    keep_twice(paths(folder, patch), file)
+}
+
+fn keep_twice(paths: [Place; 2], file: &[u8]) -> Result<(), Error> {
+    paths.iter().try_for_each(|path| files::write_durably(path, file, Readers::Anyone))
 }
 
 fn amended(state: &Place, manifest: &Manifest) -> Result<Manifest, Error> {
+    let manifest = &remembered(state, manifest)?;
     let statements = match paths(state, manifest.id()).map(|path| read(&path)) {
         // Both are synced before anything is confirmed, so either can stand for the other.
         [Ok(sound), Err(Error::File { reason, .. })]
@@ -124,9 +84,50 @@ fn amended(state: &Place, manifest: &Manifest) -> Result<Manifest, Error> {
     Ok(manifest.amended_by_any(&statements))
 }
 
+/// A release from before ledgers may not know its game's id, so every memory in the folder is tried.
+fn remembered(state: &Place, manifest: &Manifest) -> Result<Manifest, Error> {
+    let is_memory =
+        |it: &&PathBuf| it.extension().is_some_and(|it| MEMORY.iter().any(|kind| it == *kind));
+    // Whatever is wrong with the folder, the reading of the statements says so.
+    let files = files::children(state).unwrap_or_default();
+    let games = BTreeSet::from_iter(
+        files.iter().filter(is_memory).filter_map(|it| it.file_stem()?.to_str()),
+    );
+    let mut manifest = manifest.clone();
+    for game in games {
+        let mut twins = match memory_paths(state, game).map(|path| read_bytes(&path)) {
+            [Err(error), Err(_)] => return Err(error),
+            twins => Vec::from_iter(twins.into_iter().flatten()),
+        };
+        twins.dedup();
+        let memories = twins.iter().filter_map(|it| Memory::from_bytes(it).ok());
+        manifest = memories.fold(manifest, |manifest, kept| with_kept(&manifest, &kept));
+    }
+    Ok(manifest)
+}
+
+/// At a fork the manifest's side stays: its owner may have had that confirmed since the peer last ran.
+fn with_kept(manifest: &Manifest, kept: &Memory) -> Manifest {
+    let is_its_game =
+        manifest.game().is_some() || kept.ledger().is_some_and(|it| it.mentions(manifest.id()));
+    let merged = if is_its_game { manifest.with_memory(kept) } else { manifest.clone() };
+    match manifest.ledger().filter(|it| kept.relation_of(it) == Relation::Forked) {
+        Some(ledger) => merged.with_confirmed_ledger(ledger).0,
+        None => merged,
+    }
+}
+
 fn read(path: &Place) -> Result<Vec<Statement>, Error> {
-    let bytes = files::persistently(|| files::read_own(path)).to("read", path)?.unwrap_or_default();
-    Ok(Statement::from_file(&bytes).unwrap_or_default())
+    Ok(Statement::from_file(&read_bytes(path)?).unwrap_or_default())
+}
+
+fn read_bytes(path: &Place) -> Result<Vec<u8>, Error> {
+    Ok(files::persistently(|| files::read_own(path)).to("read", path)?.unwrap_or_default())
+}
+
+/// Named for their game, so that each release finds what an earlier one has learnt.
+fn memory_paths(state: &Place, game: &str) -> [Place; 2] {
+    MEMORY.map(|kind| state.join(format!("{game}.{kind}")))
 }
 
 /// Named for their patch, so that a withdrawal outlasts the folder's use for another. There are two,

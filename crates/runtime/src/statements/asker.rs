@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use patchswarm_protocol::statements::{Act, Cleared};
-use patchswarm_trust::Channel;
+use patchswarm_trust::Manifest;
 use tokio::sync::Notify;
 
 /// How soon whoever waits notices that it should give up.
@@ -20,7 +20,7 @@ pub struct Asker(Arc<Shared>);
 #[derive(Debug, Default)]
 struct Shared {
     question: Mutex<Option<Question>>,
-    channel: Mutex<Option<Channel>>,
+    manifest: Mutex<Option<Manifest>>,
     is_put: Notify,
     keeps_the_peer: AtomicBool,
 }
@@ -51,13 +51,13 @@ impl Asker {
         self.0.keeps_the_peer.store(keeps, Ordering::SeqCst);
     }
 
-    /// The newest state of the manifest's channel, if the peer has had news since the last call.
-    pub fn take_channel(&self) -> Option<Channel> {
-        self.0.channel.lock().unwrap_or_else(PoisonError::into_inner).take()
+    /// The manifest under the peer's latest ledger, if the peer has had news since the last call.
+    pub fn take_manifest(&self) -> Option<Manifest> {
+        self.0.manifest.lock().unwrap_or_else(PoisonError::into_inner).take()
     }
 
-    pub(crate) fn offer_channel(&self, channel: Option<&Channel>) {
-        *self.0.channel.lock().unwrap_or_else(PoisonError::into_inner) = channel.cloned();
+    pub(crate) fn offer_manifest(&self, manifest: Manifest) {
+        *self.0.manifest.lock().unwrap_or_else(PoisonError::into_inner) = Some(manifest);
     }
 
     pub(crate) fn keeps_the_peer(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Reading a statement's file, from the disk or from the web.
+//! Reading a copy of the ledger, or a file of statements, from the disk or from the web.
 
 use std::future::ready;
 use std::io;
@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use patchswarm_mirror::{Client, FetchError, Miss, Throttle, Wanted, without_password};
 use patchswarm_protocol::statements::{Answer, Place};
-use patchswarm_trust::{Change, Channel, Manifest, PatchId, Statement, StatementError, WebUrl};
+use patchswarm_trust::{
+    Change, ChannelFile, Ledger, Manifest, PatchId, Statement, StatementError, WebUrl,
+};
 use tokio::time::timeout;
 
 use crate::Error;
@@ -35,14 +37,14 @@ pub fn statement_location(beside: &Path) -> PathBuf {
 /// The extension of a server's note of a withdrawal. Such a file lies beside nothing, and is read itself.
 pub const NOTE: &str = "withdrawn";
 
-/// Where the last list of servers is kept once a withdrawal has taken its place in the `statement`'s
-/// file. A program of version 1 takes a file that holds both for none.
+/// Where earlier programs kept the last list of servers, once a withdrawal had taken its place in the
+/// `statement`'s file.
 pub fn servers_location(statement: &Path) -> PathBuf {
     with_suffix(statement, SERVERS_SUFFIX)
 }
 
 /// Where a release's withdrawal lies once more, in the folder of the `statement`'s file. A cache may keep
-/// the current statement that a withdrawal replaces, but no file has had this name before.
+/// the ledger that a withdrawal replaces, but no file has had this name before.
 pub fn withdrawal_location(statement: &Path, patch: PatchId) -> PathBuf {
     let name = format!("withdrawn-{patch:.16}.statement");
     match as_url(statement).map(WebUrl::parse) {
@@ -98,29 +100,30 @@ async fn gather<Got: Future<Output = Result<Answer, Error>>>(
     manifest: &Manifest,
     get: impl Fn(PathBuf) -> Got,
 ) -> Found {
-    let read = |answer: &Answer| answer.read(manifest, &place_of(beside), 0);
-    let withdraws = |answer: &Answer| {
-        read(answer).statements.iter().any(|it| matches!(it.change, Change::Withdrawal { .. }))
-    };
-    let is_damaged = |answer: &Answer| read(answer).meaning.is_damaged();
-    let statement = statement_location(beside);
-    let (mut answer, mut file) = (get(statement.clone()).await?, statement.clone());
+    let (place, statement) = (place_of(beside), statement_location(beside));
+    let first = get(statement.clone()).await?;
+    let reading = first.read(manifest, &place);
+    let manifest = &reading.applied_to(manifest);
+    let mut withdrawal = reading.withdraws(manifest).then(|| (first.clone(), statement.clone()));
     // A cache, a backup or the next release's upload may have put anything in the first file's place.
-    if !withdraws(&answer) && manifest.index().is_some() {
+    if withdrawal.is_none() && (manifest.index().is_some() || reading.meaning.is_damaged()) {
         let path = withdrawal_location(&statement, manifest.id());
         let second = get(path.clone()).await?;
-        if withdraws(&second) || (is_damaged(&second) && !is_damaged(&answer)) {
-            (answer, file) = (second, path);
+        let its_reading = second.read(manifest, &place);
+        if its_reading.withdraws(manifest) {
+            withdrawal = Some((second, path));
+        } else if its_reading.meaning.is_damaged() && !reading.meaning.is_damaged() {
+            return Ok((second, path));
         }
     }
-    if let Some(bytes) = file_in(&answer).filter(|_| withdraws(&answer)) {
-        let list = get(servers_location(&statement)).await.unwrap_or(Answer::Silent);
-        answer = Answer::File {
-            bytes: bytes.into(),
-            servers: file_in(&list).unwrap_or_default().into(),
-        };
-    }
-    Ok((answer, file))
+    let Some((withdrawal, file)) = withdrawal else { return Ok((first, statement)) };
+    let (main, second) = match reading.ledger {
+        Some(_) if file == statement => return Ok((first, statement)),
+        Some(_) => (first, withdrawal),
+        None => (withdrawal, get(servers_location(&statement)).await.unwrap_or(Answer::Silent)),
+    };
+    let [bytes, second] = [main, second].map(|it| file_in(&it).unwrap_or_default().to_vec());
+    Ok((Answer::File { bytes, second }, file))
 }
 
 fn file_in(answer: &Answer) -> Option<&[u8]> {
@@ -141,7 +144,7 @@ async fn fetch_file(
     let is_list = matches!(as_url(&url).map(WebUrl::parse), Some(Ok(it)) if it.file_name().ends_with(SERVERS_SUFFIX));
     let (any, within) = (|_: &[u8]| true, Duration::from_secs(90));
     let wanted = Wanted {
-        len_max: Statement::LEN_MAX,
+        len_max: Ledger::LEN_MAX,
         begins_right: any,
         is_whole: any,
         is_last: Statement::begins_as_withdrawal,
@@ -153,7 +156,8 @@ async fn fetch_file(
         return timeout(SERVERS_WAIT_MAX, asked).await.unwrap_or(Ok(Answer::Silent));
     }
     let answer = asked.await?;
-    let is_a_page = match file_in(&answer).filter(|it| !Statement::looks_like_file(it)) {
+    let is_ours = |bytes| Statement::looks_like_file(bytes) || Ledger::looks_like_file(bytes);
+    let is_a_page = match file_in(&answer).filter(|it| !is_ours(it)) {
         None => false,
         // A portal's page may be gone by the next request.
         Some(bytes) if bytes.trim_ascii_start().starts_with(b"<") => true,
@@ -178,7 +182,7 @@ async fn ask(
 ) -> Result<Answer, Error> {
     let url = url.to_string_lossy();
     let (answer, is_old) = match client.get_fresh(&url, wanted, throttle).await {
-        Ok(file) => (Answer::File { bytes: file.bytes, servers: Vec::new() }, file.is_old),
+        Ok(file) => (Answer::File { bytes: file.bytes, second: Vec::new() }, file.is_old),
         Err(reason) => match reason.miss() {
             Miss::Absent => (Answer::Absent, matches!(reason, FetchError::CachedAbsence(_))),
             Miss::Refused | Miss::Garbled if !matches!(reason, FetchError::Truncated) => {
@@ -193,16 +197,16 @@ async fn ask(
 /// The channel at this URL, unchecked.
 pub(crate) async fn fetch_channel(url: &str, client: &Client) -> Answer {
     let wanted = Wanted {
-        len_max: Channel::LEN_MAX,
-        begins_right: Channel::looks_like_file,
-        is_whole: |bytes| Channel::from_bytes(bytes).is_ok(),
+        len_max: ChannelFile::LEN_MAX,
+        begins_right: ChannelFile::looks_like_file,
+        is_whole: |bytes| Ledger::from_copy(bytes).is_ok(),
         is_last: |_| false,
         tries: 1,
         within: Duration::from_secs(90),
     };
     match client.get_fresh(url, &wanted, &Throttle::default()).await {
         Ok(file) => {
-            let answer = Answer::File { bytes: file.bytes, servers: Vec::new() };
+            let answer = Answer::File { bytes: file.bytes, second: Vec::new() };
             if file.is_old { Answer::Cached(Box::new(answer)) } else { answer }
         }
         Err(error) if error.miss() == Miss::NoAnswer => Answer::Silent,
@@ -241,5 +245,5 @@ pub(crate) fn read_file(path: &Path) -> Result<Answer, Error> {
     if !found.is_file() {
         return Err(io::Error::other("it is not a plain file")).to("read", path);
     }
-    Ok(Answer::File { bytes: files::read_small(path)?, servers: Vec::new() })
+    Ok(Answer::File { bytes: files::read_small(path)?, second: Vec::new() })
 }

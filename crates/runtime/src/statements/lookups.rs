@@ -84,10 +84,10 @@ impl Lookups {
         }
     }
 
-    /// Tells an operator once of each file that keeps an origin from saying yes, or may have.
+    /// Tells an operator once of each file that keeps an origin from confirming, or may have.
     pub(crate) fn log_trouble(&mut self, heard: &Heard, manifest: &Manifest) {
         let Heard::Answer(place, answer) = heard else { return };
-        let meaning = answer.read(manifest, place, 0).meaning;
+        let meaning = answer.read(manifest, place).meaning;
         let is_unreadable = matches!((place, answer), (Place::File(_), Answer::Silent));
         if !meaning.is_damaged() && !is_unreadable {
             self.troubled.remove(place);

@@ -7,8 +7,7 @@ mod lookups;
 
 use std::path::PathBuf;
 
-use patchswarm_protocol::statements::{Place, Why};
-use patchswarm_trust::Channel;
+use patchswarm_protocol::statements::{Place, Superseded, Why};
 
 pub use asker::Asker;
 pub(crate) use asker::Question;
@@ -31,31 +30,31 @@ pub(crate) fn places<'a>(
     manifests.map(|it| place_of(it)).chain(mirrors.iter().cloned().map(Place::Mirror)).collect()
 }
 
-pub(crate) fn superseded(channel: Channel) -> Report {
-    Report::Superseded { release: channel.live().patch, channel }
+pub(crate) fn superseded(Superseded { release, channel, manifest }: Superseded) -> Report {
+    Report::Superseded { release, channel, manifest: manifest.into() }
 }
 
-/// What the user is told while there is no yes.
+/// What the user is told while there is no confirmation.
 pub(crate) fn unconfirmed(reason: Why, has_met_another_version: bool) -> Report {
     let cause = match reason {
-        Why::NoAnswer | Why::NotCurrent | Why::Cached | Why::Damaged if has_met_another_version => {
+        Why::NoAnswer | Why::Damaged if has_met_another_version => {
             "an origin speaks another version of the protocol, so this program or the publisher's \
              servers must be upgraded"
         }
         Why::NoAnswer => "no origin answers, nor any other server that may confirm it",
-        Why::NotCurrent => "no origin answers, and no mirror has the publisher's statement",
-        Why::Cached => {
-            "no origin answers, and a cache on the way gives only an old copy of the publisher's \
-             statement"
-        }
         Why::Damaged => "no origin answers, and a copy of the publisher's statement is damaged",
         Why::OriginUnsure => {
-            "an origin answers, but cannot tell yet, as before the studio has run `patchswarm vouch`"
+            "an origin answers, but cannot tell yet, as before it has read its store or the studio \
+             has run `patchswarm vouch`"
         }
         Why::NotServed => "an origin answers that it does not serve this release, or not yet",
-        Why::StaleChannel => "the channel may have changed, and its newest state cannot be had",
+        Why::StaleChannel => {
+            "the game's ledger may have changed, and its newest state cannot be had"
+        }
         Why::Expired => "the channel has expired, and no renewal of it has come",
         Why::Superseded => "the channel names another release",
+        Why::NoRelease => "the channel names no release until the studio's next promotion",
+        Why::Revoked => "the studio has revoked a key that this release names",
     };
     let message = format!(
         "waiting to hear that this release has not been withdrawn: {cause}; the download is kept, \

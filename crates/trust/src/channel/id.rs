@@ -2,8 +2,7 @@
 //!
 //! A channel is one file's line of promotions, and its id says so. Two states with one id are ordered by
 //! their serials. Nothing signed says whether a **namesake**, which has only the same product and name, is
-//! another channel or has taken this one's place. So it is never taken for this one, but it can
-//! [put this one in doubt](crate::GrantMark::may_be_stale).
+//! another channel or has taken this one's place. So it is never taken for this one.
 
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 

@@ -150,6 +150,12 @@ impl Ledger {
         postcard::to_extend(&self.renewal, self.checked.bytes.clone()).expect("plain data")
     }
 
+    /// At most `len` bytes of that file, from `offset` on.
+    pub fn bytes_from(&self, offset: usize, len: usize) -> Vec<u8> {
+        let renewal = postcard::to_stdvec(&self.renewal).expect("plain data");
+        self.checked.bytes.iter().chain(&renewal).skip(offset).take(len).copied().collect()
+    }
+
     /// Which ledger this is.
     pub fn id(&self) -> LedgerId {
         LedgerId(*self.checked.hash.0.first_chunk().expect("a hash has 32 bytes"))

@@ -58,6 +58,17 @@ impl Manifest {
         self.under(merged)
     }
 
+    /// The same patch under this `memory` alone, but for the patch's own withdrawal. Another game's
+    /// memory changes nothing.
+    pub fn with_only(&self, memory: &Memory) -> Self {
+        if self.may_be_of(memory.game()) { self.under(memory.clone()) } else { self.clone() }
+    }
+
+    /// Whether nothing shows that this is another game's patch.
+    pub fn may_be_of(&self, game: &Game) -> bool {
+        self.game().map_or(game.has_owner(self.publisher()), |ours| ours.is_related_to(game))
+    }
+
     /// Whether the release may be confirmed: it is not withdrawn, names no revoked key, and has the
     /// owner's signature or a place in the ledger.
     pub fn stands(&self) -> bool {

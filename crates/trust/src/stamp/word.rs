@@ -1,92 +1,54 @@
-//! What a stamp says of the release itself.
+//! The release status in a stamp: whether the release stands, and under which ledger.
 
 use std::fmt;
 
-use serde::de::{DeserializeSeed, Error, SeqAccess, Visitor};
+use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::Channel;
-use crate::domain::Derive;
+use crate::{ChangeId, Ledger, LedgerHead, LedgerId};
 
-/// The most channels of one product that a stamp tells of.
-pub const GRANTS_MAX: usize = 255;
-
-/// Where the flags and the count of grants lie in a word's first number. They share it with
-/// `speaks_for`, so that the stamps of a patch that has no channel, which every peer forwards, pay nothing.
+/// Where the flags lie in the status's first number. They share it with `speaks_for`, so that the stamps
+/// of a patch that has no ledger, which every peer forwards, pay nothing for them.
 const REPLACED_BIT: u32 = 16;
-const COUNT_SHIFT: u32 = 17;
+const LEDGER_BIT: u32 = 17;
 const SYNCHRONISED_BIT: u32 = 27;
 
-/// An origin's word on whether the release may be installed, and on its own clock.
+/// An origin's word on whether the release may be installed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Word {
-    /// A bit for each origin, by its index, of which the signer says that it knows of no withdrawal.
-    /// Zero from one that cannot say so of itself.
+    /// A bit for each origin, by its index, of which the signer says that it knows of no withdrawal and
+    /// no later ledger. Zero from one that cannot say so of itself.
     pub speaks_for: u16,
     /// The signer serves this release only as an earlier one, beside another that has replaced it.
     pub is_replaced: bool,
     /// A time service keeps the signer's clock, and the stamp states that clock alone.
     pub is_synchronised: bool,
-    /// The newest grant that the signer has of each channel that it follows. At most [`GRANTS_MAX`].
-    pub grants: Vec<GrantMark>,
+    /// The ledger that the signer holds, if it has one.
+    pub ledger: Option<LedgerMark>,
 }
 
-/// Tells one grant of a channel from any other, and shows none of its places. A renewal leaves it as it is.
+/// How a stamp names a ledger. A renewal leaves it as it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GrantMark {
-    /// A hash of the channel's product.
-    pub product: [u8; 4],
-    /// A hash of its name.
-    pub name: [u8; 4],
-    /// A hash of its product, name and id.
-    pub channel: [u8; 8],
-    /// A hash of the grant and of its keys.
-    pub grant: [u8; 16],
-    /// A hash of the live release's id.
-    pub live: [u8; 4],
-    /// The grant's serial.
-    pub serial: u64,
+pub struct LedgerMark {
+    /// Binds the ledger's contents.
+    pub id: LedgerId,
+    /// Lets the holder of a later ledger tell that the signer has nothing new.
+    pub change: ChangeId,
 }
 
-impl GrantMark {
-    /// The mark of this channel's grant.
-    pub fn of(channel: &Channel) -> Self {
-        let grant = channel.grant();
-        Self {
-            product: short_hash(&grant.product),
-            name: short_hash(&grant.name),
-            channel: short_hash(&(&grant.product, &grant.name, channel.id())),
-            grant: short_hash(&(channel.lineage(), grant)),
-            live: short_hash(&channel.live().patch),
-            serial: grant.serial,
-        }
-    }
-
-    /// Whether it is of a channel with this name.
-    pub fn is_named(&self, name: &str) -> bool {
-        self.name == short_hash(&name)
-    }
-
-    /// Whether this release is live in it.
-    pub fn has_live(&self, patch: crate::PatchId) -> bool {
-        self.live == short_hash(&patch)
-    }
-
-    /// Whether this grant may be a stale copy of a channel that has had another id since. None of those
-    /// that are `known` has its id, and a namesake has been promoted to another release after it.
-    pub fn may_be_stale<'a>(&self, known: impl IntoIterator<Item = &'a Self>) -> bool {
-        let named = Vec::from_iter(
-            known.into_iter().filter(|it| (it.product, it.name) == (self.product, self.name)),
-        );
-        named.iter().all(|it| it.channel != self.channel)
-            && named.iter().any(|it| it.serial > self.serial && it.live != self.live)
+impl Ledger {
+    /// What a stamp must name in order to confirm this ledger.
+    pub fn mark(&self) -> LedgerMark {
+        LedgerMark { id: self.id(), change: self.change() }
     }
 }
 
-fn short_hash<const LEN: usize>(fields: &impl Serialize) -> [u8; LEN] {
-    let bytes = postcard::to_stdvec(fields).expect("a channel is plain data");
-    *Derive::GrantMark.hash(&[&bytes]).first_chunk().expect("it is shorter than a hash")
+impl LedgerHead {
+    /// The mark of the ledger that is announced.
+    pub fn mark(&self) -> LedgerMark {
+        LedgerMark { id: self.id, change: self.change }
+    }
 }
 
 impl Serialize for Word {
@@ -94,17 +56,17 @@ impl Serialize for Word {
         let head = u32::from(self.speaks_for)
             | u32::from(self.is_replaced) << REPLACED_BIT
             | u32::from(self.is_synchronised) << SYNCHRONISED_BIT
-            | (self.grants.len() as u32) << COUNT_SHIFT;
-        let mut fields = serializer.serialize_tuple(1 + self.grants.len())?;
+            | u32::from(self.ledger.is_some()) << LEDGER_BIT;
+        let mut fields = serializer.serialize_tuple(1 + usize::from(self.ledger.is_some()))?;
         fields.serialize_element(&head)?;
-        self.grants.iter().try_for_each(|mark| fields.serialize_element(mark))?;
+        self.ledger.iter().try_for_each(|mark| fields.serialize_element(mark))?;
         fields.end()
     }
 }
 
 impl<'de> Deserialize<'de> for Word {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_struct("Word", &["head", "grants"], WordVisitor)
+        deserializer.deserialize_struct("Word", &["head", "ledger"], WordVisitor)
     }
 }
 
@@ -114,47 +76,24 @@ impl<'de> Visitor<'de> for WordVisitor {
     type Value = Word;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "an origin's word with at most {GRANTS_MAX} grants")
+        f.write_str("a release's status")
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Word, A::Error> {
         let head: u32 = next(&mut fields)?;
-        let count = ((head & !(1 << SYNCHRONISED_BIT)) >> COUNT_SHIFT) as usize;
-        if count > GRANTS_MAX {
-            return Err(A::Error::invalid_length(count, &self));
+        let is_synchronised = head >> SYNCHRONISED_BIT & 1 == 1;
+        let head = head & !(1 << SYNCHRONISED_BIT);
+        if head >> LEDGER_BIT > 1 {
+            return Err(A::Error::custom("a release's status has unknown flags"));
         }
-        let grants = fields.next_element_seed(Marks(count))?.unwrap_or_default();
-        let [is_replaced, is_synchronised] =
-            [REPLACED_BIT, SYNCHRONISED_BIT].map(|bit| head >> bit & 1 == 1);
-        Ok(Word { speaks_for: head as u16, is_replaced, is_synchronised, grants })
-    }
-}
-
-/// Reads so many marks, which have no count of their own.
-struct Marks(usize);
-
-impl<'de> DeserializeSeed<'de> for Marks {
-    type Value = Vec<GrantMark>;
-
-    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Self::Value, D::Error> {
-        deserializer.deserialize_tuple(self.0, self)
-    }
-}
-
-impl<'de> Visitor<'de> for Marks {
-    type Value = Vec<GrantMark>;
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} marks", self.0)
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut marks: A) -> Result<Self::Value, A::Error> {
-        (0..self.0).map(|_| next(&mut marks)).collect()
+        let [is_replaced, has_ledger] = [REPLACED_BIT, LEDGER_BIT].map(|bit| head >> bit & 1 == 1);
+        let ledger = has_ledger.then(|| next(&mut fields)).transpose()?;
+        Ok(Word { speaks_for: head as u16, is_replaced, is_synchronised, ledger })
     }
 }
 
 fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(fields: &mut A) -> Result<T, A::Error> {
-    fields.next_element()?.ok_or_else(|| A::Error::custom("an origin's word is cut short"))
+    fields.next_element()?.ok_or_else(|| A::Error::custom("a release's status is cut short"))
 }
 
 #[cfg(test)]
@@ -162,27 +101,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_word_is_read_back_whole_unless_it_has_too_many_grants() {
-        for count in [0, 1, GRANTS_MAX, GRANTS_MAX + 1] {
-            let grants = vec![
-                GrantMark {
-                    product: [3; 4],
-                    name: [4; 4],
-                    channel: [1; 8],
-                    grant: [2; 16],
-                    live: [5; 4],
-                    serial: 6
-                };
-                count
-            ];
-            let word = Word {
-                speaks_for: u16::MAX,
-                is_replaced: count == 1,
-                is_synchronised: count == GRANTS_MAX,
-                grants,
-            };
-            let read = postcard::from_bytes(&postcard::to_stdvec(&word).unwrap()).ok();
-            assert_eq!(read, (count <= GRANTS_MAX).then_some(word));
+    fn a_status_is_read_back_whole_and_has_one_byte_with_no_ledger() {
+        let mark = LedgerMark { id: LedgerId([1; 16]), change: ChangeId([2; 16]) };
+        for (is_replaced, ledger, len) in
+            [(false, None, 1), (true, None, 3), (false, Some(mark), 35)]
+        {
+            let word = Word { speaks_for: 0b111, is_replaced, ledger, ..Word::default() };
+            let bytes = postcard::to_stdvec(&word).unwrap();
+            assert_eq!((bytes.len(), postcard::from_bytes(&bytes)), (len, Ok(word)));
+            assert!(postcard::from_bytes::<Word>(&bytes[..len - 1]).is_err());
         }
+    }
+
+    #[test]
+    fn unknown_flags_are_refused() {
+        let bytes = postcard::to_stdvec(&(1_u32 << (LEDGER_BIT + 1))).unwrap();
+        assert!(postcard::from_bytes::<Word>(&bytes).is_err());
     }
 }

@@ -66,7 +66,7 @@ impl Host {
             // A player that lingers stays until it has passed the withdrawal on.
             Order::Changed(manifest) if manifest.withdrawal().is_some() => process.exit_at = NEVER,
             Order::Changed(_)
-            | Order::Vouched
+            | Order::Offer { .. }
             | Order::Withdrawn
             | Order::Leave
             | Order::Superseded(_)
@@ -120,5 +120,5 @@ impl Host {
 }
 
 fn file_of(statement: &Statement) -> Answer {
-    Answer::File { bytes: Statement::to_file([statement]), servers: Vec::new() }
+    Answer::File { bytes: Statement::to_file([statement]), second: Vec::new() }
 }
