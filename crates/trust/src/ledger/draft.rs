@@ -136,7 +136,9 @@ impl Draft {
 
     /// Follows a stopped key's ledger, and believes none of its entries. A channel that it has changed
     /// names nothing, since that change may have been an honest one that replaced a release.
-    fn overrule(&mut self, ledger: &Ledger) {
+    ///
+    /// A handover does this with what only origins and sites show, since a thief may have signed that.
+    pub fn overrule(&mut self, ledger: &Ledger) {
         for (name, theirs) in ledger.body().entries.channels.unseen(&self.history) {
             if let Some(ours) = self.entries.channels.get(name)
                 && !ours.named().eq(theirs.named())

@@ -35,6 +35,8 @@ pub enum NoReceipt {
     Forked,
     /// The origin holds the ledger, but none of its sources does.
     SourceLacksIt,
+    /// The origin holds a later ledger with a further origin, whose receipt the command would not await.
+    OriginAdded,
 }
 
 impl Keeper {
@@ -113,6 +115,11 @@ impl Keeper {
             Relation::Same | Relation::Earlier => {}
             Relation::Later => return Err(NoReceipt::NotHeld),
             Relation::Forked | Relation::Foreign => return Err(NoReceipt::Forked),
+        }
+        let is_known = |key| ledger.keys().running_origins().any(|origin| origin.key == key);
+        let held = self.memory.ledger().into_iter();
+        if !held.flat_map(|held| held.keys().running_origins()).all(|origin| is_known(origin.key)) {
+            return Err(NoReceipt::OriginAdded);
         }
         let is_in_a_source = self.last_reads().flatten().any(|read| read.follows(ledger));
         (is_in_a_source || self.sources.is_empty()).then_some(()).ok_or(NoReceipt::SourceLacksIt)

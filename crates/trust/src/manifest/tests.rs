@@ -223,7 +223,7 @@ fn an_unknown_addition_or_kind_asks_for_a_newer_program() {
     };
     assert!(read(vec![], FILE, b"").is_ok());
     assert!(matches!(read(vec![(1, b"new")], FILE, b""), Err(ManifestError::Newer)));
-    assert!(matches!(read(vec![], OBJECTS + 1, b"new"), Err(ManifestError::Newer)));
+    assert!(matches!(read(vec![], OBJECTS_IN_FOLDERS + 1, b"new"), Err(ManifestError::Newer)));
     assert!(matches!(read(vec![], FILE, b"excess"), Err(ManifestError::Malformed)));
     assert!(matches!(read(vec![], FOLDER, b"\0excess"), Err(ManifestError::Malformed)));
 }

@@ -1,0 +1,337 @@
+//! The game of the model: its keys and releases, and the product's own rules applied to them.
+//!
+//! Ledgers and keepers are numbered as they turn up, and each result is remembered, so that a state is a
+//! few small numbers.
+
+use std::collections::HashMap;
+
+use patchswarm_trust::{
+    ChangeId, ChannelState, Copies, Draft, Game, GrantedKey, Identity, Imported, Keeper, KeyRole,
+    Ledger, LedgerId, Manifest, Memory, Object, PatchId, Relation, ReleaseEntry, RosterOrigin,
+    Statement, Terms,
+};
+
+pub(crate) const CHANNELS: [&str; 2] = ["live.channel", "beta.channel"];
+/// Each command and each forgery has a number, and a release of that number to promote.
+pub(crate) const FIRST: u8 = 0;
+pub(crate) const FORGED: u8 = 5;
+const HEALING: u8 = 6;
+/// Only a stopped key withdraws this release.
+const JUNK: u8 = 8;
+
+pub(crate) type LedgerNo = u16;
+pub(crate) type KeeperNo = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Command {
+    Promote(u8),
+    /// Of the first release.
+    Withdraw,
+    /// Of the granted key.
+    Revoke,
+    HandOver,
+    AddOrigin,
+    Repair,
+    /// Of the live channel, from a file with this serial.
+    Import(u8),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Thief {
+    OfTheGrantedKey,
+    OfTheFirstOwner,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Event {
+    SourceGives(Option<LedgerNo>),
+    IsHanded(LedgerNo),
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Signing {
+    pub(crate) command: Command,
+    pub(crate) number: u8,
+    pub(crate) base: Option<LedgerNo>,
+    pub(crate) heard: Vec<KeeperNo>,
+}
+
+pub(crate) struct Rules {
+    game: Game,
+    thief: Option<Thief>,
+    origins: usize,
+    releases: Vec<Manifest>,
+    ledgers: Vec<Ledger>,
+    ledger_numbers: HashMap<LedgerId, LedgerNo>,
+    keepers: Vec<Keeper>,
+    keeper_numbers: HashMap<String, KeeperNo>,
+    signed: HashMap<Signing, Option<LedgerNo>>,
+    taken: HashMap<(KeeperNo, Event), KeeperNo>,
+    standing: HashMap<KeeperNo, u16>,
+}
+
+fn key(name: u8) -> Identity {
+    Identity::from_bytes(&[name; 32])
+}
+
+fn owners() -> [Identity; 2] {
+    [key(1), key(2)]
+}
+
+fn origin(index: usize) -> RosterOrigin {
+    RosterOrigin { key: key(10 + index as u8).id(), address: Some(format!("origin{index}:1")) }
+}
+
+impl Thief {
+    fn key(self) -> Identity {
+        match self {
+            Self::OfTheGrantedKey => key(3),
+            Self::OfTheFirstOwner => key(1),
+        }
+    }
+}
+
+impl Rules {
+    pub(crate) fn new(origins: usize, thief: Option<Thief>) -> Self {
+        let game = Game::new(key(1).id(), "game");
+        let release = |number: u8| {
+            let signer = thief.filter(|_| number == FORGED).map_or(key(1), Thief::key);
+            let terms = Terms { game: Some(game.clone()), ..Terms::example(key(10).id()) };
+            Manifest::sign_objects(&[Object::of(b"x")], &[number], [0; 16], 64, terms, &signer)
+        };
+        let releases = (0..=JUNK).map(|number| release(number).unwrap()).collect();
+        let (ledgers, ledger_numbers, keepers, keeper_numbers) = Default::default();
+        let (signed, taken, standing) = Default::default();
+        Self {
+            game,
+            thief,
+            origins,
+            releases,
+            ledgers,
+            ledger_numbers,
+            keepers,
+            keeper_numbers,
+            signed,
+            taken,
+            standing,
+        }
+    }
+
+    pub(crate) fn ledger(&self, number: LedgerNo) -> &Ledger {
+        &self.ledgers[usize::from(number)]
+    }
+
+    pub(crate) fn keeper(&self, number: KeeperNo) -> &Keeper {
+        &self.keepers[number as usize]
+    }
+
+    pub(crate) fn held_by(&self, keeper: KeeperNo) -> Option<LedgerNo> {
+        self.keeper(keeper).memory().ledger().map(|it| self.ledger_numbers[&it.id()])
+    }
+
+    fn number_ledger(&mut self, ledger: Ledger) -> LedgerNo {
+        *self.ledger_numbers.entry(ledger.id()).or_insert_with(|| {
+            self.ledgers.push(ledger);
+            (self.ledgers.len() - 1).try_into().unwrap()
+        })
+    }
+
+    fn number_keeper(&mut self, keeper: Keeper) -> KeeperNo {
+        *self.keeper_numbers.entry(format!("{keeper:?}")).or_insert_with(|| {
+            self.keepers.push(keeper);
+            self.keepers.len() as KeeperNo - 1
+        })
+    }
+
+    /// The first release is live on both channels.
+    pub(crate) fn first_ledger(&mut self) -> LedgerNo {
+        let mut draft = self.begin(Draft::new(self.game.clone(), ChangeId([FIRST; 16])));
+        CHANNELS.iter().for_each(|channel| self.promote(&mut draft, channel, FIRST));
+        self.number_ledger(draft.sign(&key(1), 0).unwrap())
+    }
+
+    fn begin(&self, mut draft: Draft) -> Draft {
+        let keys = draft.keys_mut();
+        keys.origins = (0..self.origins).map(origin).collect();
+        keys.grants.insert(key(3).id(), GrantedKey { name: "ci".into(), role: KeyRole::Push });
+        draft
+    }
+
+    fn enter(&self, draft: &mut Draft, release: u8) -> ChannelState {
+        let manifest = &self.releases[usize::from(release)];
+        let entry = ReleaseEntry {
+            version: release.to_string(),
+            number: release.into(),
+            signer: manifest.publisher(),
+            added_ms: 0,
+            left_ms: None,
+            ways_back: Vec::new(),
+        };
+        draft.set_release(manifest.id(), entry);
+        ChannelState { live: Some(manifest.id()), ..ChannelState::default() }
+    }
+
+    fn promote(&self, draft: &mut Draft, channel: &str, release: u8) {
+        let state = self.enter(draft, release);
+        draft.set_channel(channel, state);
+    }
+
+    fn withdraw(&self, draft: &mut Draft, release: u8, signer: &Identity) {
+        let patch = self.releases[usize::from(release)].id();
+        draft.withdraw(patch, Statement::withdrawal(patch, signer, "").unwrap());
+    }
+
+    /// What the command writes. `None` if it has no right to.
+    pub(crate) fn sign(&mut self, signing: Signing) -> Option<LedgerNo> {
+        if let Some(known) = self.signed.get(&signing) {
+            return *known;
+        }
+        let ledger = self.make(&signing).map(|it| self.number_ledger(it));
+        self.signed.insert(signing, ledger);
+        ledger
+    }
+
+    fn make(&self, signing: &Signing) -> Option<Ledger> {
+        let Signing { command, number, base, heard } = signing;
+        let heard = || heard.iter().map(|it| self.keeper(*it));
+        let own = Vec::from_iter(base.map(|it| self.ledger(it).clone()));
+        let held = Vec::from_iter(heard().filter_map(|it| it.memory().ledger().cloned()));
+        let seen =
+            heard().flat_map(|it| it.memory().forks().iter().chain(it.last_reads().flatten()));
+        let stored = Vec::from_iter(own.iter().chain(seen).cloned());
+        let change = ChangeId([*number; 16]);
+        let [first, second] = owners();
+        let copies = Copies { game: &self.game, signer: second.id(), stored: &stored, held: &held };
+        let mut draft = Draft::merging(copies, change);
+        if draft.is_first() {
+            draft = self.begin(draft);
+        }
+        let mut signer = owners().into_iter().find(|it| it.id() == draft.game().owner())?;
+        match *command {
+            Command::Promote(channel) => {
+                self.promote(&mut draft, CHANNELS[usize::from(channel)], *number);
+            }
+            Command::Withdraw => self.withdraw(&mut draft, FIRST, &signer),
+            Command::Revoke => draft.revoke(key(3).id()),
+            Command::HandOver => {
+                draft = Draft::merging(Copies { stored: &own, held: &[], ..copies }, change);
+                draft.hand_over(&first, second.id()).ok()?;
+                held.iter().for_each(|it| draft.overrule(it));
+                signer = second;
+            }
+            Command::AddOrigin => draft.keys_mut().origins.push(origin(self.origins)),
+            Command::Repair => {}
+            Command::Import(serial) => {
+                let imported = Some(Imported { id: [0; 24], serial: serial.into() });
+                let state = ChannelState { imported, ..self.enter(&mut draft, *number) };
+                draft.import_channel(CHANNELS[0], state);
+            }
+        }
+        Some(draft.sign(&signer, (*number).into()).expect("the owner can always sign"))
+    }
+
+    /// The thief makes a release of its own live, if its key still counts in `base`.
+    pub(crate) fn forge(&mut self, base: LedgerNo, withdraws: bool) -> Option<LedgerNo> {
+        let thief = self.thief?.key();
+        let mut draft = Draft::after(self.ledger(base), ChangeId([FORGED; 16]));
+        if draft.is_stopped(thief.id()) {
+            return None;
+        }
+        self.promote(&mut draft, CHANNELS[0], FORGED);
+        if withdraws {
+            self.withdraw(&mut draft, JUNK, &thief);
+        }
+        Some(self.number_ledger(draft.sign(&thief, 0).unwrap()))
+    }
+
+    /// An origin that has just started with this memory.
+    pub(crate) fn start(&mut self, memory: Memory, trusts_disk: bool) -> KeeperNo {
+        let mut keeper = Keeper::new(memory, 1);
+        if trusts_disk {
+            keeper.trust_disk();
+        }
+        self.number_keeper(keeper)
+    }
+
+    pub(crate) fn memory_of(&self, ledger: Option<LedgerNo>) -> Memory {
+        ledger.map_or(Memory::new(self.game.clone()), |it| Memory::of(self.ledger(it)))
+    }
+
+    pub(crate) fn take(&mut self, keeper: KeeperNo, event: Event) -> KeeperNo {
+        if let Some(known) = self.taken.get(&(keeper, event)) {
+            return *known;
+        }
+        let mut changed = self.keeper(keeper).clone();
+        match event {
+            Event::SourceGives(it) => _ = changed.source_read(0, it.map(|it| self.ledger(it))),
+            Event::IsHanded(it) => _ = changed.offered(self.ledger(it)),
+        }
+        let changed = self.number_keeper(changed);
+        self.taken.insert((keeper, event), changed);
+        changed
+    }
+
+    /// A bit for each release that stands by this keeper's memory.
+    pub(crate) fn standing(&mut self, keeper: KeeperNo) -> u16 {
+        *self.standing.entry(keeper).or_insert_with(|| {
+            let memory = self.keepers[keeper as usize].memory();
+            let bits = self.releases.iter().map(|it| it.with_memory(memory).stands());
+            bits.rev().fold(0, |all, stands| all << 1 | u16::from(stands))
+        })
+    }
+
+    fn number_of(&self, patch: PatchId) -> u8 {
+        self.releases.iter().position(|it| it.id() == patch).unwrap() as u8
+    }
+
+    pub(crate) fn live(&self, ledger: LedgerNo, channel: usize) -> Option<u8> {
+        self.ledger(ledger).channel(CHANNELS[channel])?.live.map(|it| self.number_of(it))
+    }
+
+    pub(crate) fn keeps_the_forged_release(&self, ledger: LedgerNo) -> bool {
+        self.ledger(ledger).release(self.releases[usize::from(FORGED)].id()).is_some()
+    }
+
+    pub(crate) fn has_junk(&self, keeper: KeeperNo) -> bool {
+        self.keeper(keeper).memory().withdrawal(self.releases[usize::from(JUNK)].id()).is_some()
+    }
+
+    pub(crate) fn listed_origins(&self, ledger: LedgerNo) -> usize {
+        self.ledger(ledger).keys().running_origins().count()
+    }
+
+    /// Whether two ordinary commands get a new release out once faults have ended, to every origin and to
+    /// an install that holds any ledger of the `past`.
+    pub(crate) fn heals(
+        &mut self,
+        mut store: Option<LedgerNo>,
+        mut keepers: Vec<KeeperNo>,
+        past: &[LedgerNo],
+        folds: bool,
+    ) -> bool {
+        let first = match self.thief {
+            Some(Thief::OfTheGrantedKey) => Command::Revoke,
+            _ => Command::Repair,
+        };
+        for (command, number) in [(first, HEALING), (Command::Promote(0), HEALING + 1)] {
+            let heard = if folds { keepers.clone() } else { Vec::new() };
+            store = self.sign(Signing { command, number, base: store, heard });
+            keepers.iter_mut().for_each(|it| *it = self.take(*it, Event::SourceGives(store)));
+        }
+        let last = self.ledger(store.unwrap()).clone();
+        let installs_it = |earlier: &LedgerNo| {
+            let mut memory = self.memory_of(Some(*earlier));
+            // An install that has seen a handover waits for the studio to make that again.
+            memory.take_confirmed(&last) == Relation::Foreign
+                && !last.game().continues(memory.game())
+                || memory.is_stopped(last.signer())
+                || memory.ledger() == Some(&last)
+        };
+        past.iter().all(installs_it)
+            && keepers.into_iter().all(|it| {
+                self.standing(it) >> (HEALING + 1) & 1 == 1
+                    && self.keeper(it).is_sure()
+                    && self.keeper(it).receipt_for(&last).is_ok()
+            })
+    }
+}

@@ -1,0 +1,95 @@
+//! Visits every state of a store, its origins and overlapping commands, within each scene's budget of faults.
+//!
+//! Ledgers, folds and origins are the product's own [`Ledger`], [`Draft`] and [`Keeper`]. Only the commands'
+//! routine and the network are modelled. Any step may be put off for ever, which covers a killed command and
+//! a store or an origin that is out of reach. Anyone may hand an origin any ledger that was ever signed.
+//!
+//! [`Ledger`]: patchswarm_trust::Ledger
+//! [`Draft`]: patchswarm_trust::Draft
+//! [`Keeper`]: patchswarm_trust::Keeper
+
+mod game;
+mod world;
+
+use game::Command::{self, AddOrigin, HandOver, Import, Promote, Repair, Revoke, Withdraw};
+use game::Thief;
+use world::{Rule, Scene};
+
+const LIVE: Command = Promote(0);
+const BETA: Command = Promote(1);
+
+const fn scene(origins: usize, commands: &'static [Command]) -> Scene {
+    Scene { origins, commands, starts: 0, restores: 0, thief: None, is_by_hand: false }
+}
+
+const LONE: Scene = Scene { starts: 2, restores: 1, ..scene(1, &[Withdraw, LIVE]) };
+const TWO: Scene = Scene { starts: 1, restores: 1, ..scene(2, &[Withdraw, LIVE]) };
+const TWO_PROMOTIONS: Scene = Scene { restores: 1, ..scene(2, &[LIVE, LIVE]) };
+const BY_HAND: Scene = Scene { starts: 1, is_by_hand: true, ..scene(1, &[Withdraw, LIVE]) };
+const NO_ORIGINS: Scene = Scene {
+    restores: 1,
+    thief: Some(Thief::OfTheGrantedKey),
+    ..scene(0, &[Withdraw, LIVE, LIVE, Revoke])
+};
+const ADDED_AT_A_FORK: Scene = Scene { restores: 1, ..scene(1, &[AddOrigin, Withdraw, Repair]) };
+
+macro_rules! holds {
+    ($($name:ident: $scene:expr;)*) => {$(
+        #[test]
+        fn $name() {
+            let visited = world::explore($scene, None).unwrap_or_else(|story| panic!("{story}"));
+            println!("{visited:?}");
+            assert!(visited.after_a_confirmation > 0, "no change was ever confirmed");
+        }
+    )*};
+}
+
+holds! {
+    a_lone_origin: LONE;
+    two_origins: TWO;
+    two_promotions: TWO_PROMOTIONS;
+    three_commands: Scene { starts: 1, restores: 1, ..scene(1, &[LIVE, LIVE, Withdraw]) };
+    no_origins: NO_ORIGINS;
+    uploads_by_hand: BY_HAND;
+    three_uploads_by_hand: Scene { is_by_hand: true, ..scene(1, &[LIVE, LIVE, Withdraw]) };
+    a_stolen_granted_key:
+        Scene { starts: 1, thief: Some(Thief::OfTheGrantedKey), ..scene(1, &[Revoke, Withdraw]) };
+    a_stolen_granted_key_and_restores: Scene {
+        starts: 1, restores: 1, thief: Some(Thief::OfTheGrantedKey), ..scene(2, &[Revoke])
+    };
+    two_channels: Scene { starts: 1, restores: 1, ..scene(1, &[LIVE, BETA, LIVE]) };
+    two_channels_by_hand: Scene { is_by_hand: true, ..scene(1, &[LIVE, BETA, Withdraw]) };
+    a_handover: Scene { starts: 1, restores: 1, ..scene(1, &[HandOver, LIVE, Withdraw]) };
+    a_handover_by_hand: Scene { starts: 1, is_by_hand: true, ..scene(1, &[HandOver, LIVE]) };
+    a_handover_after_a_theft: Scene {
+        starts: 1, restores: 1, thief: Some(Thief::OfTheFirstOwner), ..scene(1, &[HandOver, LIVE])
+    };
+    an_added_origin: Scene { starts: 1, restores: 1, ..scene(1, &[AddOrigin, Withdraw]) };
+    an_origin_added_at_a_fork: ADDED_AT_A_FORK;
+    an_origin_added_by_hand: Scene { is_by_hand: true, ..scene(1, &[AddOrigin, LIVE]) };
+    two_imports: Scene { starts: 1, restores: 1, ..scene(1, &[Import(1), Import(2), LIVE]) };
+    two_imports_by_hand: Scene { is_by_hand: true, ..scene(1, &[Import(1), Import(2), LIVE]) };
+}
+
+macro_rules! breaks {
+    ($($name:ident: $rule:ident in $scene:expr;)*) => {$(
+        #[test]
+        fn $name() {
+            let story = world::explore($scene, Some(Rule::$rule)).expect_err("the rule is not needed");
+            println!("{story}");
+        }
+    )*};
+}
+
+breaks! {
+    breaks_without_the_swap: Swap in NO_ORIGINS;
+    breaks_if_an_origin_trusts_its_disk: UnsureAtStart in LONE;
+    breaks_on_a_read_from_before_the_start: OwnRead in LONE;
+    breaks_without_every_receipt: EveryReceipt in TWO;
+    breaks_if_a_stamp_names_no_ledger: StampNamesLedger in LONE;
+    breaks_if_a_cache_confirms: DirectRead in LONE;
+    breaks_if_commands_fold_nothing: Fold in TWO_PROMOTIONS;
+    breaks_if_a_spare_origin_confirms: OnlyListedOrigins in ADDED_AT_A_FORK;
+    breaks_if_an_origin_starts_before_it_is_added: AdditionFirst in ADDED_AT_A_FORK;
+    breaks_if_disk_and_source_both_lose_a_change: OneCopySurvives in BY_HAND;
+}
