@@ -8,6 +8,7 @@ use patchswarm_update::Release;
 
 use crate::folders::tree;
 use crate::harness::{Launch, Process};
+use crate::lanes::{in_lanes, side_by_side};
 use crate::release_guards::build;
 use crate::release_patterns::released;
 use crate::update_faults::{can_run, under};
@@ -71,25 +72,28 @@ fn sweep(command @ (line, manifest): Command, fault: &str) {
     if !can_run("strace true") {
         return;
     }
-    let (launch, mut cut_short) = (studio(), 0);
     // strace counts each call by itself. Not every processor has those with a `?`.
     let calls = "?mkdir mkdirat write pwrite64 fsync fdatasync syncfs ?rename ?renameat renameat2 ?unlink unlinkat";
-    for call in calls.split(' ') {
-        for nth in 1.. {
-            let (code, is_met) = run_into(&launch, line, (call, fault), nth);
-            if !launch.has(manifest) {
-                assert!(is_met && code != Some(0), "{call} {nth}");
-                launch.succeed(line);
-                cut_short += 1;
+    let cut_short = side_by_side(calls.split(' '), |call| {
+        in_lanes(4, |lane| {
+            let (launch, mut cut_short) = (studio(), 0);
+            for nth in lane.steps() {
+                let (code, is_met) = run_into(&launch, line, (call, fault), nth);
+                if !launch.has(manifest) {
+                    assert!(is_met && code != Some(0), "{call} {nth}");
+                    launch.succeed(line);
+                    cut_short += 1;
+                }
+                assert_is_whole(&launch, command);
+                fs::remove_dir_all(launch.path("out")).unwrap();
+                if !is_met {
+                    break;
+                }
             }
-            assert_is_whole(&launch, command);
-            fs::remove_dir_all(launch.path("out")).unwrap();
-            if !is_met {
-                break;
-            }
-        }
-    }
-    assert!(cut_short > 10);
+            cut_short
+        })
+    });
+    assert!(cut_short.iter().flatten().sum::<u32>() > 10);
 }
 
 #[test]
@@ -123,21 +127,23 @@ fn a_second_kill_while_the_first_is_cleared_away_does_no_harm() {
     if !can_run("strace true") {
         return;
     }
-    let launch = studio();
-    for call in ["?unlink", "unlinkat"] {
-        for nth in 1.. {
-            cut_short(&launch, RELEASE);
-            let (_, is_met) = run_into(&launch, RELEASE.0, (call, "signal=KILL"), nth);
-            if !launch.has(RELEASE.1) {
-                launch.succeed(RELEASE.0);
+    side_by_side(["?unlink", "unlinkat"], |call| {
+        in_lanes(4, |lane| {
+            let launch = studio();
+            for nth in lane.steps() {
+                cut_short(&launch, RELEASE);
+                let (_, is_met) = run_into(&launch, RELEASE.0, (call, "signal=KILL"), nth);
+                if !launch.has(RELEASE.1) {
+                    launch.succeed(RELEASE.0);
+                }
+                assert_is_whole(&launch, RELEASE);
+                fs::remove_dir_all(launch.path("out")).unwrap();
+                if !is_met {
+                    break;
+                }
             }
-            assert_is_whole(&launch, RELEASE);
-            fs::remove_dir_all(launch.path("out")).unwrap();
-            if !is_met {
-                break;
-            }
-        }
-    }
+        })
+    });
 }
 
 #[test]

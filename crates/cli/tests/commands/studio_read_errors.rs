@@ -7,12 +7,13 @@ use patchswarm_runtime::files::read_key;
 
 use crate::channels::{add_release, origin};
 use crate::harness::Launch;
+use crate::lanes::{Lane, in_lanes};
 use crate::promotions::{LIVE, channel, promotion, releases};
 use crate::update_faults::{can_run, under};
 use crate::withdrawals::withdrawal_of;
 
 /// Runs the command once for each fault, after deleting what it has `made`. `is_right` is told whether it succeeded.
-fn sweep(launch: &Launch, line: &str, made: &[&str], is_right: impl Fn(bool) -> bool) {
+fn sweep(launch: &Launch, lane: Lane, line: &str, made: &[&str], is_right: impl Fn(bool) -> bool) {
     if !can_run("strace true") {
         return;
     }
@@ -26,7 +27,8 @@ fn sweep(launch: &Launch, line: &str, made: &[&str], is_right: impl Fn(bool) -> 
         String::from_utf8_lossy(&launch.read("trace")).lines().count()
     };
     for call in ["statx", "openat", "getdents64"] {
-        for nth in 1..run(&format!("-e {call}")) {
+        let end = run(&format!("-e {call}"));
+        for nth in lane.steps().take_while(|&nth| (nth as usize) < end) {
             run(&format!("-e {call} -e inject={call}:error=EIO:when={nth}"));
         }
     }
@@ -34,9 +36,13 @@ fn sweep(launch: &Launch, line: &str, made: &[&str], is_right: impl Fn(bool) -> 
 
 #[test]
 fn a_sealed_releases_private_base_is_never_copied() {
-    let launch = releases(1);
-    add_release(&launch, 2, "--open --keys r1 --base r1 --sealed");
-    sweep(&launch, &promotion(2), &["www"], |is_done| !is_done && !launch.has("www/objects"));
+    in_lanes(12, |lane| {
+        let launch = releases(1);
+        add_release(&launch, 2, "--open --keys r1 --base r1 --sealed");
+        sweep(&launch, lane, &promotion(2), &["www"], |is_done| {
+            !is_done && !launch.has("www/objects")
+        });
+    });
 }
 
 #[test]
@@ -48,7 +54,9 @@ fn a_new_channel_never_gets_another_renewal_key() {
     let line = promotion(1).replace(LIVE, beta).replace("r1/publisher", "r2/publisher");
     let renewer = |path| channel(&launch, path).grant().renewer;
     launch.succeed(&line);
-    sweep(&launch, &line, &[beta], |is_done| !is_done || renewer(beta) == renewer(LIVE));
+    sweep(&launch, Lane::ONLY, &line, &[beta], |is_done| {
+        !is_done || renewer(beta) == renewer(LIVE)
+    });
 }
 
 #[test]
@@ -59,7 +67,9 @@ fn a_release_is_never_promoted_past_its_withdrawal() {
     launch.write("r1/public/release.manifest.statement", withdrawal);
     let line = promotion(1).replace("r1/public", "build/of/today");
     launch.fail(&line, 11, "withdr");
-    sweep(&launch, &line, &["www"], |_| !launch.has(LIVE) && !launch.has("www/objects"));
+    sweep(&launch, Lane::ONLY, &line, &["www"], |_| {
+        !launch.has(LIVE) && !launch.has("www/objects")
+    });
 }
 
 #[test]
@@ -77,7 +87,7 @@ fn a_release_never_swaps_its_origins_keys_or_loses_the_publishers() {
     };
     let keys = |out| (origins(out), key(format!("{out}/publisher.key")));
     launch.succeed(&line);
-    sweep(&launch, &line, &["r2"], |is_done| !is_done || keys("r2") == keys("r1"));
+    sweep(&launch, Lane::ONLY, &line, &["r2"], |is_done| !is_done || keys("r2") == keys("r1"));
 }
 
 #[test]
