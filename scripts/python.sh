@@ -2,9 +2,13 @@
 
 # python_with PACKAGE...: installs them in a virtual environment under target/, and puts that first on the path.
 python_with() {
-    local venv=${CARGO_TARGET_DIR:-$PWD/target}/python
+    local venv=$TARGET/python
     install_packages python3 python3 python3-venv
-    [[ -x $venv/bin/pip ]] || python3 -m venv "$venv"
+    mkdir -p "$TARGET"
+    (
+        flock 9
+        [[ -x $venv/bin/pip ]] || python3 -m venv "$venv"
+        "$venv/bin/pip" install --quiet --disable-pip-version-check "$@"
+    ) 9>"$venv.lock"
     source "$venv/bin/activate"
-    pip install --quiet --disable-pip-version-check "$@"
 }

@@ -127,6 +127,8 @@ pub(crate) fn assert_a_browser_shows(launch: &Launch, site: &Site, path: &str, a
         .args(["--headless", "--no-sandbox", "--disable-background-networking", "--dump-dom"])
         .args(["--virtual-time-budget=2000", "--enable-logging=stderr"])
         .arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+        // With nothing but loopback, the browser's own pages would complain of a slow network.
+        .arg("--force-effective-connection-type=4G")
         .arg(format!("--user-data-dir={}", launch.path("browser").display()))
         .arg(format!("http://{}{path}", site.address))
         .output()
