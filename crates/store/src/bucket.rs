@@ -12,7 +12,7 @@ use object_store::{
 use patchswarm_runtime::files;
 
 use crate::credentials::{Access, Credentials, variable};
-use crate::{Backend, Error, FILE_LEN_MAX, Polled, Stored, Swap, Version};
+use crate::{Backend, Error, FILE_LEN_MAX, Polled, Stored, Version};
 
 /// For the ledger and its copies, so that a store that hangs is soon reported.
 const SMALL_REQUEST_MAX: Duration = Duration::from_secs(20);
@@ -143,7 +143,12 @@ impl Backend for Bucket {
         Ok(self.if_present(&path, found)?.map(|it| it.size))
     }
 
-    fn swap(&self, name: &str, expected: Option<&Version>, bytes: &[u8]) -> Result<Swap, Error> {
+    fn swap(
+        &self,
+        name: &str,
+        expected: Option<&Version>,
+        bytes: &[u8],
+    ) -> Result<Option<Version>, Error> {
         use object_store::Error::{AlreadyExists, Precondition};
 
         let path = self.path(name)?;
@@ -152,8 +157,8 @@ impl Backend for Bucket {
         });
         let put = self.small.put_opts(&path, bytes.to_vec().into(), put_options(mode, CHANGING));
         match self.runtime.block_on(put) {
-            Ok(_) => Ok(Swap::Done),
-            Err(AlreadyExists { .. } | Precondition { .. }) => Ok(Swap::Lost),
+            Ok(put) => Ok(Some(Version(put.e_tag.unwrap_or_default()))),
+            Err(AlreadyExists { .. } | Precondition { .. }) => Ok(None),
             Err(error) => Err(self.explain(&path, &error)),
         }
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
 use patchswarm_trust::Digest;
 
-use crate::{Backend, Error, FILE_LEN_MAX, Polled, Stored, Swap, Version};
+use crate::{Backend, Error, FILE_LEN_MAX, Polled, Stored, Version};
 
 /// A file, since a network file system may lock a folder on one machine only.
 const LOCK: &str = ".lock";
@@ -89,13 +89,18 @@ impl Backend for Folder {
         Ok(files::if_present(path.metadata()).to("read", &path)?.map(|it| it.len()))
     }
 
-    fn swap(&self, name: &str, expected: Option<&Version>, bytes: &[u8]) -> Result<Swap, Error> {
+    fn swap(
+        &self,
+        name: &str,
+        expected: Option<&Version>,
+        bytes: &[u8],
+    ) -> Result<Option<Version>, Error> {
         self.ensure_mounted()?;
         let _lock = self.lock()?;
         if self.read_large(name)?.as_deref().map(version_of).as_ref() != expected {
-            return Ok(Swap::Lost);
+            return Ok(None);
         }
-        self.write(name, bytes).map(|()| Swap::Done)
+        self.write(name, bytes).map(|()| Some(version_of(bytes)))
     }
 
     fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error> {

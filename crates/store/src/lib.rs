@@ -57,17 +57,6 @@ pub enum Polled {
     Changed(Stored),
 }
 
-/// The outcome of a compare-and-swap.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[must_use]
-pub enum Swap {
-    /// The store has the new content, durably.
-    Done,
-    /// The file had another version. A write whose reply was lost is also reported so when it is
-    /// repeated, so read the file again before concluding anything.
-    Lost,
-}
-
 /// The bytes of files that one [`Store`] has moved.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Traffic {
@@ -82,7 +71,12 @@ trait Backend: std::fmt::Debug + Send + Sync {
     fn read_if_changed(&self, name: &str, known: Option<&Version>) -> Result<Polled, Error>;
     fn read_large(&self, name: &str) -> Result<Option<Vec<u8>>, Error>;
     fn len_of(&self, name: &str) -> Result<Option<u64>, Error>;
-    fn swap(&self, name: &str, expected: Option<&Version>, bytes: &[u8]) -> Result<Swap, Error>;
+    fn swap(
+        &self,
+        name: &str,
+        expected: Option<&Version>,
+        bytes: &[u8],
+    ) -> Result<Option<Version>, Error>;
     fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error>;
     fn delete(&self, name: &str) -> Result<(), Error>;
     fn children(&self, folder: &str) -> Result<Vec<String>, Error>;
@@ -153,14 +147,17 @@ impl Store {
         self.backend.len_of(checked(name)?)
     }
 
-    /// Writes a file only if it has the `expected` version, or is absent if that is `None`. After an
-    /// error the write may or may not have happened.
+    /// Writes a file durably, but only if it has the `expected` version, or is absent if that is `None`.
+    /// Returns the new version, or `None` if the store has refused.
+    ///
+    /// A write whose reply was lost is repeated, and then refused. After a refusal or an error, only
+    /// another read tells whether the write has happened.
     pub fn swap(
         &self,
         name: &str,
         expected: Option<&Version>,
         bytes: &[u8],
-    ) -> Result<Swap, Error> {
+    ) -> Result<Option<Version>, Error> {
         count(&self.written_bytes, bytes);
         self.backend.swap(checked(name)?, expected, bytes)
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Barrier;
 
-use crate::{Error, Store, Swap, Version};
+use crate::{Error, Store, Version};
 
 /// A store that checks the condition and then writes, with no lock between, passes every test but a race.
 const RACERS: usize = 8;
@@ -77,7 +77,7 @@ impl<'a> Probe<'a> {
     }
 
     fn swap(&self, expected: Option<&Version>, text: &str) -> Result<bool, Error> {
-        Ok(self.store.swap(&self.name, expected, text.as_bytes())? == Swap::Done)
+        Ok(self.store.swap(&self.name, expected, text.as_bytes())?.is_some())
     }
 
     /// Counts the winners.

@@ -1,6 +1,6 @@
 //! A store that is a folder. The command's tests try a bucket, since its credentials come from the environment.
 
-use patchswarm_store::{Address, Error, Polled, S3Settings, Store, Swap};
+use patchswarm_store::{Address, Error, Polled, S3Settings, Store};
 use tempfile::TempDir;
 
 fn open(folder: &TempDir) -> Store {
@@ -20,8 +20,7 @@ fn racing_writers_lose_no_change() {
     let append = |store: &Store, byte: u8| loop {
         let found = store.read_versioned("ledger").unwrap();
         let bytes = [found.as_ref().map_or(&[][..], |it| &it.bytes), &[byte]].concat();
-        if store.swap("ledger", found.as_ref().map(|it| &it.version), &bytes).unwrap() == Swap::Done
-        {
+        if store.swap("ledger", found.as_ref().map(|it| &it.version), &bytes).unwrap().is_some() {
             break;
         }
     };
@@ -41,10 +40,9 @@ fn a_poll_tells_a_change_from_none_and_from_a_store_that_has_gone() {
     let folder = TempDir::new().unwrap();
     let store = open(&folder);
     assert_eq!(store.read_if_changed("ledger", None).unwrap(), Polled::Missing);
-    assert_eq!(store.swap("ledger", None, b"1").unwrap(), Swap::Done);
-    let first = store.read_versioned("ledger").unwrap().unwrap().version;
+    let first = store.swap("ledger", None, b"1").unwrap().unwrap();
     assert_eq!(store.read_if_changed("ledger", Some(&first)).unwrap(), Polled::Unchanged);
-    assert_eq!(store.swap("ledger", Some(&first), b"2").unwrap(), Swap::Done);
+    assert!(store.swap("ledger", Some(&first), b"2").unwrap().is_some());
     let polled = store.read_if_changed("ledger", Some(&first)).unwrap();
     assert!(matches!(polled, Polled::Changed(stored) if stored.bytes == b"2"));
 

@@ -11,7 +11,6 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::unix_ms;
-pub use patchswarm_store::Swap;
 use patchswarm_trust::{ChangeId, Draft, Game, Identity, Ledger, Origin, PatchId, Statement};
 
 pub use self::origins::{Heard, OriginOutcome, Origins, Outcome};
@@ -19,6 +18,10 @@ use crate::Error;
 
 /// Each lost swap is another command's success, so only a store that is written without end lasts this long.
 const CONTENTION_MAX: Duration = Duration::from_secs(300);
+
+/// An origin that was silent at first may then show a fork, or a ledger that has added an origin. The command
+/// folds that in and asks for receipts again, so many times at most.
+const REFOLDS_MAX: usize = 3;
 
 /// The pause after a lost swap is random, and its limit doubles from the first of these to the second.
 const PAUSE_MS_FIRST: u64 = 10;
@@ -39,6 +42,15 @@ pub trait Home {
 
     /// Writes the copies that players and servers read, once the swap of `ledger` has succeeded.
     fn publish(&mut self, ledger: &Ledger) -> Result<(), Error>;
+}
+
+/// The outcome of a compare-and-swap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Swap {
+    /// The home has the new ledger, durably.
+    Done,
+    /// The home had changed since it was read, perhaps by this very write, if a reply was lost.
+    Lost,
 }
 
 /// What a [`Home`] holds.
@@ -123,9 +135,33 @@ pub fn change_with<T>(
     origins: &mut Origins,
     home: &mut dyn Home,
     request: &Request,
-    mut edit: impl FnMut(&mut Draft, &Heard) -> Result<T, Error>,
+    edit: impl FnMut(&mut Draft, &Heard) -> Result<T, Error>,
 ) -> Result<Changed<T>, Error> {
-    let attempt = swap_in(home, |home, copies| {
+    let attempt = commit(origins, home, request, edit)?;
+    let mut changed = announce(attempt, origins, home, request);
+    for _ in 0..REFOLDS_MAX {
+        if changed.receipts.iter().all(|it| it.outcome != Outcome::Forked) {
+            break;
+        }
+        // The change itself is made, so a failure here only leaves it unconfirmed.
+        let Ok(Attempt { ledger, origins: listed, .. }) =
+            commit(origins, home, request, |_, _| Ok(()))
+        else {
+            break;
+        };
+        let attempt = Attempt { value: changed.value, ledger, origins: listed };
+        changed = announce(attempt, origins, home, request);
+    }
+    Ok(changed)
+}
+
+fn commit<T>(
+    origins: &mut Origins,
+    home: &mut dyn Home,
+    request: &Request,
+    mut edit: impl FnMut(&mut Draft, &Heard) -> Result<T, Error>,
+) -> Result<Attempt<T>, Error> {
+    swap_in(home, |home, copies| {
         let heard = origins.hear(copies, request)?;
         let mut draft = fold(copies, &heard, request.signer);
         home.begin(&mut draft)?;
@@ -134,8 +170,7 @@ pub fn change_with<T>(
         }
         let value = edit(&mut draft, &heard)?;
         Ok((value, draft.sign(request.signer, unix_ms())?))
-    })?;
-    Ok(announce(attempt, origins, home, request))
+    })
 }
 
 /// Puts off the expiry of the game's channels, by a key that may be unable to sign a ledger.

@@ -12,6 +12,8 @@ pub enum Error {
     #[error(transparent)]
     Store(#[from] patchswarm_store::Error),
     #[error(transparent)]
+    Named(#[from] crate::named::NamedError),
+    #[error(transparent)]
     Ledger(#[from] LedgerError),
     #[error("other commands kept changing the ledger for five minutes; run this again")]
     Contended,
@@ -38,6 +40,7 @@ impl Error {
         match self {
             Self::Runtime(error) => error.code(),
             Self::Store(error) => error.code(),
+            Self::Named(error) => error.code(),
             Self::Ledger(error) => ledger_code(error),
             Self::InDoubt(error) => error.code(),
             Self::Contended | Self::NeedsRepair => Code::Conflict,

@@ -4,5 +4,6 @@
 
 pub mod change;
 mod error;
+pub mod named;
 
 pub use error::Error;

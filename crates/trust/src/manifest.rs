@@ -289,6 +289,11 @@ impl Manifest {
         Some(Object { len: self.layout().file_len(generation) as u32, hash })
     }
 
+    /// The random bytes with which the manifest was signed.
+    pub fn salt(&self) -> Salt {
+        Signed::read(&self.signed.head).expect("it has been read before").salt
+    }
+
     /// The folder in which a store or a mirror has the generation's object. It is empty if there is none.
     pub fn object_folder(&self, generation: u32) -> &str {
         self.signed.folders.of(generation)

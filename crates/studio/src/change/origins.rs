@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use patchswarm_runtime::{Answer, Lack, Offer, OriginCalls, OriginReport, Receipt};
 use patchswarm_trust::{Ledger, Origin, PatchId, Statement};
 
 use super::{Copies, Delivery, Request};
@@ -11,7 +12,7 @@ use crate::Error;
 /// A command's links to the origins. They are opened when first needed.
 #[derive(Default)]
 pub struct Origins {
-    called: Vec<Origin>,
+    calls: Option<OriginCalls>,
 }
 
 /// What the origins said before a change.
@@ -52,7 +53,7 @@ pub enum Outcome {
     Unsure,
     /// The origin could not write the change to its disk.
     NotSaved,
-    /// The origin holds a ledger that the change does not follow.
+    /// The origin holds a ledger that has forked from the change's, or that has added an origin since.
     Forked,
     /// The origin has not taken the change.
     NotHeld,
@@ -69,29 +70,56 @@ impl Origins {
     pub fn hear(&mut self, copies: &Copies, request: &Request) -> Result<Heard, Error> {
         let latest = copies.ledgers.iter().max_by_key(|it| it.change_count());
         let roster = Vec::from_iter(latest.iter().flat_map(|it| it.keys().running_origins()));
-        self.add(&[&roster, &copies.origins, request.origins, request.peers].concat());
-        Ok(Heard { reports: self.silence(), ..Heard::default() })
+        let all = [&roster, &copies.origins, request.origins, request.peers].concat();
+        let calls = match self.calls.take() {
+            Some(calls) => self.calls.insert(calls),
+            None => self.calls.insert(OriginCalls::open(&copies.game, &[], Some(request.signer))?),
+        };
+        calls.add(&all)?;
+        let mut answers = calls.reports(&copies.ledgers);
+        // A restored home may lack an origin that has been added or moved since.
+        let shown = answers.iter().filter_map(|(_, answer)| answer.given()?.ledgers.first());
+        let is_news = |it: &&Ledger| {
+            it.game().continues(&copies.game) && latest.is_none_or(|ours| !ours.follows(it))
+        };
+        let more = Vec::from_iter(shown.filter(is_news).flat_map(|it| it.keys().running_origins()));
+        if more.iter().any(|it| answers.iter().all(|(called, _)| called != it)) {
+            calls.add(&more)?;
+            answers = calls.reports(&copies.ledgers);
+        }
+        let mut heard = Heard::default();
+        for (origin, answer) in answers {
+            heard.add(origin, answer);
+        }
+        Ok(heard)
     }
 
-    /// Offers a ledger to every origin that has been called, and to those of its roster.
+    /// Offers a ledger to every origin that has been [heard](Self::hear), and to those of its roster. Call this
+    /// again to poll.
     pub fn tell(&mut self, ledger: &Ledger, delivery: Delivery) -> Vec<OriginOutcome> {
-        if delivery == Delivery::Skip {
-            return Vec::new();
+        let (calls, offer) = match (&mut self.calls, delivery) {
+            (None, _) | (_, Delivery::Skip) => return Vec::new(),
+            (Some(calls), Delivery::AtOnce) => (calls, Offer::Now),
+            (Some(calls), Delivery::OnceUploaded) => (calls, Offer::OnceUploaded),
+        };
+        if let Err(error) = calls.add(&Vec::from_iter(ledger.keys().running_origins())) {
+            tracing::warn!("an origin cannot be called: {error}");
         }
-        self.add(&Vec::from_iter(ledger.keys().running_origins()));
-        self.silence()
-    }
-
-    fn add(&mut self, origins: &[Origin]) {
-        for origin in origins {
-            if !self.called.contains(origin) {
-                self.called.push(origin.clone());
-            }
-        }
-    }
-
-    fn silence(&self) -> Vec<OriginOutcome> {
-        self.called.iter().map(|it| OriginOutcome::of(it.clone(), Outcome::NoAnswer)).collect()
+        let outcome = |(origin, answer): (Origin, Answer<Receipt>)| {
+            let Answer::Given(Receipt { lack, channels, served, .. }) = answer else {
+                return OriginOutcome::unanswered(origin, &answer);
+            };
+            let outcome = match lack {
+                None => Outcome::Receipt,
+                Some(Lack::NotHeld) => Outcome::NotHeld,
+                Some(Lack::NotSaved) => Outcome::NotSaved,
+                Some(Lack::Forked) => Outcome::Forked,
+                Some(Lack::Unsure) => Outcome::Unsure,
+                Some(Lack::NotInSource(sources)) => Outcome::AwaitsSource(sources),
+            };
+            OriginOutcome { origin, outcome, served, channels }
+        };
+        calls.offer(ledger, offer).into_iter().map(outcome).collect()
     }
 }
 
@@ -105,10 +133,28 @@ impl Heard {
     pub fn has_answer(&self) -> bool {
         self.reports.iter().any(|it| it.outcome.is_an_answer())
     }
+
+    fn add(&mut self, origin: Origin, answer: Answer<OriginReport>) {
+        let Answer::Given(report) = answer else {
+            return self.reports.push(OriginOutcome::unanswered(origin, &answer));
+        };
+        let OriginReport { ledgers, withdrawals, is_sure, channels, served, .. } = report;
+        let mut ledgers = ledgers.into_iter();
+        self.held.extend(ledgers.next());
+        self.seen.extend(ledgers);
+        self.withdrawals.extend(withdrawals);
+        let outcome = if is_sure { Outcome::Receipt } else { Outcome::Unsure };
+        self.reports.push(OriginOutcome { origin, outcome, served, channels });
+    }
 }
 
 impl OriginOutcome {
-    fn of(origin: Origin, outcome: Outcome) -> Self {
+    fn unanswered<T>(origin: Origin, answer: &Answer<T>) -> Self {
+        let outcome = match answer {
+            Answer::OtherVersion => Outcome::OtherVersion,
+            Answer::OtherGame => Outcome::OtherGame,
+            Answer::Silent | Answer::Given(_) => Outcome::NoAnswer,
+        };
         Self { origin, outcome, served: BTreeSet::new(), channels: Vec::new() }
     }
 }

@@ -375,6 +375,11 @@ impl Draft {
         }
     }
 
+    /// See [`Ledger::open_pushes`].
+    pub fn open_pushes(&self) -> impl Iterator<Item = (ChangeId, &OpenPush)> {
+        self.entries.pushes.iter().map(|(push, entry)| (*push, entry))
+    }
+
     /// Enters a push under this draft's change, which then names it.
     pub fn open_push(&mut self, push: OpenPush) {
         self.entries.pushes.set(self.change, push, self.change);

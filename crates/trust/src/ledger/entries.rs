@@ -93,8 +93,10 @@ pub struct Servers {
 }
 
 /// A push that has begun to upload, and has not committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenPush {
+    /// What the release is to be called.
+    pub version: String,
     /// The release whose objects it shares.
     pub base: Option<PatchId>,
     /// The Unix time at which it began, in milliseconds.
@@ -271,6 +273,7 @@ impl Entries {
             channel.check()?;
         }
         self.releases.iter().try_for_each(|(_, release)| check_text(&release.version))?;
+        self.pushes.iter().try_for_each(|(_, push)| check_text(&push.version))?;
         self.servers.iter().try_for_each(|(_, servers)| servers.check())
     }
 }

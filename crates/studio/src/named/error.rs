@@ -1,0 +1,144 @@
+//! Why a command on a named store failed. Each message says what to do.
+
+use std::path::PathBuf;
+
+use patchswarm_runtime::Code;
+use patchswarm_trust::PeerId;
+
+/// A failure that only a game in a named store can have.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum NamedError {
+    #[error(
+        "the store {0} has no ledger; correct `store` in the settings or, if the file was lost, run \
+         `patchswarm repair`"
+    )]
+    NoLedger(String),
+    #[error(
+        "the ledger in the store {0} is damaged; `patchswarm repair` makes it again from its copies"
+    )]
+    DamagedLedger(String),
+    #[error(
+        "the store {0} has no copy of this game's ledger; correct `store` in the settings, or restore a \
+         backup of any age and run this again"
+    )]
+    NoCopy(String),
+    #[error(
+        "the store {store} holds another game than the settings name: {product:?}, with the id {pin}; \
+         correct the settings"
+    )]
+    OtherGame { store: String, product: String, pin: PeerId },
+    #[error("{} has the settings of another game", .0.display())]
+    OtherSettings(PathBuf),
+    #[error(
+        "the settings and the ledger differ in `store`, `url` or `direct`; use the latest settings or, if \
+         the game has moved, run `patchswarm repair` with the publisher's key"
+    )]
+    OtherAddresses,
+    #[error("the ledger names a kind of store that this patchswarm does not know; give --config")]
+    UnknownAddress,
+    #[error(
+        "{0:?} cannot name a channel; use up to 92 ASCII letters, digits, dots, dashes and underscores"
+    )]
+    ChannelName(String),
+    #[error(
+        "the store has {0} already, and it is no channel of this game; choose another name, or remove it"
+    )]
+    ChannelInTheWay(String),
+    #[error("no release is called {0:?}; `patchswarm list --all` shows them")]
+    NoSuchRelease(String),
+    #[error("several releases are called {name:?}; give the id of one: {ids}")]
+    SeveralReleases { name: String, ids: String },
+    #[error("{0} is missing from the store, or damaged; restore it, or push again with --no-base")]
+    LostManifest(String),
+    #[error(
+        "{name}, which the release {version} needs, is missing from the store or damaged; restore it, or \
+         push the build as a new version with --no-base"
+    )]
+    LostObject { name: String, version: String },
+    #[error(
+        "the store has a release called {0:?} already, of another build; give another --version"
+    )]
+    VersionTaken(String),
+    #[error("give --version a name of one line, with no space at either end")]
+    VersionName,
+    #[error(
+        "{channel} has the later release {live}, and a push never takes a channel back; if that is meant, \
+         run `patchswarm promote {version} --to {channel}`"
+    )]
+    OlderThanLive { version: String, channel: String, live: String },
+    #[error(
+        "this push is no longer entered in the ledger, since another push of {0} has begun or the store was \
+         restored; nothing has gone live, so run it again if need be"
+    )]
+    NotEntered(String),
+    #[error(
+        "the release {0} names a key that has been revoked or replaced; push its build as a new version"
+    )]
+    StoppedRelease(String),
+    #[error(
+        "no origin serves {version} yet, so {channel} keeps its release; see the origins' logs, and then run \
+         `patchswarm promote {version} --to {channel}`"
+    )]
+    NotServed { version: String, channel: String },
+    #[error(
+        "the store has the change, but it is not confirmed: {0}; run this again once that is mended"
+    )]
+    Unconfirmed(String),
+    #[error("{} exists already; delete it, or give --config another name", .0.display())]
+    SettingsExist(PathBuf),
+    #[error(
+        "the store {0} holds a game already; give that game's --product and --publisher-key to carry on with \
+         it, or give this one a folder or a prefix of its own"
+    )]
+    StoreTaken(String),
+    #[error("{} lies inside the store, so serving that would give it away; keep the keys elsewhere", .0.display())]
+    KeyInStore(PathBuf),
+    #[error(
+        "this game's origins are {0}; give those to --origin, and change them afterwards with `amend`"
+    )]
+    OtherOrigins(String),
+    #[error("--origin names {0} twice")]
+    OriginTwice(String),
+    #[error("give --product a name of at most 255 bytes, on one line, with no space at either end")]
+    ProductName,
+    #[error(
+        "the live release {0} is in a format that a store cannot hold; promote a release that this patchswarm \
+         has made, and run this again"
+    )]
+    UnfitRelease(String),
+}
+
+impl NamedError {
+    /// The error's kind, which is also the command's exit code.
+    pub fn code(&self) -> Code {
+        match self {
+            Self::OtherSettings(_)
+            | Self::UnknownAddress
+            | Self::ChannelName(_)
+            | Self::NoSuchRelease(_)
+            | Self::SeveralReleases { .. }
+            | Self::VersionName
+            | Self::StoppedRelease(_)
+            | Self::KeyInStore(_)
+            | Self::OtherOrigins(_)
+            | Self::OriginTwice(_)
+            | Self::ProductName
+            | Self::UnfitRelease(_) => Code::Usage,
+            Self::DamagedLedger(_) => Code::Manifest,
+            Self::NoLedger(_)
+            | Self::NoCopy(_)
+            | Self::OtherGame { .. }
+            | Self::OtherAddresses
+            | Self::ChannelInTheWay(_)
+            | Self::LostManifest(_)
+            | Self::LostObject { .. }
+            | Self::VersionTaken(_)
+            | Self::OlderThanLive { .. }
+            | Self::NotEntered(_)
+            | Self::SettingsExist(_)
+            | Self::StoreTaken(_) => Code::Conflict,
+            Self::NotServed { .. } | Self::Unconfirmed(_) => Code::Network,
+        }
+    }
+}
