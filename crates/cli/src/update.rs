@@ -32,7 +32,7 @@ pub(crate) struct UpdateArgs {
     /// The game's folder; the updater keeps its own files in DIR/.patchswarm
     #[arg(long, value_name = "DIR")]
     install: PathBuf,
-    /// Refuse a release that was not made with this --product
+    /// Refuse a release that was not made with this --product; a first install needs it if --publisher is a key
     #[arg(long, value_name = "NAME")]
     product: Option<String>,
     // Off as for `get`: args.rs says what it gains and when to set it
@@ -53,7 +53,7 @@ pub(crate) struct UpdateArgs {
     /// Change the game though nobody in reach can confirm that the release has not been withdrawn
     #[arg(long)]
     unconfirmed: bool,
-    /// How long to keep asking for that word, or for a sealed release's key, before exiting with 13
+    /// How long to keep asking for a confirmation, or for a sealed release's key, before exiting with 13
     /// [default: 90s, but for ever for a key, or with --commands]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     ask_for: Option<Duration>,
@@ -91,7 +91,7 @@ pub(crate) struct VerifyArgs {
     install: PathBuf,
     #[command(flatten)]
     trust: TrustArgs,
-    /// Refuse a release that was not made with this --product
+    /// Refuse a release that was not made with this --product; a first install needs it if --publisher is a key
     #[arg(long, value_name = "NAME")]
     product: Option<String>,
     /// The update's --state, which may know of a withdrawal [default: DIR/.patchswarm/state]
@@ -269,6 +269,9 @@ pub(crate) fn status(args: &StatusArgs) -> Result<(), Failure> {
     answer(format_args!("latest     {}", named(&status.latest)))?;
     if status.sealed {
         answer("sealed     it can be downloaded now, and installed once it is unlocked")?;
+    }
+    if !status.confirmed && status.withdrawn.is_none() {
+        answer("unsure     no origin has confirmed that this is the latest")?;
     }
     for part in &status.parts {
         let label = if part.chosen { "with part " } else { "without   " };

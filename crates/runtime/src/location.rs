@@ -109,6 +109,8 @@ pub struct ChannelCopy {
     pub location: PathBuf,
     /// Where a redirect led from there, unless that link holds for the channel alone.
     pub found_at: Option<PathBuf>,
+    /// Whether the file itself named another release, before it came [under](Self::under) this ledger.
+    pub is_behind: bool,
 }
 
 /// Reads and checks manifests and channels. Every method blocks, and a fetch from the web ends in
@@ -191,14 +193,19 @@ impl ChannelCopy {
     /// The same site and hints, with another state of the game.
     pub fn under(&self, ledger: &Ledger) -> Self {
         let file = ChannelFile { ledger: ledger.clone(), hints: self.file.hints.clone() };
-        Self { file, ..self.clone() }
+        let live = |ledger: &Ledger| ledger.channel(&self.name).and_then(|it| it.live);
+        Self {
+            file,
+            is_behind: self.is_behind || live(ledger) != live(self.ledger()),
+            ..self.clone()
+        }
     }
 
     /// The channel by which a manifest came, under that manifest's ledger. A redirect is not remembered.
     pub fn of(manifest: &Manifest) -> Option<Self> {
         let Followed { name, location, hints, .. } = manifest.followed()?.clone();
         let file = ChannelFile { ledger: manifest.ledger()?.clone(), hints };
-        Some(Self { name, file, location, found_at: None })
+        Some(Self { name, file, location, found_at: None, is_behind: false })
     }
 }
 
@@ -258,6 +265,12 @@ impl<'a> Loader<'a> {
         with_list(&channel.location, self.controls, || self.amended(&channel.location, &loaded))
     }
 
+    /// The release that this channel names.
+    pub fn live_release(&self, channel: &ChannelCopy) -> Result<Manifest, Error> {
+        let loaded = self.live_alone(channel)?;
+        with_list(&channel.location, self.controls, || self.live(channel, &loaded))
+    }
+
     /// The unchecked bytes of a manifest, a ledger or a channel of any format. Also returns the path or URL at
     /// which the file lay, if that is another.
     pub fn read(&self, location: &Path) -> Result<(Vec<u8>, Option<PathBuf>), Error> {
@@ -281,16 +294,18 @@ impl<'a> Loader<'a> {
             let manifest = self.memory.map_or(manifest.clone(), |it| manifest.with_memory(it));
             return Ok((Loaded { manifest, found_at }, None));
         }
-        let copy = self.check_channel(&bytes, location, found_at)?;
-        let latest = self.remembered(copy.clone());
-        let live = latest.live()?;
-        match self.release_alone(&latest, live) {
+        let latest = self.channel_from(&bytes, location, found_at)?;
+        Ok((self.live_alone(&latest)?, Some(latest)))
+    }
+
+    fn live_alone(&self, channel: &ChannelCopy) -> Result<Loaded, Error> {
+        self.release_alone(channel, channel.live()?).map_err(|error| {
             // Only a later copy of the file can say where that release lies.
-            Err(error) if copy.live().ok() != Some(live) && is_missing(&error) => {
-                Err(Error::OlderChannel(shown(location)))
+            match channel.is_behind && is_missing(&error) {
+                true => Error::OlderChannel(shown(&channel.location)),
+                false => error,
             }
-            loaded => Ok((loaded?, Some(latest))),
-        }
+        })
     }
 
     /// The ledger beside a manifest may be later than the channel's file, and name another release.
@@ -369,7 +384,13 @@ impl<'a> Loader<'a> {
         }
         // A web server shows no link, and a hint must mean the same with one as without.
         let found_at = found_at.filter(|it| is_url(it));
-        self.past_a_signed_link(ChannelCopy { name, file, location: location.into(), found_at })
+        self.past_a_signed_link(ChannelCopy {
+            name,
+            file,
+            location: location.into(),
+            found_at,
+            is_behind: false,
+        })
     }
 
     /// At a fork the site's side is loaded, since only that is sure to be there. The memory's side stays in force

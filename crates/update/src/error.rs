@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::Code;
 use patchswarm_runtime::Error::{File, HeldOpen};
-use patchswarm_trust::{Channel, ManifestError, PeerId};
+use patchswarm_trust::{Manifest, ManifestError, PeerId};
 
 use crate::format::{DELTAS_MAX, FormatError};
 use crate::{Mistake, platform};
@@ -81,6 +81,11 @@ pub enum Error {
     )]
     WrongProduct { meant: String, offered: String },
     #[error(
+        "this release is of {0:?}, and its publisher's key may sign other games too; if that is the game \
+         you mean, name it with --product, or give --publisher the game's id, which `release` prints"
+    )]
+    ProductNeeded(String),
+    #[error(
         "version {offered} has little in common with the game in {install}, and would delete most \
          of it, so it seems to be another game or an add-on; choose another --install, or add \
          --replace if it is to take that game's place"
@@ -107,8 +112,8 @@ pub enum Error {
     )]
     OlderChannel { seen: u64, offered: u64 },
     #[error(
-        "the installed version {installed} did not come by this channel, which may be behind in naming \
-         {offered}; try again later, or add --allow-older if you mean to change to this channel"
+        "the installed version {installed} did not come by this channel, whose version {offered} is \
+         older than the installed one; try again later, or add --allow-older if you mean to change to this channel"
     )]
     OtherChannel { installed: String, offered: String },
     #[error(
@@ -121,13 +126,8 @@ pub enum Error {
          parts are still missing; their download is kept; update again later"
     )]
     PartsUnconfirmed(String),
-    #[error(
-        "this rests on the publisher's key {old}, which has been handed over to {new}; use a channel \
-         that the new key has signed"
-    )]
-    RetiredKey { old: PeerId, new: PeerId },
     #[error("the channel has gone on to another release; update again")]
-    Superseded(Channel),
+    Superseded(Box<Manifest>),
     #[error(
         "version {0} can be played, but the channel has gone on to another release before its later \
          parts came; update again once the game is closed"
@@ -238,12 +238,12 @@ impl Error {
             | Self::PinDamaged(_)
             | Self::OtherProduct { .. }
             | Self::WrongProduct { .. }
+            | Self::ProductNeeded(_)
             | Self::MaybeOlder(_)
             | Self::OtherGame { .. }
             | Self::EmptyRelease { .. }
             | Self::OlderChannel { .. }
             | Self::OtherChannel { .. }
-            | Self::RetiredKey { .. }
             | Self::Older { .. } => Code::Manifest,
             Self::ChannelExpired | Self::Superseded(_) | Self::Sealed(_) => Code::Unconfirmed,
             Self::PartsUnconfirmed(_) | Self::SupersededInPlay(_) => Code::PartsUnconfirmed,
@@ -277,6 +277,17 @@ impl Error {
     /// Whether this machine or its user has cut the work short. Any other error refuses what was asked for.
     pub(crate) fn is_interruption(&self) -> bool {
         matches!(self.code(), Code::System | Code::InUse | Code::NoSpace | Code::Stopped)
+    }
+
+    /// Whether a later state of the channel may lift this refusal. A ticket may be for the release that is live.
+    pub(crate) fn may_come_of_a_stale_ledger(&self) -> bool {
+        matches!(
+            self,
+            Self::OtherChannel { .. }
+                | Self::OlderChannel { .. }
+                | Self::ChannelExpired
+                | Self::Runtime(patchswarm_runtime::Error::BadTicket { .. })
+        )
     }
 
     pub(crate) fn is_disk_full(&self) -> bool {

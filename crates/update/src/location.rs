@@ -2,15 +2,16 @@
 
 use std::path::Path;
 
-use patchswarm_runtime::{self as runtime, Controls, Error as Failed, Manifest, Trust};
+use patchswarm_runtime::{self as runtime, Controls, Error as Failed, Loader, Manifest, Trust};
+use patchswarm_trust::{Game, Memory};
 
-use crate::install::{kept_manifest, pinned_publisher};
-use crate::{Error, Options, updater};
+use crate::install::{kept_manifest, memory_of, pinned_publisher};
+use crate::{Error, Options, product_of, updater};
 
 /// Like [`runtime::load_manifest`], to update the game in `install`.
 ///
-/// A first pin is noted there at once. An install that has been pinned stays so, which also makes
-/// plain HTTP safe for it. If the fetch fails while the game is half updated from this very URL, the
+/// A first pin is noted there at once. An install that has been pinned stays so, so a URL
+/// then needs no other pin. A channel goes by the install's ledger, if that is later. If the fetch fails while the game is half updated from this very URL, the
 /// manifest is the one that came from it then.
 pub fn load_manifest(
     location: &Path,
@@ -54,13 +55,26 @@ pub fn load_manifest_for_status(
     install: &Path,
     controls: &Controls,
 ) -> Result<Manifest, Error> {
-    let pinned = pinned.into();
-    let pinned = if pinned.pin().is_none() {
-        pinned_publisher(install)?.map_or(pinned, Trust::from)
-    } else {
-        pinned
-    };
-    Ok(runtime::load_manifest_unless_stopped(location, pinned, controls, &drop)?.manifest)
+    let (trust, memory) = (remembered(pinned.into(), install)?, memory_of(install)?);
+    Ok(loader(trust, memory.as_ref(), controls).manifest(location)?.into())
+}
+
+/// For further files of the game of a manifest that has been checked.
+pub(crate) fn loader_for<'a>(manifest: &'a Manifest, controls: &'a Controls) -> Loader<'a> {
+    let owner = manifest.game().map_or(manifest.publisher(), Game::owner);
+    loader(owner.into(), manifest.memory(), controls)
+}
+
+fn loader<'a>(trust: Trust, memory: Option<&'a Memory>, controls: &'a Controls) -> Loader<'a> {
+    Loader::new(trust, controls).remembering(memory).reading_products(product_of)
+}
+
+/// The install's own pin, unless the caller has named one.
+fn remembered(trust: Trust, install: &Path) -> Result<Trust, Error> {
+    match trust {
+        Trust::Pinned(_) => Ok(trust),
+        _ => Ok(pinned_publisher(install)?.map_or(trust, Trust::Pinned)),
+    }
 }
 
 fn load(
@@ -70,24 +84,24 @@ fn load(
     controls: &Controls,
     tell: runtime::Tell,
 ) -> Result<runtime::Loaded, Error> {
-    let pinned = trust.pin();
-    let recorded = if pinned.is_none() { pinned_publisher(install)? } else { None };
-    let loaded = runtime::load_manifest_unless_stopped(
-        location,
-        recorded.map_or(trust, Trust::from),
-        controls,
-        tell,
-    );
+    let (pinned, trust, memory) = (trust.pin(), remembered(trust, install)?, memory_of(install)?);
+    let loaded = loader(trust, memory.as_ref(), controls).telling(tell).manifest(location);
     // A captive portal answers with a web page.
     if let Err(
         error @ (Failed::Fetch { .. }
         | Failed::File { .. }
         | Failed::Manifest { .. }
-        | Failed::Channel { .. }
+        | Failed::Ledger { .. }
+        | Failed::NotAChannel(_)
+        | Failed::OtherRelease(_)
+        | Failed::OtherGame(_)
+        | Failed::OlderChannel(_)
+        | Failed::NoRelease(_)
+        | Failed::StoppedKey(_)
         | Failed::Statement { .. }),
     ) = &loaded
         && let Some(kept) = kept_manifest(install, location)?
-        && pinned.or(recorded).is_none_or(|key| kept.manifest.is_from(key))
+        && trust.pin().is_none_or(|pin| kept.manifest.matches_pin(pin))
     {
         tracing::warn!(%error, "the game is half updated, so the same release is used again");
         return Ok(kept);

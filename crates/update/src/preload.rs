@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{self as runtime, unix_ms};
-use patchswarm_trust::{Channel, Manifest};
+use patchswarm_trust::Manifest;
 
 use crate::install::{Choice, Disk, Job, Pace, Supply, Wishes, settle_fetch};
 use crate::swarm::Swarm;
-use crate::{Error, Release, Report, switching};
+use crate::{Error, Release, Report, origins, switching};
 
 /// Between looks at a channel of which only the peer has read a renewal.
 const LOOK_AGAIN_MS: u64 = 60_000;
@@ -25,7 +25,7 @@ pub(crate) fn preload(
     swarm.awaits_key = patience.is_some();
     Job::new(disk, release, pace)?.start_preload(&parts, wishes, swarm)?;
     swarm.awaits_key = false;
-    let (mut saved_at, mut look_ms) = (None, release.manifest().channel().map(Channel::expires_ms));
+    let (mut saved_at, mut look_ms) = (None, origins::expiry_ms(release.manifest()));
     while release.is_sealed() {
         pace.go_on()?;
         if swarm.news(true)?.is_saved {

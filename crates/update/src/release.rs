@@ -1,18 +1,13 @@
 //! A manifest together with its index.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, mpsc};
-use std::thread;
-use std::time::Duration;
+use std::sync::Arc;
 
-use patchswarm_runtime::{Controls, LoadedChannel, is_url, load_channel};
-use patchswarm_trust::{Manifest, PatchId, UnlockKey, Unlocking, WebUrl};
+use patchswarm_runtime::Controls;
+use patchswarm_trust::{Manifest, PatchId, UnlockKey};
 
 use crate::format::{Build, Index, Outline, Payload, Sealed, ensure};
 use crate::{Error, Parts};
-
-/// A channel that the player has not asked for must not hold up an update.
-const OTHER_CHANNEL_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A release whose signature and index have been checked. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -25,7 +20,7 @@ pub struct Release {
     outline: Option<Arc<Outline>>,
     /// What has opened it, if it was sealed.
     key: Option<UnlockKey>,
-    /// See [`Unlocking::at_ms`].
+    /// The Unix time of its unlock, in milliseconds.
     pub(crate) unlocked_ms: Option<u64>,
 }
 
@@ -37,7 +32,7 @@ impl Release {
     /// The one file that a release of an earlier patchswarm has instead.
     pub const PAYLOADS: &str = "release.payloads";
 
-    /// Reads the manifest's index. Fails if that is sealed, and no statement of the manifest has the key.
+    /// Reads the manifest's index. Fails if that is sealed, and neither its ledger nor a statement has the key.
     pub fn new(manifest: Manifest) -> Result<Self, Error> {
         let release = Self::maybe_sealed(manifest, None)?;
         release.ensure_open().map(|()| release)
@@ -46,7 +41,7 @@ impl Release {
     /// The same, but it also tries this key, and gives a release that [stays sealed](Self::is_sealed) too.
     pub fn maybe_sealed(manifest: Manifest, key: Option<UnlockKey>) -> Result<Self, Error> {
         let (bytes, layout) = (manifest.index().ok_or(Error::NotARelease)?, manifest.layout());
-        let mut keys = key.into_iter().chain(manifest.notice());
+        let mut keys = key.into_iter().chain(manifest.unlocking().map(|it| it.key));
         let (index, outline, key) = match Sealed::from_bytes(bytes, layout)? {
             None => (Index::from_bytes(bytes, layout)?, None, None),
             Some(sealed) => match keys.find_map(|key| Some((sealed.open(&key)?, key))) {
@@ -54,14 +49,14 @@ impl Release {
                 None => (stand_in(&sealed.outline)?, Some(Arc::new(sealed.outline)), None),
             },
         };
-        if let Some(channel) = manifest.channel()
-            && let Err(reason) = channel.may_name(manifest.publisher(), &index.product)
-        {
-            let path = channel.grant().name.clone().into();
-            return Err(patchswarm_runtime::Error::Channel { path, reason }.into());
-        }
-        let (index, unlocked_ms) =
-            (Arc::new(index), manifest.notice().map(|it: Unlocking| it.at_ms));
+        // Otherwise a key that was handed one game could sign for the publisher's others.
+        let manifest = manifest.of_product(&index.product);
+        let is_its_game = manifest.game().is_some_and(|game| game.product() == index.product);
+        ensure(
+            is_its_game,
+            "it names one game in its manifest or its ledger, and another in its index",
+        )?;
+        let (index, unlocked_ms) = (Arc::new(index), manifest.unlocking().map(|it| it.at_ms));
         Ok(Self { manifest, whole: index.clone(), index, outline, key, unlocked_ms })
     }
 
@@ -72,13 +67,7 @@ impl Release {
 
     /// Fails if a product is `meant`, and this release is of another.
     pub fn ensure_product(&self, meant: Option<&str>) -> Result<(), Error> {
-        let offered = &self.index.product;
-        match meant.filter(|it| it != offered) {
-            Some(meant) => {
-                Err(Error::WrongProduct { meant: meant.into(), offered: offered.clone() })
-            }
-            None => Ok(()),
-        }
+        ensure_product(&self.index.product, meant)
     }
 
     pub(crate) fn ensure_open(&self) -> Result<(), Error> {
@@ -87,33 +76,20 @@ impl Release {
 
     /// Whether players cannot read it yet, even if we can.
     pub(crate) fn is_secret(&self) -> bool {
-        self.is_sealed() || self.key.is_some_and(|key| self.manifest.notice() != Some(key))
+        self.is_sealed()
+            || self.key.is_some_and(|key| self.manifest.unlocking().map(|it| it.key) != Some(key))
     }
 
-    /// The manifest of another release that its channel lists, with the statements that lie beside that.
-    pub(crate) fn listed_beside(&self, other: PatchId, controls: &Controls) -> Option<Manifest> {
-        let via = self.manifest.via()?;
-        let listed = via.channel.grant().releases.iter().find(|it| it.patch == other)?;
-        let channel = load_channel(&via.location, Some(via.channel.publisher()), controls);
-        channel.and_then(|it| it.load(listed, controls)).ok()
+    /// The manifest of another of the game's releases, from the site of this one's channel.
+    pub(crate) fn other(&self, patch: PatchId, controls: &Controls) -> Result<Manifest, Error> {
+        let followed = self.manifest.followed().ok_or(Error::NotARelease)?;
+        let loader = crate::location::loader_for(&self.manifest, controls);
+        Ok(loader.release(&loader.channel(&followed.location)?, patch)?)
     }
 
-    /// The channel of this name in the folder of its own, if the same publisher has signed it.
-    pub(crate) fn channel_beside(&self, name: &str, controls: &Controls) -> Option<LoadedChannel> {
-        let via = self.manifest.via()?;
-        let location = match is_url(&via.location) {
-            true => WebUrl::parse(via.location.to_str()?).ok()?.beside(name).to_string().into(),
-            false => via.location.with_file_name(name),
-        };
-        let (limited, (done, ended)) = (&Controls::default(), mpsc::channel::<()>());
-        controls.copy_all_but_a_cancel_to(limited);
-        let give_up =
-            move || ended.recv_timeout(OTHER_CHANNEL_PATIENCE).map_err(|_| limited.stop());
-        thread::scope(|scope| {
-            let _done = done;
-            thread::Builder::new().spawn_scoped(scope, give_up).ok()?;
-            load_channel(&location, Some(via.channel.publisher()), limited).ok()
-        })
+    /// Whether another of the game's releases is known to be withdrawn.
+    pub(crate) fn knows_as_withdrawn(&self, other: PatchId) -> bool {
+        self.manifest.memory().is_some_and(|memory| memory.withdrawal(other).is_some())
     }
 
     pub(crate) fn outline(&self) -> Option<&Outline> {
@@ -206,6 +182,29 @@ impl Release {
     pub fn index(&self) -> &Index {
         &self.index
     }
+}
+
+/// The product that a release's index names, whether that is sealed or not. It is for
+/// [`Loader::reading_products`](patchswarm_runtime::Loader::reading_products).
+pub fn product_of(manifest: &Manifest) -> Option<String> {
+    let (bytes, layout) = (manifest.index()?, manifest.layout());
+    match Sealed::from_bytes(bytes, layout).ok()? {
+        Some(sealed) => Some(sealed.outline.product),
+        None => Index::from_bytes(bytes, layout).ok().map(|index| index.product),
+    }
+}
+
+pub(crate) fn ensure_product(offered: &str, meant: Option<&str>) -> Result<(), Error> {
+    match meant.filter(|meant| *meant != offered) {
+        Some(meant) => Err(Error::WrongProduct { meant: meant.into(), offered: offered.into() }),
+        None => Ok(()),
+    }
+}
+
+/// A release from before ledgers does not name its game.
+pub(crate) fn with_its_game(manifest: &Manifest) -> Manifest {
+    let product = manifest.game().is_none().then(|| product_of(manifest)).flatten();
+    product.map_or_else(|| manifest.clone(), |product| manifest.of_product(&product))
 }
 
 fn stand_in(

@@ -6,8 +6,12 @@ use patchswarm_runtime::{self as runtime, Controls};
 use patchswarm_trust::PatchId;
 use serde::Serialize;
 
-use crate::install::{Choice, Disk, Pace, Seen, cost, ensure_unexpired, recorded};
-use crate::{Condition, Error, Options};
+use crate::install::{Choice, Disk, Pace, Profile, cost, recorded};
+use crate::origins::{self, ensure_unexpired, is_superseded};
+use crate::{Condition, Error, Options, switching, updater};
+
+/// The first may show that the channel has gone on, and the second is then about its new release.
+const QUESTIONS_MAX: u32 = 2;
 
 /// See [`status`]. As JSON, it is what `patchswarm status --json` prints.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -21,12 +25,15 @@ pub struct Status {
     pub latest: Named,
     /// The publisher's reason, if that release is known to be withdrawn.
     pub withdrawn: Option<String>,
-    /// Whether that release is sealed, as far as its files of statements say. It can be fetched, but not installed.
+    /// Whether that release is sealed, as far as is known. It can be fetched, but not installed.
     pub sealed: bool,
     /// Its parts, in their order. A sealed one shows none.
     pub parts: Vec<PartStatus>,
     /// Whether the game is that release, has just the chosen parts, is ready, and knows of any new key.
     pub up_to_date: bool,
+    /// Whether an origin has just confirmed that `latest` stands, and that its channel names it. Otherwise all of
+    /// this may rest on a stale copy.
+    pub confirmed: bool,
     /// What an update has yet to fetch.
     pub download_bytes: u64,
     /// The disk that it needs, besides what is taken now.
@@ -53,31 +60,47 @@ pub struct Named {
     pub version: String,
 }
 
-/// What an update with these options would take. It writes nothing, so it may run beside an update, and it calls
-/// the origins only about a step back. A channel or a release that the update would refuse is an error.
+/// What an update with these options would take. It writes nothing, so it may run beside an update, and it asks
+/// the origins, which takes a few seconds if none answers. A channel or a release that the update would refuse is an error.
 /// Read the manifest with [`load_manifest_for_status`](crate::load_manifest_for_status), which writes nothing either.
 /// `controls` can stop it while it hashes a game.
 pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
     options.peer.check()?;
-    weigh(options, controls).map_err(|error| match (error, options.peer.manifest.channel()) {
-        (Error::Superseded(later), Some(read)) => {
-            Error::OlderChannel { seen: later.grant().serial, offered: read.grant().serial }
+    let mut options = options.clone();
+    options.peer.manifest = origins::past_a_fork(&options.peer, controls)?;
+    let mut weighed = weigh(&options, controls);
+    let mut questions = 0;
+    loop {
+        // A manifest that is refused may be a stranger's, whose addresses must not be called.
+        if weighed.as_ref().is_err_and(|error| !error.may_come_of_a_stale_ledger()) {
+            return weighed.map_err(Error::told_as_in_use);
         }
-        (error, _) => error.told_as_in_use(),
-    })
+        let answer = origins::ask(&options.peer, controls)?;
+        let (confirmed, heard) = (answer.is_confirmed(), answer.manifest);
+        let has_gone_on = is_superseded(&heard);
+        if has_gone_on || heard.memory() != options.peer.manifest.memory() {
+            options.peer.manifest =
+                if has_gone_on { switching::load_live(&heard, controls)? } else { heard };
+            weighed = weigh(&options, controls);
+        }
+        questions += 1;
+        if !has_gone_on || questions == QUESTIONS_MAX {
+            let status = weighed.map_err(Error::told_as_in_use)?;
+            return Ok(Status { confirmed, ..status });
+        }
+    }
 }
 
 fn weigh(options: &Options, controls: &Controls) -> Result<Status, Error> {
     let Options { install, peer, parts, .. } = options;
-    let manifest = &runtime::amended_manifest(&peer.state, &peer.manifest)?;
+    updater::check_meant(options)?;
     ensure_unexpired(peer, controls)?;
     let disk = Disk::existing(install)?;
+    let profile = disk.as_ref().map(Profile::read).transpose()?.unwrap_or_default();
+    let manifest = &runtime::amended_manifest(&peer.state, &profile.vet(disk.as_ref(), options)?)?;
     let mut choice = disk.as_ref().map(Choice::read).transpose()?.unwrap_or_default();
     let (release, (found, build)) = (choice.open(manifest)?, recorded(install)?.unzip());
-    release.ensure_product(options.product.as_deref())?;
-    let wishes = options.wishes(controls);
-    let seen = disk.as_ref().map(Seen::read).transpose()?.unwrap_or_default();
-    seen.check(&release, peer, &wishes)?;
+    let wishes = options.wishes();
     let pace = Pace::new(controls.clone(), Arc::new(drop));
     if let Some(disk) = &disk {
         choice = choice.once_finished(disk, &release, &pace)?;
@@ -103,7 +126,8 @@ fn weigh(options: &Options, controls: &Controls) -> Result<Status, Error> {
         sealed: release.is_sealed(),
         parts: whole.parts.iter().zip(1..=u8::MAX).map(part).collect(),
         up_to_date: up_to_date
-            && !manifest.channel().is_some_and(|it| seen.lacks_a_handover_of(it)),
+            && !manifest.game().is_some_and(|it| profile.lacks_a_handover_of(it)),
+        confirmed: false,
         download_bytes,
         disk_bytes,
     })

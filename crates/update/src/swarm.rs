@@ -12,9 +12,10 @@ use std::time::{Duration, Instant};
 use patchswarm_runtime::{
     self as runtime, Act, Asker, Controls, Ending, Part, Peer, Selected, UnconfirmedReason,
 };
-use patchswarm_trust::{Channel, UnlockKey, Via};
+use patchswarm_trust::{Manifest, UnlockKey};
 
 use crate::install::{Cleared, Download, News, POLL, Pace, Supply};
+use crate::origins::is_superseded;
 use crate::{Error, Report};
 
 /// For so many key intervals nobody must have offered a block before another route is tried. That outlasts the
@@ -37,12 +38,10 @@ pub(crate) struct Swarm<'a> {
     /// Each is told once, whichever peer gives it.
     mirror_reasons: Arc<Mutex<Vec<runtime::MirrorReason>>>,
     heard: Heard,
-    /// Is given each later state of the channel, before anything is done by it. It may have a handover.
-    pub(crate) keep_channel: &'a dyn Fn(&Via) -> Result<(), Error>,
+    /// Is given the manifest under each later ledger, before anything is done by that. It may have a handover.
+    pub(crate) remember: &'a dyn Fn(&Manifest) -> Result<(), Error>,
     /// Whether any question of this update has been answered.
     has_asked: bool,
-    /// The [time](Cleared::origins_time_ms) of the first answer that an origin gave.
-    pub(crate) answered_ms: Option<u64>,
 }
 
 /// With the Unix time at which it was given out, if the publisher has signed that.
@@ -51,10 +50,10 @@ type DatedKey = (UnlockKey, Option<u64>);
 /// What the update's peers and its own questions have reported.
 #[derive(Clone, Default)]
 struct Heard {
-    /// Why the open question has no yes, once the owner has been told so.
+    /// Why the open question has no confirmation, once the owner has been told so.
     unconfirmed: Arc<Mutex<Option<UnconfirmedReason>>>,
-    /// The channel that names another release.
-    superseded: Arc<OnceLock<Channel>>,
+    /// The manifest under the ledger in which its channel names another release.
+    superseded: Arc<OnceLock<Box<Manifest>>>,
     key: Arc<Mutex<Option<DatedKey>>>,
     /// Since when the peer has heard the origins' keys, and no block.
     starving_since: Arc<Mutex<Option<Instant>>>,
@@ -76,7 +75,7 @@ impl Heard {
                 *self.key.lock().unwrap_or_else(PoisonError::into_inner) = Some((*key, *at_ms));
             }
             runtime::Report::Superseded { manifest, .. } => {
-                manifest.channel().inspect(|&it| _ = self.superseded.set(it.clone()));
+                self.superseded.get_or_init(|| manifest.clone());
             }
             _ => {}
         }
@@ -128,9 +127,8 @@ impl Swarm<'_> {
             received,
             mirror_reasons,
             heard,
-            keep_channel: &|_| Ok(()),
+            remember: &|_| Ok(()),
             has_asked: false,
-            answered_ms: None,
         }
     }
 
@@ -152,26 +150,20 @@ impl Swarm<'_> {
 
     /// Fails once the channel is known to name another release.
     pub(crate) fn ensure_live(&mut self) -> Result<(), Error> {
-        // In this order, since the peer offers a channel before it reports it.
+        // In this order, since the peer offers a ledger before it reports it.
         let superseded = self.heard.superseded.get().cloned();
-        self.follow(
-            self.running.as_ref().and_then(|it| it.asker.take_manifest()?.channel().cloned()),
-        )?;
+        self.follow(self.running.as_ref().and_then(|it| it.asker.take_manifest()))?;
         superseded.map_or(Ok(()), |it| Err(Error::Superseded(it)))
     }
 
-    /// The next peer and the next question begin from this state of the channel.
-    fn follow(&mut self, channel: Option<Channel>) -> Result<(), Error> {
-        let manifest = &mut self.options.manifest;
-        match channel.zip(manifest.via().cloned()) {
-            Some((channel, via)) if channel.outranks(&via.channel) => {
-                let later = Via { channel, ..via };
-                (self.keep_channel)(&later)?;
-                *manifest = manifest.found_via(later);
-                Ok(())
-            }
-            _ => Ok(()),
+    /// The next peer and the next question begin from what has been `heard`.
+    fn follow(&mut self, heard: Option<Manifest>) -> Result<(), Error> {
+        let Some(heard) = heard else { return Ok(()) };
+        if heard.memory() != self.options.manifest.memory() {
+            (self.remember)(&heard)?;
         }
+        self.options.manifest = heard;
+        Ok(())
     }
 
     /// One that the publisher has signed, if it has come since the last call.
@@ -182,11 +174,11 @@ impl Swarm<'_> {
     /// The peer asks if it is running, so that there is one socket, and neighbours carry the answer.
     fn ask(&mut self, act: Act, patience: Duration) -> Result<Cleared, Error> {
         let (since, controls) = (Instant::now(), &self.pace.controls);
-        let (heard, id) = (self.heard.clone(), self.options.manifest.id());
+        let heard = self.heard.clone();
         *heard.unconfirmed() = None;
         // A half updated game's kept manifest may be behind the channel from the start.
-        if let Some(later) = self.options.manifest.channel().filter(|it| it.live().patch != id) {
-            heard.superseded.get_or_init(|| later.clone());
+        if is_superseded(&self.options.manifest) {
+            heard.superseded.get_or_init(|| self.options.manifest.clone().into());
         }
         let give_up = || {
             let is_late = heard.unconfirmed().is_some() && since.elapsed() >= patience;
@@ -204,11 +196,9 @@ impl Swarm<'_> {
             (manifest, cleared) =
                 runtime::ask_without_a_peer(&self.options, act, (controls, &tell, &give_up))?;
             runtime::remember_withdrawal(self.options.place(&self.options.state), &manifest);
-            self.follow(manifest.channel().cloned())?;
-            self.options.manifest = manifest;
+            self.follow(Some(manifest))?;
         }
         self.has_asked |= cleared.is_some();
-        self.answered_ms = self.answered_ms.or(cleared.as_ref().and_then(Cleared::origins_time_ms));
         self.ensure_live()?;
         let has_expired = *heard.unconfirmed() == Some(UnconfirmedReason::Expired);
         match (self.withdrawal()?, cleared) {
@@ -242,9 +232,7 @@ impl Swarm<'_> {
         };
         controls.leave();
         let ended = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-        ended
-            .map_err(Error::from)
-            .and(self.follow(asker.take_manifest().and_then(|it| it.channel().cloned())))
+        ended.map_err(Error::from).and(self.follow(asker.take_manifest()))
     }
 }
 
@@ -410,7 +398,7 @@ impl Supply for Swarm<'_> {
 
 #[cfg(test)]
 mod tests {
-    use patchswarm_trust::{Identity, Layout, Manifest, Terms};
+    use patchswarm_trust::{Identity, Layout, Terms};
 
     use super::*;
 

@@ -4,11 +4,12 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::{self as runtime, Controls, LoadedChannel, Manifest, UnconfirmedReason};
-use patchswarm_trust::{Channel, Ticket, Via};
+use patchswarm_runtime::{self as runtime, ChannelCopy, Controls, Manifest, UnconfirmedReason};
+use patchswarm_trust::Ticket;
 
 use crate::install::{POLL, Pace};
-use crate::{Error, Report};
+use crate::location::loader_for;
+use crate::{Error, Release, Report};
 
 /// Between tries at a release that may still be on its way to the web server.
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
@@ -22,29 +23,27 @@ const SILENCE_MAX: Duration = Duration::from_secs(8);
 
 /// The release that the channel names now, if that is another.
 pub(crate) fn successor(manifest: &Manifest, pace: &Pace) -> Option<Manifest> {
-    let via = manifest.via()?;
-    let now = look(via, pace).filter(|it| it.channel.outranks(&via.channel))?;
-    let live = Some(now.channel.live()).filter(|it| it.patch != manifest.id())?;
-    telling_of_silence(pace, || now.load(live, &pace.controls)).ok()
+    let now = latest(manifest, look(manifest, pace))?;
+    let live = now.live().ok().filter(|live| *live != manifest.id())?;
+    telling_of_silence(pace, || loader_for(manifest, &pace.controls).release(&now, live)).ok()
 }
 
-/// When the channel expires as it is now, if it still names this release.
+/// When the channel expires as it is now, if it still names this release. `u64::MAX` is never.
 pub(crate) fn expiry_ms(manifest: &Manifest, pace: &Pace) -> Option<u64> {
-    let via = manifest.via()?;
-    let now = look(via, pace)?.channel;
-    (now.follows(&via.channel) && now.live().patch == manifest.id()).then(|| now.expires_ms())
+    let now = latest(manifest, look(manifest, pace))?;
+    let names_it = now.ledger().channel(&now.name)?.names(manifest.id());
+    names_it.then(|| now.ledger().expires_ms(&now.name).unwrap_or(u64::MAX))
 }
 
-/// The live release of the channel that has been `seen`, or of a later one. It asks for up to `patience`.
+/// The live release by the ledger that has been `heard`, or by a later one. It asks for up to `patience`.
 pub(crate) fn await_release(
-    via: &Via,
-    seen: &Channel,
+    heard: &Manifest,
     patience: Duration,
     pace: &Pace,
 ) -> Result<Manifest, Error> {
     let (since, mut is_told) = (Instant::now(), false);
     loop {
-        match telling_of_silence(pace, || load(via, seen, pace)) {
+        match telling_of_silence(pace, || load_live(heard, &pace.controls)) {
             _ if pace.controls.is_stopped() => return Err(Error::Stopped),
             Err(error) if since.elapsed() < patience => {
                 if !std::mem::replace(&mut is_told, true) {
@@ -89,31 +88,33 @@ pub(crate) fn options_for(
     Ok(runtime::Options { manifest, ticket: None, ..peer.clone() })
 }
 
-/// What has been `seen` may have come from an origin, while the channel's own place is behind or down.
-fn load(via: &Via, seen: &Channel, pace: &Pace) -> Result<Manifest, Error> {
-    let found = read(via, &pace.controls);
-    let (channel, found_at) = found.map(|it| (it.channel, it.found_at)).unzip();
-    let loaded = LoadedChannel {
-        channel: channel.filter(|it| it.outranks(seen)).unwrap_or_else(|| seen.clone()),
-        location: via.location.clone(),
-        found_at: found_at.flatten(),
-    };
-    Ok(loaded.load(loaded.channel.live(), &pace.controls)?)
+/// The ledger that has been `heard` may have come from an origin, while the channel's own site is behind or down.
+pub(crate) fn load_live(heard: &Manifest, controls: &Controls) -> Result<Manifest, Error> {
+    let channel = latest(heard, read(heard, controls));
+    // An origin can show that a bare manifest lay under a channel's name.
+    let channel = channel.ok_or_else(|| runtime::Error::NotAChannel(Release::MANIFEST.into()))?;
+    Ok(loader_for(heard, controls).live_release(&channel)?)
 }
 
-fn read(via: &Via, controls: &Controls) -> Option<LoadedChannel> {
-    runtime::load_channel(&via.location, Some(via.channel.publisher()), controls).ok()
+/// The `site`'s copy, or else the one by which the manifest came, under the ledger that is in force.
+fn latest(manifest: &Manifest, site: Option<ChannelCopy>) -> Option<ChannelCopy> {
+    let copy = site.or_else(|| ChannelCopy::of(manifest))?;
+    Some(copy.under(manifest.with_ledger(copy.ledger()).0.ledger()?))
+}
+
+fn read(manifest: &Manifest, controls: &Controls) -> Option<ChannelCopy> {
+    loader_for(manifest, controls).channel(&manifest.followed()?.location).ok()
 }
 
 /// The channel as it is now, if its place answers soon.
-fn look(via: &Via, pace: &Pace) -> Option<LoadedChannel> {
+fn look(manifest: &Manifest, pace: &Pace) -> Option<ChannelCopy> {
     let own = Controls::default();
     let steer = |waited| match waited < SILENCE_MAX {
         true => pace.controls.copy_all_but_a_cancel_to(&own),
         false => own.stop(),
     };
     steer(Duration::ZERO);
-    watched(|| read(via, &own), steer)
+    watched(|| read(manifest, &own), steer)
 }
 
 fn telling_of_silence<T>(pace: &Pace, load: impl FnOnce() -> T) -> T {

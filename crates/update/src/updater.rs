@@ -13,9 +13,10 @@ use tokio::sync::mpsc;
 use crate::format::OWN_FOLDER;
 use crate::heartbeat::Heartbeat;
 use crate::install::{
-    Choice, Disk, Download, Job, POLL, Pace, Seen, Supply, WebPlace, Wishes, ensure_unexpired,
-    finish_mixed, kept_manifest, note_coming_out,
+    Choice, Disk, Download, Job, POLL, Pace, Profile, Supply, WebPlace, Wishes, finish_mixed,
+    kept_manifest, memory_of, remember,
 };
+use crate::origins::{self, ensure_unexpired};
 use crate::preload::preload;
 use crate::swarm::Swarm;
 use crate::{Condition, Error, Installed, Parts, Release, Report, installed, switching};
@@ -31,8 +32,8 @@ const UNLIMITED: usize = tokio::sync::Semaphore::MAX_PERMITS;
 pub struct Options {
     /// The game's folder. It need not exist.
     pub install: PathBuf,
-    /// The game that is meant. A release of any other [product](crate::format::Index::product) is refused. Without
-    /// it, a first install takes whichever game the publisher's key has signed.
+    /// The game that is meant. A release of any other [product](crate::format::Index::product) is refused. A first
+    /// install of a release with a product needs it, if the pin is a key and not the game's id.
     pub product: Option<String>,
     /// How long to go on serving the download once the game is ready.
     pub linger: Duration,
@@ -46,7 +47,7 @@ pub struct Options {
     // never has a network. See journal/only-a-yes.md.
     /// Whether to [go on unconfirmed](Controls::go_on_unconfirmed) from the start.
     pub unconfirmed: bool,
-    /// How long to keep asking for a yes, before ending in [`runtime::Error::Unconfirmed`]. By default, for ever.
+    /// How long to keep asking for a confirmation, before ending in [`runtime::Error::Unconfirmed`]. By default, for ever.
     pub ask_for: Duration,
     /// How long to wait for the key of a sealed release once it is fetched, before ending in [`Error::Sealed`].
     /// By default, for ever.
@@ -58,7 +59,7 @@ pub struct Options {
     // meant to (journal/one-state-for-an-install.md).
     /// Whether the release may take the place of a game with which it has little in common.
     pub replace: bool,
-    // Gains a download while the game runs, after which an update needs only a yes. Off because it leaves
+    // Gains a download while the game runs, after which an update needs only a confirmation. Off because it leaves
     // the game as it is. Turn it on while somebody plays. See journal/channels.md.
     /// Whether only to download, and to end with [`Report::Fetched`].
     pub fetch_only: bool,
@@ -109,11 +110,10 @@ impl Options {
         install.join(OWN_FOLDER).join("state")
     }
 
-    pub(crate) fn wishes(&self, controls: &Controls) -> Wishes {
+    pub(crate) fn wishes(&self) -> Wishes {
         Wishes {
             is_pinned: self.peer.publisher.is_some(),
             allow_older: self.allow_older,
-            latest: crate::latest::Latest::of(&self.peer, controls),
             replace: self.replace,
             quick: self.quick,
             parts: self.parts.clone(),
@@ -203,6 +203,10 @@ fn backlog_max(report: &Report) -> usize {
 /// Updates to one release after another, for as long as the channel goes on before the game is ready.
 fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
     options.peer.check()?;
+    // A failure here is met again, by the update that finishes a half updated game in spite of it.
+    if let Ok(manifest) = origins::past_a_fork(&options.peer, &pace.controls) {
+        options.peer.manifest = manifest;
+    }
     // The channel has gone back to the installed release, which needs a ticket only if something is to be fetched.
     let mut has_skipped_a_ticket = false;
     loop {
@@ -216,7 +220,7 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
             }
         };
         let playable = pace.playable.get();
-        let next = match (&error, manifest.via()) {
+        let next = match (&error, manifest.followed()) {
             // The launcher may have started the game, whose files the next release would change.
             (Error::Superseded(_), _) if playable.is_some() => {
                 return Err(match pace.withdrawn.get() {
@@ -224,8 +228,13 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
                     None => Error::SupersededInPlay(playable.cloned().unwrap_or_default()),
                 });
             }
-            (Error::Superseded(seen), Some(via)) => {
-                switching::await_release(via, seen, options.ask_for, pace)
+            (Error::Superseded(heard), Some(_)) => {
+                switching::await_release(heard, options.ask_for, pace)
+            }
+            // Only an origin's ledger can show a first install that a name with no suffix is a channel's.
+            (Error::Superseded(_), None) => {
+                let name = options.peer.location.as_deref().map(runtime::file_name_of);
+                return Err(runtime::Error::NotAChannel(name.unwrap_or_default().into()).into());
             }
             (Error::Runtime(runtime::Error::NoTicket(_) | runtime::Error::BadTicket { .. }), _)
                 if has_skipped_a_ticket =>
@@ -233,7 +242,9 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
                 Ok(manifest.clone())
             }
             _ if error.code() == runtime::Code::Withdrawn && playable.is_none() => {
-                switching::successor(manifest, pace).ok_or(error)
+                let memory = memory_of(&options.install).ok().flatten();
+                let heard = memory.map_or_else(|| manifest.clone(), |it| manifest.with_memory(&it));
+                switching::successor(&heard, pace).ok_or(error)
             }
             _ => {
                 if error.is_for_the_studio() {
@@ -258,21 +269,12 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
     }
 }
 
-/// [`Error::Superseded`], if an origin shows that this `error` comes only of a stale copy of the channel.
+/// [`Error::Superseded`], if an origin has a later ledger, so that this `error` may come only of a stale copy of the channel.
 fn overtaken(error: &Error, options: &Options, pace: &Pace) -> Option<Error> {
-    let later = || match options.wishes(&pace.controls).latest.is_confirmed() {
-        Err(Error::Superseded(later)) => Some(later),
-        _ => None,
-    };
-    let later = match error {
-        // The ticket may be for the release that is live.
-        Error::Runtime(runtime::Error::BadTicket { .. }) => later(),
-        // An earlier run has gone by the later copy, and only fetched or begun its release.
-        Error::OlderChannel { seen, .. } => later()
-            .filter(|it| it.grant().serial == *seen && !holds(&options.install, it.live().patch)),
-        _ => None,
-    };
-    later.map(Error::Superseded)
+    let asked = &options.peer.manifest;
+    asked.followed().filter(|_| error.may_come_of_a_stale_ledger())?;
+    let heard = origins::ask(&options.peer, &pace.controls).ok()?.manifest;
+    (heard.ledger() != asked.ledger()).then(|| Error::Superseded(heard.into()))
 }
 
 fn holds(install: &Path, release: patchswarm_trust::PatchId) -> bool {
@@ -299,7 +301,7 @@ fn update_or_finish(options: &Options, pace: &Pace) -> Result<Served, Error> {
                 | Error::OlderChannel { .. }
                 | Error::OtherChannel { .. }
                 | Error::ChannelExpired
-                | Error::RetiredKey { .. }
+                | Error::Runtime(runtime::Error::StoppedKey(_))
                 | Error::SealedMidway { .. }
         )
         && let Some(Ok(Some(runtime::Loaded { manifest, found_at }))) = kept
@@ -380,29 +382,38 @@ fn finish_first(kept: Options, pace: &Pace) -> Result<(), Error> {
     }
 }
 
+/// Refuses what is not the release of the game that the caller has named.
+pub(crate) fn check_meant(options: &Options) -> Result<(), Error> {
+    let manifest = crate::release::with_its_game(&options.peer.manifest);
+    if let Some(pinned) = options.peer.publisher.filter(|&pinned| !manifest.matches_pin(pinned)) {
+        return Err(runtime::Error::WrongPublisher { signer: manifest.publisher(), pinned }.into());
+    }
+    let offered = manifest.game().filter(|_| manifest.index().is_some()).ok_or(Error::NotARelease);
+    // An index that cannot be read names no game, and says why.
+    let offered =
+        offered.or_else(|error| Release::maybe_sealed(manifest.clone(), None).and(Err(error)))?;
+    crate::release::ensure_product(offered.product(), options.product.as_deref())
+}
+
 fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     let Options { install, linger, peer, .. } = options;
-    let signer = peer.manifest.signer();
-    if let Some(pinned) = peer.publisher.filter(|&pinned| !peer.manifest.is_from(pinned)) {
-        return Err(runtime::Error::WrongPublisher { signer, pinned }.into());
-    }
-    let mut release = Release::maybe_sealed(peer.manifest.clone(), None)?;
-    release.ensure_product(options.product.as_deref())?;
+    check_meant(options)?;
     let (_lock, disk) = lock(install)?;
     disk.make_room_for_readers();
-    let peer = kept_within(&disk, install, peer);
+    let manifest = Profile::read(&disk)?.vet(Some(&disk), options)?;
+    remember(&disk, &manifest)?;
+    let peer = runtime::Options { manifest, ..kept_within(&disk, install, peer) };
     let (state, is_open) = (peer.place(&peer.state), peer.manifest.terms().open);
     runtime::remember_withdrawal(state.clone(), &peer.manifest);
-    let mut wishes = options.wishes(&pace.controls);
-    wishes.latest.patience = options.ask_for;
-    Seen::read(&disk)?.check(&release, &peer, &wishes)?;
+    let (wishes, mut release) =
+        (options.wishes(), Release::maybe_sealed(peer.manifest.clone(), None)?);
     if release.is_sealed() {
         let manifest = runtime::amended_manifest(&peer.state, &peer.manifest)?;
         release = Choice::read(&disk)?.open(&manifest)?;
     }
-    let keep_channel = |via: &_| Seen::note(&disk, via);
+    let remember = |heard: &_| remember(&disk, heard);
     let mut swarm = Swarm::new(peer, !linger.is_zero(), pace.clone());
-    (swarm.ask_for, swarm.keep_channel) = (options.ask_for, &keep_channel);
+    (swarm.ask_for, swarm.remember) = (options.ask_for, &remember);
 
     let updated = work(&disk, &mut release, (options, &wishes), &mut swarm, pace);
     let updated = updated.map_err(Error::told_as_in_use);
@@ -415,7 +426,7 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     };
     let mut served = Ok(());
     if updated.is_ok() {
-        tell_of_success(&disk, &release, options.fetch_only, &swarm, pace);
+        tell_of_success(&release, options.fetch_only, &swarm, pace);
         served = serve(release.manifest(), &disk, &mut swarm, *linger, pace);
     }
     let ended = swarm.finish();
@@ -454,11 +465,7 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     })
 }
 
-fn tell_of_success(disk: &Disk, release: &Release, fetch_only: bool, swarm: &Swarm, pace: &Pace) {
-    if let Some(ms) = swarm.answered_ms.filter(|_| !fetch_only) {
-        // The game is ready all the same, and the next run tries again.
-        note_coming_out(disk, release, ms).inspect_err(|error| tracing::info!("{error}")).ok();
-    }
+fn tell_of_success(release: &Release, fetch_only: bool, swarm: &Swarm, pace: &Pace) {
     tell_of_a_withdrawal(swarm, pace);
     let (version, (swarm_bytes, mirror_bytes)) =
         (release.index().version.clone(), swarm.received());

@@ -102,6 +102,11 @@ impl Manifest {
         Self { followed: Some(Arc::new(followed)), ..self.clone() }
     }
 
+    /// The same patch, as one that came by no channel.
+    pub fn unfollowed(&self) -> Self {
+        Self { followed: None, ..self.clone() }
+    }
+
     /// The channel by which the manifest was found.
     pub fn followed(&self) -> Option<&Followed> {
         self.followed.as_deref()

@@ -37,7 +37,7 @@ impl Job<'_> {
     pub(super) fn gives_up_withdrawn_for(&self, error: &Error) -> bool {
         let end = || {
             let has_ended =
-                Reserved::end_withdrawn(self.disk, |it| self.is_listed_as_withdrawn(it))?;
+                Reserved::end_withdrawn(self.disk, |it| self.release.knows_as_withdrawn(it))?;
             Ok(Reserved::narrow_to(self.disk, self.release)? || has_ended)
         };
         error.code() == Code::NoSpace

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use patchswarm_runtime::{Controls, unix_ms};
-use patchswarm_trust::{Digest, Manifest, Object, PatchId};
+use patchswarm_trust::{Digest, Ledger, Manifest, Object, PatchId};
 use serde::{Deserialize, Serialize};
 
 use crate::format::Prints;
@@ -50,7 +50,7 @@ pub(super) struct Open {
 
 /// The name of the channel by which this release came.
 fn channel_of(release: &Release) -> Option<String> {
-    release.manifest().channel().map(|it| it.grant().name.clone())
+    release.manifest().followed().map(|it| it.name.clone())
 }
 
 /// `None` unless both `noted` and the release name a channel.
@@ -177,47 +177,39 @@ impl Fetched {
 
     /// Whether it is a pre-load that this release may take over, though what was noted of it does not show that.
     pub(super) fn is_unclear_to(&self, release: &Release) -> bool {
-        self.open().is_none() && release.manifest().via().is_some() && !self.leads_to(release)
+        self.open().is_none() && release.manifest().ledger().is_some() && !self.leads_to(release)
     }
 
-    /// Asks the channels about such a one. `installed` is the game's own choice.
+    /// Asks the ledger about such a one. `installed` is the game's own choice.
     pub(super) fn learn_from(&mut self, release: &Release, installed: &Parts, controls: &Controls) {
         let known = self.as_mended_by(release, controls);
-        if let Some(known) = known.or_else(|| self.as_replaced_by(release, installed, controls)) {
+        if let Some(known) = known.or_else(|| self.as_replaced_by(release, installed)) {
             self.known = known;
         }
     }
 
     /// Once the channel has gone on to this release, the pre-load's own manifest can be opened.
     fn as_mended_by(&self, release: &Release, controls: &Controls) -> Option<Known> {
-        let listed =
-            release.listed_beside(self.release.filter(|_| !release.is_sealed())?, controls);
-        let open = Open::of_unlocked(&Release::new(listed?).ok()?);
+        let is_kept =
+            |it: &_| release.manifest().ledger().is_some_and(|ledger| ledger.mentions(*it));
+        let own =
+            release.other(self.release.filter(|it| !release.is_sealed() && is_kept(it))?, controls);
+        let open = Open::of_unlocked(&own.and_then(Release::new).ok()?);
         open.has_a_delta_to(release).then_some(Known::Open(open))
     }
 
     /// A later sealed release replaces it if the pre-load's own channel has gone on to that. If it is only withdrawn,
     /// that may be an event of the old game, which must not lose a part by it.
-    fn as_replaced_by(
-        &self,
-        release: &Release,
-        installed: &Parts,
-        controls: &Controls,
-    ) -> Option<Known> {
+    fn as_replaced_by(&self, release: &Release, installed: &Parts) -> Option<Known> {
         let Known::Sealed { number, channel: Some(ref home) } = self.known else { return None };
         if release.whole().number <= number || !release.is_sealed() && release.key().is_none() {
             return None;
         }
-        let own = release.channel_beside(home, controls)?;
-        let is_withdrawn = || {
-            let mut listed = own.channel.grant().releases.iter();
-            let listed = listed.find(|it| Some(it.patch) == self.release);
-            listed
-                .is_some_and(|it| own.load(it, controls).is_ok_and(|it| it.withdrawal().is_some()))
-        };
+        let own = release.manifest().ledger()?.channel(home);
+        let is_withdrawn = self.release.is_some_and(|it| release.knows_as_withdrawn(it));
         let keeps_all = |asked| release.numbers(asked).is_superset(&release.numbers(installed));
-        let is_replaced = own.channel.live().patch == release.manifest().id()
-            || self.asked.as_ref().is_none_or(keeps_all) && is_withdrawn();
+        let is_replaced = own.is_some_and(|it| it.names(release.manifest().id()))
+            || self.asked.as_ref().is_none_or(keeps_all) && is_withdrawn;
         let channel = channel_of(release);
         is_replaced.then(|| match release.is_sealed() {
             true => Known::Sealed { number, channel },
@@ -241,7 +233,7 @@ fn listed(objects: &[Object], manifest: &Manifest) -> usize {
     objects.iter().filter(|it| listed.contains(it)).count()
 }
 
-/// When its channel was last signed.
+/// When its channel's ledger was last signed or renewed.
 pub(super) fn signed_ms(manifest: &Manifest) -> Option<u64> {
-    manifest.channel().map(|it| it.expires_ms().saturating_sub(it.grant().valid_ms))
+    manifest.followed().and(manifest.ledger()).map(Ledger::renewed_ms)
 }

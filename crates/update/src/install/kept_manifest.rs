@@ -3,31 +3,33 @@
 
 use std::path::Path;
 
-use patchswarm_runtime::Loaded;
-use patchswarm_trust::Via;
+use patchswarm_runtime::{Loaded, file_name_of};
+use patchswarm_trust::Followed;
 
-use super::channels::Seen;
 use super::disk::Disk;
+use super::profile::Profile;
 use super::record::Record;
 use crate::Error;
+use crate::release::with_its_game;
 
 /// What came from `location`, if the game is half updated to that release.
 pub(crate) fn kept_manifest(install: &Path, location: &Path) -> Result<Option<Loaded>, Error> {
     let Some(disk) = Disk::existing(install)? else { return Ok(None) };
     let record = Record::read(&disk)?;
-    let channel = Seen::read(&disk)?.at(location);
-    Ok(record.as_ref().and_then(|record| {
-        let target = &record.state.commit()?.to;
-        let (place, _) = target.manifest.as_ref().filter(|(place, _)| place.is_at(location))?;
-        let manifest = target.manifest()?;
-        let found_at = place.found_at(location);
-        Some(match channel {
-            Some(channel) => {
-                let (location, manifest_at) = (location.into(), Vec::from_iter(found_at));
-                let manifest = manifest.found_via(Via { channel, location, manifest_at });
-                Loaded { manifest, found_at: None }
-            }
-            None => Loaded { manifest, found_at },
-        })
-    }))
+    let Some(target) = record.as_ref().and_then(|it| it.state.commit()).map(|it| &it.to) else {
+        return Ok(None);
+    };
+    let source = target.manifest.as_ref().filter(|(source, _)| source.is_at(location));
+    let Some(((source, _), manifest)) = source.zip(target.manifest()) else { return Ok(None) };
+    let (mut manifest, found_at) = (with_its_game(&manifest), source.found_at(location));
+    if let Some(memory) = Profile::read(&disk)?.memory(&disk)? {
+        manifest = manifest.with_memory(&memory);
+    }
+    let name = file_name_of(location);
+    if manifest.ledger().and_then(|ledger| ledger.channel(&name)).is_none() {
+        return Ok(Some(Loaded { manifest, found_at }));
+    }
+    let (location, manifest_at) = (location.into(), Vec::from_iter(found_at));
+    let followed = Followed { name, location, hints: Vec::new(), manifest_at };
+    Ok(Some(Loaded { manifest: manifest.following(followed), found_at: None }))
 }

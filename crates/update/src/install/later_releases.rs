@@ -1,8 +1,8 @@
 //! After a rollback, a game with no record may hold files of a later release than the live one.
 //!
-//! The live release cannot know those. But its channel still lists the later one, whose manifest does.
+//! The live release cannot know those. But the ledger says which later ones its channel has had, and their manifests do.
 
-use patchswarm_runtime::load_channel;
+use std::collections::BTreeSet;
 
 use super::Job;
 use super::reading::{children, is_present};
@@ -13,18 +13,22 @@ impl Job<'_> {
     /// Adds to the record's leftovers what those releases have at paths that are taken here, and that this one lacks.
     pub(super) fn learn_of_later_releases(&mut self) -> Result<(), Error> {
         let (disk, ours) = (self.disk, self.release.whole());
-        let Some(via) = self.release.manifest().via() else { return Ok(()) };
+        let manifest = self.release.manifest();
+        let Some((ledger, channel)) = manifest.ledger().zip(manifest.channel_state()) else {
+            return Ok(());
+        };
+        // An import may not have been able to read a release's number.
+        let is_later = |it: &_| ledger.release(*it).is_none_or(|it| it.number > ours.number);
+        let had = channel.served().chain(channel.former.iter().copied());
+        let later = BTreeSet::from_iter(had.filter(is_later).filter(|it| *it != manifest.id()));
         if !matches!(self.record.state, State::Unrecorded(_))
-            || via.channel.grant().highest_number <= ours.number
+            || channel.highest_rank <= ours.number
             || children(disk.root())?.iter().all(|it| *it == disk.own(""))
         {
             return Ok(());
         }
-        let channel =
-            load_channel(&via.location, Some(via.channel.publisher()), &self.pace.controls)?;
-        let listed = via.channel.grant().releases.iter();
-        for listed in listed.filter(|it| it.patch != self.release.manifest().id()) {
-            let loaded = channel.load(listed, &self.pace.controls).map_err(Error::from);
+        for patch in later {
+            let loaded = self.release.other(patch, &self.pace.controls);
             self.pace.go_on()?;
             let later = match loaded.and_then(Release::new) {
                 Ok(later) if later.index().number > ours.number => later,

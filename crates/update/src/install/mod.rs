@@ -17,7 +17,6 @@ mod ahead;
 mod appliers;
 mod aside;
 mod changes;
-mod channels;
 mod choice;
 mod choosing;
 mod clearing;
@@ -35,7 +34,6 @@ mod flushes;
 mod found;
 mod freeing;
 mod guards;
-mod hotfixes;
 mod in_place;
 mod kept_manifest;
 mod known;
@@ -46,6 +44,7 @@ mod litter;
 mod mapping;
 mod marks;
 mod measuring;
+mod memory;
 mod migrate;
 mod modes;
 mod notes;
@@ -89,7 +88,6 @@ mod written;
 use std::collections::BTreeSet;
 
 pub(crate) use ahead::{cost, is_fetched, settle_fetch};
-pub(crate) use channels::{Seen, ensure_unexpired};
 pub(crate) use choice::Choice;
 pub(crate) use condition::recorded;
 pub use condition::{Condition, Installed, installed};
@@ -97,10 +95,10 @@ pub(crate) use disk::Disk;
 pub(crate) use download::{Cleared, Download, News, Supply};
 use finding::Finding;
 pub(crate) use finishing::finish_mixed;
-pub(crate) use hotfixes::note_coming_out;
 pub(crate) use kept_manifest::kept_manifest;
 use known::{Known, Presume};
 use measuring::Fitted;
+pub(crate) use memory::{memory_of, remember};
 pub(crate) use pace::{POLL, Pace};
 pub use pace::{Phase, Report};
 use patchswarm_runtime::Code;
@@ -163,7 +161,6 @@ pub(crate) struct Wishes {
     /// The caller has checked the release's publisher against a key of its own.
     pub(crate) is_pinned: bool,
     pub(crate) allow_older: bool,
-    pub(crate) latest: crate::latest::Latest,
     /// The release may take the place of a game that it has little in common with.
     pub(crate) replace: bool,
     /// See [`crate::Options::quick`].

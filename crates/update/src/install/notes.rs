@@ -92,18 +92,6 @@ impl Disk {
         Ok(found)
     }
 
-    /// The same, for a caller that cannot go on without knowing. Only an absent note is the default.
-    pub(super) fn recall_either<T>(&self, names: [&str; 2], format: u8) -> Result<T, Error>
-    where
-        T: DeserializeOwned + Default,
-    {
-        match self.read_twice(names, format)? {
-            Note::Present(note) => Ok(note),
-            Note::Absent => Ok(T::default()),
-            Note::Unknown => Err(Error::NoteDamaged(self.own(names[0]))),
-        }
-    }
-
     /// Deletes a note, for good.
     pub(super) fn forget(&self, name: &str) -> Result<(), Error> {
         let path = self.own(name);

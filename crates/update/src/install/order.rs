@@ -1,84 +1,101 @@
 //! Whether a release would take a game back.
 //!
-//! Only what the publisher has signed counts, and an origin's word that a copy is the latest.
-//! A renewal shows nothing about promotions, and neither does
-//! this computer's clock. Nor is a higher number or serial enough between two channels, since an old
-//! game's last hotfix may be made and promoted after the new game.
+//! An install follows its own channel wherever that goes. A manifest, or another channel, must not rank lower than
+//! the installed release, unless that channel has gone back from as high. A release's rank is its number, or the
+//! time of its unlock: a sealed release comes out after the old game's hotfixes, though it was made before them.
 
-use patchswarm_trust::{Channel, PatchId};
+use patchswarm_trust::{ChannelState, Ledger, PatchId};
 
-/// What is known of an installed release, and of another that is offered in its place.
-pub(super) struct Facts<'a> {
-    pub(super) installed: PatchId,
-    pub(super) installed_number: u64,
-    /// The install has seen the installed release live on the offering channel.
-    pub(super) is_home: bool,
-    /// For each other channel, the last copy in which it has.
-    pub(super) other_homes: &'a [Channel],
-    /// The installed release was sealed, and the game has followed the offering channel before.
-    pub(super) was_preloaded_past_it: bool,
-    pub(super) offered_number: u64,
-    /// The channel on which the offered release is live. It follows every copy of itself that was seen.
-    pub(super) channel: Option<&'a Channel>,
-    /// The offered release has a delta from the installed build, or was sealed to come after it.
-    pub(super) is_a_successor: bool,
-    /// It has one from a build that came before the installed one.
-    pub(super) updates_an_ancestor: bool,
-    /// Its commit would not wait for an origin.
-    pub(super) web_confirms: bool,
+use super::Job;
+use super::profile::Profile;
+use super::state::Version;
+use crate::Error;
+
+/// A number from here on is the default one: the Unix time, in milliseconds, at which its release was made.
+const TIMES_FROM: u64 = 1_000_000_000_000;
+
+/// Where a release stands among its game's others. Times are Unix times in milliseconds.
+#[derive(Clone, Copy, Debug)]
+struct Rank {
+    number: u64,
+    /// By when it had been made, if that is known.
+    made_ms: Option<u64>,
+    /// `None` if it was never sealed, and `u64::MAX` while it still is.
+    unlocked_ms: Option<u64>,
 }
 
-/// Why a release may be behind the installed one.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum StepBack {
-    LowerNumber,
-    OtherChannel,
+impl Rank {
+    fn new(
+        release: PatchId,
+        number: u64,
+        unlocked_ms: Option<u64>,
+        ledger: Option<&Ledger>,
+    ) -> Self {
+        let entered_ms = ledger.and_then(|it| it.release(release)).map(|it| it.added_ms);
+        let made_ms = Some(number).filter(|it| *it >= TIMES_FROM).or(entered_ms);
+        Self { number, made_ms, unlocked_ms }
+    }
+
+    /// Whether this one was unlocked after the other, open release had been made. Two sealed releases go by their
+    /// numbers, since a fix may be unlocked before the release that it mends.
+    fn came_out_after(self, other: Self) -> bool {
+        let times = self.unlocked_ms.zip(other.made_ms).filter(|_| other.unlocked_ms.is_none());
+        times.is_some_and(|(unlocked_ms, made_ms)| made_ms < unlocked_ms)
+    }
+
+    /// Whether the channel has had a release that ranks as high. A time says nothing of the studio's own numbers.
+    fn is_covered_by(self, channel: &ChannelState) -> bool {
+        let rank = self.number.max(self.unlocked_ms.unwrap_or(0));
+        channel.highest_rank >= rank && (channel.highest_rank >= TIMES_FROM) == (rank >= TIMES_FROM)
+    }
 }
 
-impl Facts<'_> {
-    /// `None` if the step is forward, or the publisher has asked for it. Whether the installed release
-    /// `is_withdrawn`, and whether this copy of the channel `is_latest`, is asked only where that decides.
-    pub(super) fn step_back<E>(
-        &self,
-        is_withdrawn: impl FnOnce() -> bool,
-        is_latest: impl FnOnce() -> Result<bool, E>,
-    ) -> Result<Option<StepBack>, E> {
-        let is_lower = self.offered_number < self.installed_number;
-        let Some(grant) = self.channel.map(Channel::grant) else {
-            return Ok(is_lower.then_some(StepBack::LowerNumber));
+/// Whether the release is live on this channel, or has been.
+pub(super) fn has_had(channel: &ChannelState, release: PatchId) -> bool {
+    channel.serves(release) || channel.former.contains(&release)
+}
+
+impl Job<'_> {
+    /// Whether this release would be a step back from the `installed` one, for which the publisher has not asked.
+    pub(super) fn is_behind(&self, installed: &Version) -> Result<bool, Error> {
+        let (profile, manifest) = (Profile::read(self.disk)?, self.release.manifest());
+        let (ledger, arrival) = (manifest.ledger(), profile.arrival_of(installed.release));
+        let own_channel = arrival.and_then(|it| it.channel.as_deref());
+        let unlocked_ms = (ledger.and_then(|it| it.unlock(installed.release)).map(|it| it.at_ms))
+            .or(arrival.and_then(|it| it.unlocked_ms))
+            .or(profile.choice.was_sealed(installed.release).then_some(0));
+        let held = Rank::new(installed.release, installed.number, unlocked_ms, ledger);
+        let is_meant = |channel| has_had(channel, installed.release) || held.is_covered_by(channel);
+        if manifest.followed().is_some_and(|it| Some(&*it.name) == own_channel)
+            || manifest.channel_state().is_some_and(is_meant)
+        {
+            return Ok(false);
+        }
+
+        let (index, offered) = (self.release.whole(), self.rank());
+        if offered.number >= held.number {
+            // A release always outranks its base.
+            let builds_on_it = index.mends.contains(&installed.release)
+                || self.record.state.builds().iter().any(|it| index.has_a_delta_from(it));
+            return Ok(held.came_out_after(offered) && !builds_on_it);
+        }
+        let is_awaited = held.made_ms.is_none()
+            && held.unlocked_ms.is_none()
+            && offered.unlocked_ms.is_some()
+            && (self.release.is_sealed() || profile.fetched.lists(manifest.id()));
+        let was_rolled_back = (ledger.zip(own_channel).and_then(|(it, name)| it.channel(name)))
+            .is_some_and(|it| it.names(installed.release) && it.former.contains(&manifest.id()));
+        Ok(!(offered.came_out_after(held) || is_awaited)
+            || was_rolled_back
+            || self.descends_from(installed, [&index.build])?)
+    }
+
+    fn rank(&self) -> Rank {
+        let (release, manifest) = (self.release, self.release.manifest());
+        let unlocked_ms = match release.is_sealed() {
+            true => Some(u64::MAX),
+            false => release.key().map(|_| release.unlocked_ms.unwrap_or(0)),
         };
-        let is_listed = grant.releases.iter().any(|it| it.patch == self.installed);
-        let has_had_it = is_listed || grant.highest_number == self.installed_number;
-        let (others, is_home) = (|| self.other_homes.iter(), self.is_home);
-        let has_no_home = !is_home && self.other_homes.is_empty();
-        // A channel whose file was lost is begun anew under its name, and a server may still have the old one.
-        let may_have_ended =
-            others().any(|it| it.grant().name == grant.name && it.grant().serial > grant.serial);
-        let is_meant = if may_have_ended {
-            is_listed && is_withdrawn()
-        } else if is_lower {
-            let is_last_word = others().all(|it| it.grant().serial < grant.serial);
-            // A release that is only rolled back may be promoted again, and this copy be from between.
-            is_last_word && is_home
-                || is_listed && is_withdrawn()
-                || is_last_word && has_had_it && is_latest()?
-        } else if has_no_home {
-            // A studio's first channel looks like a stale one that names the old game's last hotfix, but for that
-            // one's delta. So this waits for an origin, which can tell if it follows the channel.
-            let must_ask = self.updates_an_ancestor || self.web_confirms;
-            has_had_it
-                || self.is_a_successor
-                || !self.was_preloaded_past_it
-                    && (must_ask && is_latest()? || !self.updates_an_ancestor)
-        } else {
-            // A serial is the time of its promotion, and the game came before its channel expired.
-            let is_promoted_since = others().all(|it| it.expires_ms() < grant.serial);
-            is_home || is_listed || self.is_a_successor || is_promoted_since
-        };
-        Ok(match is_meant {
-            true => None,
-            false if is_lower && has_no_home => Some(StepBack::LowerNumber),
-            false => Some(StepBack::OtherChannel),
-        })
+        Rank::new(manifest.id(), release.whole().number, unlocked_ms, manifest.ledger())
     }
 }

@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{Game, Manifest, PeerId};
 
 use super::Job;
 use super::disk::Disk;
@@ -22,6 +22,27 @@ impl Profile {
             (_, Some(version)) => Ok(Some(version.publisher)),
             (Pin::Lost, None) => Err(Error::PinDamaged(disk.root().into())),
             (Pin::None, None) => Ok(None),
+        }
+    }
+
+    /// One key may sign several games, so a key alone does not say which of them a new folder is to get.
+    pub(super) fn check_first_pin(
+        &self,
+        disk: Option<&Disk>,
+        manifest: &Manifest,
+        named: Option<PeerId>,
+    ) -> Result<(), Error> {
+        let record = disk.map(Record::read).transpose()?.flatten();
+        let is_first = self.last.is_none() && record.is_none_or(|it| it.state.version().is_none());
+        let pin = match self.pin {
+            Pin::Untried(pin) | Pin::Held(pin) => named.or(Some(pin)),
+            Pin::None | Pin::Lost => named,
+        };
+        match manifest.game().zip(pin) {
+            Some((game, pin)) if is_first && pin != game.pin() => {
+                Err(Error::ProductNeeded(game.product().into()))
+            }
+            _ => Ok(()),
         }
     }
 }
@@ -54,8 +75,8 @@ impl Job<'_> {
             pin => pin?,
         };
         let manifest = self.release.manifest();
-        match self.pin.filter(|&pinned| !is_named && !manifest.is_from(pinned)) {
-            Some(pinned) => Err(Error::OtherPublisher { signer: manifest.signer(), pinned }),
+        match self.pin.filter(|&pinned| !is_named && !manifest.matches_pin(pinned)) {
+            Some(pinned) => Err(Error::OtherPublisher { signer: manifest.publisher(), pinned }),
             None => Ok(()),
         }
     }
@@ -68,8 +89,8 @@ impl Job<'_> {
         Profile::change(self.disk, |profile| {
             if let Some(version) =
                 state.version().filter(|_| !matches!(state, State::Unrecorded(_)))
-                && matches!(profile.pin, Pin::Untried(pin) if manifest.is_from(pin))
-                && !manifest.is_from(version.publisher)
+                && matches!(profile.pin, Pin::Untried(pin) if manifest.matches_pin(pin))
+                && !manifest.matches_pin(version.publisher)
             {
                 (profile.pin, profile.last) = (Pin::Held(version.publisher), Some(version.clone()));
             }
@@ -79,7 +100,9 @@ impl Job<'_> {
     /// For a release that has been admitted.
     pub(super) fn keep_pin(&mut self, is_named: bool, profile: &mut Profile) {
         if is_named || self.pin.is_some() {
-            let pin = self.release.manifest().signer();
+            let manifest = self.release.manifest();
+            // A key outlasts an id that was worked out from an old manifest, whose signer may not be the first.
+            let pin = manifest.game().map_or(manifest.publisher(), Game::owner);
             (self.pin, profile.pin) = (Some(pin), Pin::Held(pin));
             profile.last = self.record.state.version().cloned();
         }

@@ -64,6 +64,8 @@ pub(super) struct Arrival {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct SeenSerial {
     pub(super) channel: String,
+    /// Tells it from other channels of its name.
+    pub(super) id: [u8; 24],
     pub(super) owner: PeerId,
     pub(super) serial: u64,
 }

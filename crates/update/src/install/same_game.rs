@@ -1,11 +1,11 @@
 //! Whether a release is of the installed game.
 //!
-//! It is if the publisher has signed that. Otherwise nobody has compared the two, and the install does what
-//! `release` would have done.
+//! It is if the game's ledger names it on a channel. A bare manifest has no such word, so there the builds that
+//! `release` has compared decide. If nobody has compared the two, the install does what `release` would have done.
 
-use patchswarm_trust::{Channel, PatchId};
+use patchswarm_trust::PatchId;
 
-use super::channels::Seen;
+use super::order::has_had;
 use super::state::Version;
 use super::times::seen_by_the_game;
 use super::{Job, Wishes};
@@ -23,11 +23,12 @@ impl Job<'_> {
     pub(super) fn check_kin(&self, builds: &[&Build], wishes: &Wishes) -> Result<(), Error> {
         let (index, manifest) = (self.release.whole(), self.release.manifest());
         let installed = self.record.state.version();
-        if wishes.replace || self.release.is_sealed() {
+        let is_named = index.build.size() > 0 && installed.is_some_and(|it| self.is_named_for(it));
+        if wishes.replace || self.release.is_sealed() || is_named {
             return Ok(());
         }
-        let is_a_strangers =
-            index.product.is_empty() && installed.is_some_and(|it| !manifest.is_from(it.publisher));
+        let is_a_strangers = index.product.is_empty()
+            && installed.is_some_and(|it| !manifest.matches_pin(it.publisher));
         let mut is_refused = false;
         for build in builds.iter().filter(|it| it.size() > 0) {
             // Games on one engine have the same file names.
@@ -52,7 +53,7 @@ impl Job<'_> {
         }
     }
 
-    /// Whether the two releases are of one line, or the game's own channel goes back behind the installed one.
+    /// Whether the two releases are of one line.
     fn is_kin(&self, installed: &Version, build: &Build) -> Result<bool, Error> {
         let (index, manifest) = (self.release.whole(), self.release.manifest());
         let mut noted = self.disk.recall_vital::<Noted>(NOTE)?.into_iter().flatten();
@@ -73,21 +74,19 @@ impl Job<'_> {
         if is_a_branch && held.is_in_line_with(&offered) || index.builds().skip(1).any(is_updated) {
             return Ok(true);
         }
-        if !manifest.is_from(installed.publisher) {
-            return Ok(false);
-        }
-        if self.seems_a_way_back(installed, build, is_untold) {
-            return Ok(true);
-        }
-        let Some(channel) = manifest.channel() else { return Ok(false) };
-        let lists = |it: &Channel, id| it.grant().releases.iter().any(|it| it.patch == id);
-        let has_a_product = !index.product.is_empty();
-        // A lower number alone may be that of a tool which is promoted to the wrong channel.
-        let homes = Vec::from_iter(Seen::read(self.disk)?.homes_of(installed.release));
-        let came_before = index.number < installed.number
-            && (has_a_product || homes.iter().any(|it| lists(&it.channel, manifest.id())));
-        Ok((has_a_product || lists(channel, installed.release))
-            && (came_before || held.has_replaced(&offered)))
+        Ok(manifest.matches_pin(installed.publisher)
+            && self.seems_a_way_back(installed, build, is_untold))
+    }
+
+    /// Whether a channel of the installed game names this release. With no product, one key's tool and its game are
+    /// one game to the ledger, so the channel must then have had the installed release.
+    fn is_named_for(&self, installed: &Version) -> bool {
+        let manifest = self.release.manifest();
+        let has_a_product = !installed.product.is_empty();
+        manifest.matches_pin(installed.publisher)
+            && manifest
+                .channel_state()
+                .is_some_and(|it| has_a_product || has_had(it, installed.release))
     }
 
     /// Whether the game seems to have grown from this release, or from one of its old builds. No line reaches back

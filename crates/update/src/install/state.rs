@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use patchswarm_trust::{Manifest, PatchId, PeerId};
+use patchswarm_trust::{Game, Manifest, PatchId, PeerId};
 use serde::{Deserialize, Serialize};
 
 use super::web_place::WebPlace;
@@ -237,9 +237,11 @@ impl Commit {
 impl Version {
     pub(super) fn of(release: &Release, pinned: bool) -> Self {
         let (manifest, index) = (release.manifest(), release.index());
+        // A granted key signs in the owner's name, and may be revoked.
+        let granter = manifest.game().filter(|game| !game.has_owner(manifest.publisher()));
         Self {
             release: manifest.id(),
-            publisher: manifest.publisher(),
+            publisher: granter.map_or(manifest.publisher(), Game::owner),
             pinned,
             product: index.product.clone(),
             name: index.version.clone(),

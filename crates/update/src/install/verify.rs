@@ -8,7 +8,7 @@ use super::found::{Found, time_of};
 use super::obstacles::recall_modes;
 use super::reading::metadata;
 use super::survey::Survey;
-use super::{Choice, Disk, Job, Pace, faults};
+use super::{Choice, Disk, Job, Pace, Profile, faults};
 use crate::{Error, Release};
 
 /// A path that an update would change.
@@ -43,7 +43,8 @@ pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
     let release = &release.with_parts(&choice.numbers(Some(&disk), release, None)?);
     let mut job = Job::new(&disk, release, &pace)?;
     if job.record.state.version().is_none_or(|it| it.release != release.manifest().id()) {
-        super::Seen::read(&disk)?.check_keys(release, None)?;
+        let profile = Profile::read(&disk)?;
+        profile.check_keys(release.manifest(), profile.memory(&disk)?.as_ref(), None)?;
     }
     job.learn_of_later_releases()?;
     let _looking = disk.look_on(&pace);

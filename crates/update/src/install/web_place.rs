@@ -36,9 +36,9 @@ impl WebPlace {
     pub(super) const NOWHERE: Self = Self { given: Digest([0; 32]), led_to: LedTo::Itself };
 
     pub(crate) fn of(options: &Options) -> Option<Self> {
-        let (given, found) = match options.manifest.via() {
+        let (given, found) = match options.manifest.followed() {
             // Even as a file, a channel may have expired or gone on by the next run.
-            Some(via) => (&via.location, via.manifest_at.last()),
+            Some(followed) => (&followed.location, followed.manifest_at.last()),
             None => (options.location.as_ref().filter(|it| is_url(it))?, options.found_at.as_ref()),
         };
         let (given, found) = (given.to_str()?, found.and_then(|it| it.to_str()));
@@ -70,7 +70,7 @@ impl WebPlace {
 }
 
 /// A launcher may have a new token or password at each start.
-pub(super) fn lasting_hash(location: &str) -> Digest {
+fn lasting_hash(location: &str) -> Digest {
     let url = WebUrl::parse(location).map(|it| it.bare().to_string());
     Digest::of(url.as_deref().unwrap_or(location).as_bytes())
 }

@@ -1,6 +1,6 @@
 //! Gathers the profile from the notes over which earlier releases spread it.
 
-use patchswarm_trust::{Channel, Digest, PatchId, PeerId};
+use patchswarm_trust::{Digest, EarlierChannel, Imported, PatchId, PeerId};
 
 use crate::Error;
 use crate::install::choice::Choice;
@@ -70,15 +70,20 @@ fn read_channels(disk: &Disk, profile: &mut Profile) -> Result<(), Error> {
         Note::Unknown => return Err(Error::NoteDamaged(disk.own(CHANNELS[0]))),
     };
     profile.handovers = handovers;
-    for channel in files.iter().flat_map(|file| Channel::from_bytes(file)) {
-        let (name, release) = (&channel.grant().name, channel.live().patch);
+    for file in files.iter().flat_map(|file| EarlierChannel::from_bytes(file)) {
+        let (name, release) = (file.name(), file.live());
         if profile.arrival_of(release).is_none() {
-            let channel = Some(name.clone());
-            profile.arrivals.push(Arrival { release, channel, unlocked_ms: None });
+            profile.arrivals.push(Arrival {
+                release,
+                channel: Some(name.into()),
+                unlocked_ms: None,
+            });
         }
-        if profile.serials.iter().all(|it| it.channel != *name) {
-            let (owner, serial) = (channel.publisher(), channel.grant().serial);
-            profile.serials.push(SeenSerial { channel: name.clone(), owner, serial });
+        if let Some(Imported { id, serial }) = file.state().imported
+            && profile.serials.iter().all(|it| it.channel != name)
+        {
+            let owner = file.game().owner();
+            profile.serials.push(SeenSerial { channel: name.into(), id, owner, serial });
         }
     }
     Ok(())
