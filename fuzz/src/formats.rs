@@ -11,8 +11,8 @@ use patchswarm_net::wire::Note;
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{Lane, Message};
 use patchswarm_trust::{
-    Change, Channel, ChannelGrant, Digest, Entry, EntryKind, Identity, Layout, Lineage, Listed,
-    Listing, Manifest, PatchKind, PeerId, Proof, Standing, Statement, Survey, Ticket, WebUrl,
+    Change, Digest, Entry, EntryKind, Identity, Layout, Listing, Manifest, PatchKind, PeerId,
+    Proof, Standing, Statement, Survey, Ticket,
 };
 
 use crate::rig::{Flaw, Launch, ORIGIN, PUBLISHER, Rig, id, identity};
@@ -25,27 +25,8 @@ const NOTE: u8 = 3;
 const EVIDENCE: u8 = 4;
 const KEY_TEXT: u8 = 5;
 const STATEMENT: u8 = 6;
-const CHANNEL: u8 = 7;
 
 static LAUNCH: LazyLock<Launch> = LazyLock::new(|| Launch::of_generations(3));
-
-static SIGNED_CHANNEL: LazyLock<Channel> = LazyLock::new(|| {
-    let mut lineage = Lineage::new(id(2));
-    lineage.hand_over("game", &identity(2), id(PUBLISHER));
-    let live =
-        Listed { patch: LAUNCH.manifest.id(), place: "../1/manifest".into(), is_served: true };
-    let grant = ChannelGrant {
-        id: Some([7; 32]),
-        product: "game".into(),
-        name: "live.channel".into(),
-        serial: 5,
-        highest_number: 1,
-        releases: vec![live],
-        renewer: id(3),
-        valid_ms: 1000,
-    };
-    Channel::sign(lineage, grant, &identity(PUBLISHER), 0).unwrap()
-});
 
 pub fn run(input: &[u8]) {
     match input {
@@ -55,7 +36,6 @@ pub fn run(input: &[u8]) {
         [NOTE, bytes @ ..] => note(bytes),
         [EVIDENCE, bytes @ ..] => evidence(bytes),
         [STATEMENT, bytes @ ..] => statement(bytes),
-        [CHANNEL, bytes @ ..] => channel(bytes),
         [KEY_TEXT, text @ ..] => key_text(&String::from_utf8_lossy(text)),
         _ => {}
     }
@@ -75,7 +55,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
             SIGNED_MANIFEST,
             [&[1], &folder[..folder.len() - 96], &folder[folder.len() - 32..]].concat(),
         ),
-        tagged(CHANNEL, SIGNED_CHANNEL.to_bytes()),
         tagged(NOTE, Note::default().encode().to_vec()),
         tagged(EVIDENCE, proof.to_bytes()),
         tagged(KEY_TEXT, LAUNCH.ticket(2).to_string()),
@@ -210,22 +189,6 @@ fn statement(bytes: &[u8]) {
     for (index, origin) in (0..).zip(&amended.terms().origins) {
         assert_eq!(manifest.origin_index(&origin.key), Some(index));
     }
-}
-
-/// Nothing is accepted that the publisher has not signed. The input's grant is then signed, to get
-/// past that check.
-fn channel(bytes: &[u8]) {
-    if let Ok(channel) = Channel::from_bytes(bytes) {
-        assert!(channel == *SIGNED_CHANNEL || !channel.has_key(id(PUBLISHER)));
-    }
-    let body = bytes.splitn(2, |&byte| byte == b'\n').last().unwrap_or_default();
-    let Ok((_, grant)) = postcard::from_bytes::<(Lineage, ChannelGrant)>(body) else { return };
-    let (lineage, now_ms) = (Lineage::new(id(PUBLISHER)), grant.serial);
-    let Ok(signed) = Channel::sign(lineage, grant, &identity(PUBLISHER), now_ms) else { return };
-    assert_eq!(Channel::from_bytes(&signed.to_bytes()).as_ref(), Ok(&signed));
-    assert!(!(signed.outranks(&SIGNED_CHANNEL) && SIGNED_CHANNEL.outranks(&signed)));
-    let beside = WebUrl::parse("http://cdn/a/b").unwrap().beside(&signed.live().place);
-    assert!(beside.to_string().starts_with("http://cdn/"));
 }
 
 fn key_text(text: &str) {

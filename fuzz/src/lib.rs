@@ -3,6 +3,7 @@
 pub mod channel;
 pub mod formats;
 pub mod handshake;
+pub mod ledger;
 pub mod node;
 pub mod proof;
 pub mod release;

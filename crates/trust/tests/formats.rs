@@ -7,8 +7,11 @@ use std::time::Duration;
 use ed25519_dalek::{Signer, SigningKey};
 use patchswarm_coding::{Coefficients, field};
 use patchswarm_trust::{
-    Block, Chain, Change, Digest, Grant, Identity, Layout, Manifest, NonceBatch, Origin, Proof,
-    Stamp, Statement, TagPage, Terms, Ticket,
+    Amnesty, Block, Chain, Change, ChangeId, ChannelFile, ChannelState, Deadline, Digest, Draft,
+    EarlierChannel, Game, GameGrant, Grant, GrantedKey, Hint, Identity, Imported, KeyRole, Keys,
+    Layout, Ledger, Manifest, NamedStore, NonceBatch, OpenPush, Origin, PatchId, PeerId, Proof,
+    ReleaseEntry, RosterOrigin, Servers, Stamp, Statement, TagPage, Terms, Ticket, UnlockKey,
+    Unlocking, WayBack,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -259,50 +262,142 @@ fn statement_file() {
     }
 }
 
-#[test]
-fn channel_file() {
-    use patchswarm_trust::{Channel, ChannelGrant, Lineage, Listed};
+/// The game's first owner, and its handover to the one key, for the product `g`.
+fn owners() -> (Vec<u8>, Vec<u8>) {
+    let (first, key) = (SigningKey::from_bytes(&UPLOADER_SEED), identity().id());
+    let handed = first.sign(&[b"patchswarm handover\n\x01g", &key.0[..]].concat()).to_bytes();
+    (first.verifying_key().to_bytes().to_vec(), [&[1], &key.0[..], &handed].concat())
+}
 
-    let (first, key, patch) =
-        (Identity::from_bytes(&UPLOADER_SEED), identity().id(), manifest().id());
-    let handover = [b"patchswarm handover\n\x01g", &key.0[..]].concat();
-    let handed = SigningKey::from_bytes(&UPLOADER_SEED).sign(&handover).to_bytes();
-    let keys = [&first.id().0[..], &[1], &key.0, &handed].concat();
-    let grant = [b"\x01g\x01c\x05\x06\x01", &patch.0[..], b"\x01m\x01", &[3; 32], &[20]].concat();
-    let granted = [b"patchswarm channel grant\n", &keys[..], &grant].concat();
-    let renewed =
-        sign(&[b"patchswarm channel renewal\n", blake3::hash(&granted).as_bytes(), &[30]]);
-    let file = [b"patchswarm channel 1\n", &keys[..], &grant, &sign(&[&granted]), &[30], &renewed];
+fn game() -> Game {
+    let first = Identity::from_bytes(&UPLOADER_SEED);
+    Game::new(first.id(), "g").handed_over(&first, identity().id())
+}
 
-    let mut lineage = Lineage::new(first.id());
-    lineage.hand_over("g", &first, key);
-    let grant = ChannelGrant {
-        id: None,
-        product: "g".into(),
-        name: "c".into(),
-        serial: 5,
-        highest_number: 6,
-        releases: vec![Listed { patch, place: "m".into(), is_served: true }],
-        renewer: patchswarm_trust::PeerId([3; 32]),
-        valid_ms: 20,
+/// Its first change sets one of everything.
+fn ledger() -> Ledger {
+    let (mut draft, patch) = (Draft::new(game(), ChangeId([1; 16])), manifest().id());
+    let (url, direct) = ("u".into(), Some("d".into()));
+    *draft.keys_mut() = Keys {
+        grants: [(PeerId([2; 32]), GrantedKey { name: "n".into(), role: KeyRole::Renew })].into(),
+        revoked: [PeerId([3; 32])].into(),
+        origins: vec![RosterOrigin { key: PeerId([4; 32]), address: Some("a:1".into()) }],
+        admission: Some(PeerId([5; 32])),
+        store: Some(NamedStore { address: "s".into(), url, direct, is_open: true }),
+        amnesties: [Amnesty { from_ms: 6, until_ms: 7 }].into(),
     };
-    let first = Channel::sign(lineage.clone(), grant.clone(), &identity(), 10).unwrap();
-    assert_eq!(first.to_bytes(), file.concat());
-    assert_eq!(Channel::from_bytes(&file.concat()), Ok(first));
+    draft.withdraw(patch, Statement::issue(&manifest(), &identity(), withdrawal()));
+    let channel = ChannelState {
+        live: Some(patch),
+        next: Some(PatchId([8; 32])),
+        percent: 9,
+        earlier: vec![PatchId([10; 32])],
+        former: Vec::new(),
+        highest_rank: 11,
+        promoted_ms: 12,
+        valid_ms: Some(13),
+        site: Some([14; 8]),
+        imported: Some(Imported { id: [15; 24], serial: 16 }),
+    };
+    draft.import_channel("c", channel);
+    let (version, signer) = ("v".into(), PeerId([18; 32]));
+    let ways_back = vec![WayBack { from: PatchId([20; 32]), manifest: PatchId([21; 32]) }];
+    let entry =
+        ReleaseEntry { version, number: 17, signer, added_ms: 19, left_ms: None, ways_back };
+    draft.set_release(patch, entry);
+    let (origins, former_origins) = (vec!["b:2".into()], vec![(0, "a:1".into())]);
+    draft.set_servers(patch, Servers { origins, former_origins, ..Servers::default() });
+    draft.set_deadline(patch, Some(Deadline { set_ms: 22, due_ms: 23 }));
+    draft.set_unlock(patch, Unlocking { key: UnlockKey([24; 32]), at_ms: 25 });
+    draft.open_push(OpenPush { base: None, began_ms: 26 });
+    let first = draft.sign(&identity(), 0).unwrap();
+    Draft::after(&first, ChangeId([27; 16])).sign(&identity(), 28).unwrap()
+}
 
-    let (grant, granted) =
-        (ChannelGrant { id: Some([7; 32]), ..grant }, [&granted[..], &[7; 32]].concat());
-    let renewed =
-        sign(&[b"patchswarm channel renewal\n", blake3::hash(&granted).as_bytes(), &[30]]);
-    let file = [
-        b"patchswarm channel 2\n",
-        &[7; 32][..],
-        &keys,
-        file[2],
-        &sign(&[&granted]),
-        &[30],
-        &renewed,
-    ];
-    assert_eq!(Channel::from_bytes(&file.concat()).unwrap().grant(), &grant);
-    assert_eq!(Channel::sign(lineage, grant, &identity(), 10).unwrap().to_bytes(), file.concat());
+fn withdrawal() -> Change {
+    Change::Withdrawal { reason: "no".into() }
+}
+
+#[test]
+fn ledger_and_channel_files() {
+    let ((first, handovers), patch, set_by) = (owners(), &manifest().id().0[..], &[1; 16][..]);
+    let game_bytes = [&first[..], b"\x01g", &handovers].concat();
+    #[rustfmt::skip]
+    let keys = [
+        &[1][..], &[2; 32], b"\x01n\x01",
+        &[1], &[3; 32],
+        &[1], &[4; 32], b"\x01\x03a:1",
+        &[1], &[5; 32],
+        b"\x01\x01s\x01u\x01\x01d\x01",
+        &[1, 6, 7],
+        &[1], set_by,
+    ].concat();
+    #[rustfmt::skip]
+    let body = [
+        &game_bytes[..], &keys, &sign(&[b"patchswarm ledger keys\n", &game_bytes, &keys]),
+        &[27; 16], &[1], set_by,
+        &[1], patch, b"\x01\x02no", &sign(&[b"patchswarm statement\n", patch, b"\x01\x02no"]),
+        b"\x01\x01c", set_by, &[1], patch, &[1], &[8; 32], &[9, 1], &[10; 32], &[0, 11, 12, 1, 13],
+        &[1], &[14; 8], &[1], &[15; 24], &[16],
+        &[1], patch, set_by, b"\x01v", &[17], &[18; 32], &[19, 0, 1], &[20; 32], &[21; 32],
+        &[1], patch, set_by, b"\x01\x03b:2\0\x01\0\x03a:1\0\0",
+        &[1], patch, set_by, &[1, 22, 23],
+        &[1], patch, set_by, &[24; 32], &[25],
+        &[1], set_by, set_by, &[0, 26],
+        &identity().id().0, &[28],
+    ].concat();
+    let digest = derive::<32>("ledger body", &[&body]);
+    let signed = [b"patchswarm ledger 1\n", &body[..], &sign(&[b"patchswarm ledger\n", &digest])];
+    assert_eq!(ledger().to_bytes(), [&signed.concat()[..], &[0]].concat());
+    assert_eq!(ledger().id().0, digest[..16]);
+    assert_eq!(game().id().0, derive::<32>("game id", &[&first, b"g"]));
+
+    let renewal = sign(&[b"patchswarm ledger renewal\n", &digest, &[29]]);
+    let renewed = [&signed.concat()[..], &[1, 29], &renewal].concat();
+    let hints = vec![Hint { patch: manifest().id(), location: "m".into() }];
+    let channel = ChannelFile { ledger: ledger().renewed(&identity(), 29).unwrap(), hints };
+    let file = [b"patchswarm channel 3\n", &wire(&renewed)[..], &[1], patch, b"\x01m"];
+    assert_eq!(channel.to_bytes().unwrap(), file.concat());
+}
+
+#[test]
+fn ticket_for_a_game() {
+    let (peer, key) = (PeerId([9; 32]), identity().id());
+    let channels = vec![GameGrant::channel_hash("c")];
+    let (account, expires_ms) = (b"me".to_vec(), Some(5));
+    let grant = GameGrant { game: game().id(), is_seeder: true, channels, account, expires_ms };
+    let channel = derive::<8>("channel name", &[b"c"]);
+    let terms = [&game().id().0[..], &[1, 1], &channel, b"\x02me\x01\x05"].concat();
+    let signature = sign(&[b"patchswarm game ticket\n", &peer.0, &terms]);
+    let ticket = Ticket::for_game(grant, &peer, &identity());
+    assert_eq!(wire(&ticket), [&key.0[..], &[3], &terms, &signature].concat());
+    let [terms, signature] = [&terms[..], &signature].map(hex::encode);
+    assert_eq!(ticket.to_string(), format!("patchswarm-ticket:game:{terms}:{key}:{signature}"));
+}
+
+#[test]
+fn earlier_channel_files() {
+    let ((first, handovers), patch) = (owners(), manifest().id());
+    let grant = [b"\x01g\x01c\x05\x06\x01", &patch.0[..], b"\x01m\x01", &[3; 32], &[20]].concat();
+    let body = [first, handovers, grant].concat();
+    for (label, id) in [(b"patchswarm channel 1\n", &[][..]), (b"patchswarm channel 2\n", &[7; 32])]
+    {
+        let granted = [b"patchswarm channel grant\n", &body[..], id].concat();
+        let renewed =
+            sign(&[b"patchswarm channel renewal\n", blake3::hash(&granted).as_bytes(), &[30]]);
+        let mut file = [label, id, &body, &sign(&[&granted]), &[30], &renewed].concat();
+        let channel = EarlierChannel::from_bytes(&file).unwrap();
+        assert_eq!((channel.game(), channel.name()), (&game(), "c"));
+        assert_eq!((channel.renewer(), channel.expires_ms()), (PeerId([3; 32]), 30));
+        assert_eq!(channel.hints(), [Hint { patch, location: "m".into() }]);
+        let id = if id.is_empty() { derive("channel file id", &[&granted]) } else { [7; 24] };
+        let (live, imported) = (Some(patch), Some(Imported { id, serial: 5 }));
+        let state = ChannelState { live, imported, valid_ms: Some(20), ..ChannelState::default() };
+        assert_eq!(channel.state(), ChannelState { highest_rank: 6, promoted_ms: 5, ..state });
+        for at in 0..file.len() {
+            file[at] ^= 4;
+            assert!(EarlierChannel::from_bytes(&file).is_err(), "byte {at}");
+            file[at] ^= 4;
+        }
+    }
 }
