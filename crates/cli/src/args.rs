@@ -8,14 +8,14 @@ use clap::Args;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_runtime::{
     Controls, Error, Goal, Limits, Loaded, Manners, Options, Part, RATES, Report, Trust,
-    cancel_download, check_rates, files, load_manifest_unless_stopped, peer_key,
+    cancel_download, check_rates, files, load_manifest_unless_stopped,
 };
-use patchswarm_trust::{Identity, PeerId};
+use patchswarm_server::{Given, OriginConfig, Releases};
+use patchswarm_trust::PeerId;
 
 use crate::http::HttpArgs;
 use crate::log::LogArgs;
 use crate::outlet::EVENTS;
-use crate::payloads;
 
 #[derive(Debug, Args)]
 pub(crate) struct OriginArgs {
@@ -27,6 +27,14 @@ pub(crate) struct OriginArgs {
     /// The most that one peer may send through this origin's relay, in Mbit/s [default: 2]
     #[arg(long, value_name = "N", value_parser = parse_mbit)]
     relay_mbit: Option<u64>,
+    /// A game's patchswarm.toml, to read its ledger in the store itself with that store's credentials
+    /// [default: the URLs that the ledger names, or the channels that are followed]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    // Off by default: see `OriginConfig::trusts_disk`.
+    /// Confirm updates after a reboot with no source and no `vouch`; never restore this disk from a backup then
+    #[arg(long)]
+    trust_disk: bool,
     /// A time server for the stamps to quote, as nts://HOST[:PORT] or ntp://HOST[:PORT]; best given three
     /// times [default: this machine's clock]
     #[arg(long = "time-server", value_name = "URL")]
@@ -203,56 +211,27 @@ pub(crate) struct PeerArgs {
 }
 
 impl OriginArgs {
-    pub(crate) fn options(&self, controls: &Controls) -> Result<Vec<Options>, Error> {
-        let (SeedArgs { peer, repair, .. }, (manifest, path)) = (&self.source, self.source.patch());
-        let (key, relay_limit) = self.key_and_relay_limit()?;
-        let part = Part::Origin { key: key.into(), path: path.into(), repair: *repair };
-        let first = peer.options(manifest, part, &self.key, ".state", controls)?;
-        let time_servers = self.time_servers.clone();
-        let mut all = self.source.with_others(Options { relay_limit, time_servers, ..first })?;
-        crate::new_origin::catch_up_or_wait(&mut all, &self.key)?;
-        Ok(all)
+    pub(crate) fn config(&self) -> OriginConfig {
+        let (key, settings) = (self.key.clone(), self.config.clone());
+        OriginConfig { key, trusts_disk: self.trust_disk, settings }
     }
 
-    /// The state folder that it has by default, unless it follows channels.
-    pub(crate) fn state_beside_key(&self) -> PathBuf {
-        files::with_suffix(&self.key, ".state")
-    }
-
-    pub(crate) fn key_and_relay_limit(&self) -> Result<(Identity, u64), Error> {
-        Ok((files::read_key(&self.key)?, self.relay_mbit.unwrap_or(Options::RELAY_LIMIT)))
+    /// Adds what only an origin's peer has.
+    pub(crate) fn complete(&self, options: Options) -> Options {
+        let relay_limit = self.relay_mbit.unwrap_or(Options::RELAY_LIMIT);
+        Options { relay_limit, time_servers: self.time_servers.clone(), ..options }
     }
 }
 
 impl SeedArgs {
-    pub(crate) fn options(&self, controls: &Controls) -> Result<Vec<Options>, Error> {
-        let (manifest, path) = self.patch();
-        let part = Part::Seeder { path: path.into(), repair: self.repair };
-        let beside = payloads::served(path)?;
-        self.with_others(self.peer.options(manifest, part, &beside, ".seed-state", controls)?)
-    }
-
-    /// MANIFEST and PATH.
-    fn patch(&self) -> (&Path, &Path) {
-        self.manifest.as_deref().zip(self.path.as_deref()).expect("only --follow does without them")
-    }
-
-    fn with_others(&self, mut first: Options) -> Result<Vec<Options>, Error> {
-        payloads::find_payloads(&mut first);
-        let tickets: Vec<_> = self
-            .also_ticket
-            .iter()
-            .map(|path| files::read_ticket(path))
-            .collect::<Result<_, _>>()?;
-        let mut all = payloads::with_others(first, &self.also)?;
-        for other in &mut all[1..] {
-            if !tickets.is_empty() {
-                let peer = peer_key(&other.state)?;
-                let fitting = tickets.iter().find(|it| it.verify(&other.manifest, &peer).is_ok());
-                other.ticket = fitting.cloned();
-            }
+    pub(crate) fn releases(&self) -> Releases {
+        if let Some(store) = self.store.clone() {
+            return Releases::Followed { channels: self.follow.clone(), store };
         }
-        Ok(all)
+        let given = self.manifest.clone().zip(self.path.clone());
+        let (manifest, path) = given.expect("only --follow does without them");
+        let (also, also_tickets) = (self.also.clone(), self.also_ticket.clone());
+        Releases::Given(Given { manifest, path, also, also_tickets, repair: self.repair })
     }
 }
 
@@ -312,7 +291,7 @@ impl PeerArgs {
         default_state: PathBuf,
     ) -> Result<Options, Error> {
         Ok(Options {
-            mirrors: payloads::mirror_urls(&manifest, &self.mirrors),
+            mirrors: patchswarm_update::Release::mirror_urls(&manifest, &self.mirrors),
             manifest,
             location: Some(location.into()),
             found_at,
@@ -326,8 +305,7 @@ impl PeerArgs {
             listen: self.listen,
             host: None,
             is_replaced: false,
-            awaits_vouch: false,
-            is_vouched: false,
+            keeper: None,
             needs_confirmation: false,
             ticket: self.ticket.as_deref().map(files::read_ticket).transpose()?,
             limits: self.limits(),

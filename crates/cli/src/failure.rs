@@ -1,6 +1,5 @@
 //! Why a command failed, and the exit code that tells a launcher so.
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use patchswarm_runtime::{Code, Error};
@@ -52,8 +51,10 @@ pub(crate) enum Failure {
     NotVouched(String),
     #[error("{path} convicts nobody: {reason}")]
     Proof { path: PathBuf, reason: ProofError },
-    #[error("cannot serve HTTP on {address}: {reason}; choose another address with --http")]
-    Http { address: SocketAddr, reason: std::io::Error },
+    #[error(transparent)]
+    Http(#[from] patchswarm_monitor::ListenError),
+    #[error(transparent)]
+    Server(#[from] patchswarm_server::Error),
     #[error("stopped before the patch was saved; run the same command again to resume")]
     Unfinished,
     #[error("stopped before the patch was saved, and deleted the unfinished download as asked")]
@@ -344,16 +345,6 @@ pub(crate) enum Failure {
          patchswarm {command} {manifest} ..."
     )]
     ByChannel { failure: Box<Failure>, command: &'static str, manifest: PathBuf },
-    #[error(
-        "{0} holds files that --follow did not put there, and might delete; give --store a new folder"
-    )]
-    NotAStore(PathBuf),
-    #[error("another patchswarm is using {0}; stop it, or choose another --store")]
-    StoreInUse(PathBuf),
-    #[error(
-        "this release was withdrawn, but the statement is lost here; run `withdraw` on it again"
-    )]
-    WithdrawalLost,
 }
 
 impl Failure {
@@ -365,6 +356,8 @@ impl Failure {
     pub(crate) fn code(&self) -> Code {
         match self {
             Self::Runtime(error) => error.code(),
+            Self::Http(error) => error.code(),
+            Self::Server(error) => error.code(),
             Self::Update(error) => error.code(),
             Self::Studio(error) => error.code(),
             Self::Differs { .. } | Self::NotReady { .. } => Code::Conflict,
@@ -378,7 +371,7 @@ impl Failure {
             Self::OutInUse(_) => Code::InUse,
             Self::NotAnIssuer(_) | Self::NotThePublisher(_) => Code::Credentials,
             Self::NotTheUnlockKey(_) => Code::Credentials,
-            Self::Http { .. } | Self::NotVouched(_) => Code::Network,
+            Self::NotVouched(_) => Code::Network,
             Self::Statement(_) | Self::NoSuchServer(_) => Code::Usage,
             Self::OriginKeyTaken(_) | Self::Outranked | Self::ReplacedAnother => Code::Conflict,
             Self::NobodyTold(..)
@@ -399,9 +392,9 @@ impl Failure {
                 Code::Usage
             }
             Self::ListOnTheWeb | Self::Seeders { .. } => Code::Usage,
-            Self::NotAStore(_) | Self::WouldOverwrite(_) => Code::Conflict,
-            Self::ChannelInUse(_) | Self::StoreInUse(_) => Code::InUse,
-            Self::LiveIsWithdrawn(_) | Self::WithdrawalLost => Code::Withdrawn,
+            Self::WouldOverwrite(_) => Code::Conflict,
+            Self::ChannelInUse(_) => Code::InUse,
+            Self::LiveIsWithdrawn(_) => Code::Withdrawn,
             Self::LiveIsUnread(error) | Self::Unwritten(error) => error.code(),
             Self::NameUnsure { error, .. }
             | Self::AddressUnsure { error, .. }

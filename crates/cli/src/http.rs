@@ -1,16 +1,9 @@
 //! Where a peer serves its metrics, its health check and, for an origin, the dashboard.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::SocketAddr;
 
 use clap::Args;
-use patchswarm_monitor::{Monitor, Site};
-use patchswarm_protocol::Role;
-use patchswarm_runtime::Error;
-use patchswarm_trust::PatchId;
-
-use crate::failure::Failure;
-
-const DASHBOARD_PORT: u16 = 7480;
+use patchswarm_monitor::Endpoint;
 
 #[derive(Debug, Args)]
 pub(crate) struct HttpArgs {
@@ -28,41 +21,7 @@ pub(crate) struct HttpArgs {
 }
 
 impl HttpArgs {
-    /// Serves the monitor, if it is to be served. With a `patch`, the site is that release's, at this
-    /// place among several. Each takes the port after the one before.
-    pub(crate) fn serve(
-        &self,
-        monitor: &Monitor,
-        patch: Option<PatchId>,
-        place: usize,
-    ) -> Result<Option<Site>, Failure> {
-        let shifted = |address: SocketAddr| match address.port() {
-            0 => address,
-            port => (address.ip(), port.saturating_add(place as u16)).into(),
-        };
-        let listener = match self.http.map(shifted) {
-            _ if self.no_http => None,
-            Some(address) => Some(
-                TcpListener::bind(address).map_err(|reason| Failure::Http { address, reason })?,
-            ),
-            None if monitor.role() == Role::Origin => {
-                default_listener(DASHBOARD_PORT + place as u16)
-            }
-            None => None,
-        };
-        Ok(listener.map(|it| monitor.serve(it, patch)).transpose().map_err(Error::System)?)
+    pub(crate) fn endpoint(&self) -> Endpoint {
+        if self.no_http { Endpoint::Off } else { self.http.map_or(Endpoint::Usual, Endpoint::At) }
     }
-
-    /// Whether a peer of this role is to find the figures for a dashboard.
-    pub(crate) fn wants_surveys(&self, role: Role) -> bool {
-        role == Role::Origin && !self.no_http
-    }
-}
-
-/// Nobody asked for it, so it is no reason for an origin not to run.
-fn default_listener(port: u16) -> Option<TcpListener> {
-    let choices = [port, 0].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-    TcpListener::bind(&choices[..])
-        .inspect_err(|error| tracing::warn!(%error, "no dashboard; give it an address with --http"))
-        .ok()
 }

@@ -10,12 +10,11 @@ mod deadline;
 mod earlier_keys;
 mod environment;
 mod failure;
-mod follow;
+mod get;
 mod handovers;
 mod http;
 mod in_clear;
 mod log;
-mod new_origin;
 mod offline;
 mod orders;
 mod out_folder;
@@ -23,7 +22,6 @@ mod outlet;
 mod own_out;
 mod payloads;
 mod publish;
-mod records;
 mod release;
 mod retired_keys;
 mod screen;
@@ -41,8 +39,7 @@ use std::process::ExitCode;
 
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches};
-use patchswarm_protocol::Role;
-use patchswarm_runtime::{Code, Controls, without_password};
+use patchswarm_runtime::{Code, without_password};
 
 pub use args::GetArgs;
 use args::OriginArgs;
@@ -109,23 +106,9 @@ impl Cli {
             Command::Vouch(args) => statements::vouch(&args),
             Command::Withdraw(args) => statements::withdraw(&args),
             Command::Amend(args) => statements::amend(&args),
-            Command::Origin(args) if args.source.store.is_some() => {
-                follow::run(&args.source, Some(&args), voice)
-            }
-            Command::Seed(args) if args.store.is_some() => follow::run(&args, None, voice),
-            Command::Origin(args) => serve::run(
-                Role::Origin,
-                |controls| args.options(controls),
-                &args.source.peer,
-                voice,
-            ),
-            Command::Seed(args) => {
-                serve::run(Role::Seeder, |controls| args.options(controls), &args.peer, voice)
-            }
-            Command::Get(args) => {
-                let load = |controls: &Controls| Ok(vec![args.steered_options(controls)?]);
-                serve::run(Role::Player, load, &args.peer, voice)
-            }
+            Command::Origin(args) => serve::serve(&args.source, Some(&args), voice),
+            Command::Seed(args) => serve::serve(&args, None, voice),
+            Command::Get(args) => get::get(&args, voice),
             Command::Release(args) => release::release(&args),
             Command::Promote(args) => channels::promote(&args),
             Command::ListSeeders(args) => seeder_list::list_seeders(&args),

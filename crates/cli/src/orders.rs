@@ -32,15 +32,15 @@ enum Order {
     Cancel,
 }
 
-/// The controls of the command's peers. Until they have started, one stands in for them.
+/// The controls of the command's work. Until a player's peer has started, others stand in for its own.
 #[derive(Clone)]
-pub(crate) struct Steering(Arc<Mutex<Vec<Controls>>>);
+pub(crate) struct Steering(Arc<Mutex<Controls>>);
 
 impl Steering {
     /// Listens from now on, on threads that end with the process.
     pub(crate) fn start(args: &PeerArgs) -> Result<Self, Error> {
         let stand_in = Controls::new(args.limits(), args.manners(), args.goal());
-        let steering = Self(Arc::new(vec![stand_in].into()));
+        let steering = Self(Arc::new(stand_in.into()));
         let (for_signals, for_orders) = (steering.clone(), steering.clone());
         on_stop_signal(move || for_signals.stop()).map_err(Error::System)?;
         if args.commands {
@@ -50,25 +50,19 @@ impl Steering {
         Ok(steering)
     }
 
-    /// The first peer's, or the stand-in.
     pub(crate) fn controls(&self) -> Controls {
-        self.all()[0].clone()
+        self.held().clone()
     }
 
-    /// The peers take over what has been asked so far.
-    pub(crate) fn hand_over(&self, peers: Vec<Controls>) {
-        let mut all = self.all();
-        peers.iter().for_each(|peer| all[0].copy_to(peer));
-        *all = peers;
-    }
-
-    /// Ends every peer, without hurrying the reader of the events.
-    pub(crate) fn end_peers(&self) {
-        self.all().iter().for_each(Controls::stop);
+    /// The peer takes over what has been asked so far.
+    pub(crate) fn hand_over(&self, peer: Controls) {
+        let mut held = self.held();
+        held.copy_to(&peer);
+        *held = peer;
     }
 
     fn stop(&self) {
-        self.end_peers();
+        self.held().stop();
         outlet::lose_patience();
     }
 
@@ -90,13 +84,13 @@ impl Steering {
     }
 
     fn answer(&self, line: &[u8]) -> Value {
-        match self.all().iter().try_fold(Value::Null, |_, controls| obey(line, controls)) {
+        match obey(line, &self.held()) {
             Ok(command) => json!({ "event": "accepted", "command": command }),
             Err(message) => json!({ "event": "rejected", "message": message }),
         }
     }
 
-    fn all(&self) -> MutexGuard<'_, Vec<Controls>> {
+    fn held(&self) -> MutexGuard<'_, Controls> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -130,13 +130,6 @@ impl Screen {
         self.bar = None;
     }
 
-    /// This patch is no longer served, though others are.
-    pub(crate) fn show_ended(&self, error: &patchswarm_runtime::Error) {
-        let _span = self.span();
-        tracing::error!(reason = %error, "no longer served");
-        self.show_json(&serde_json::json!({ "event": "ended", "message": error.to_string() }));
-    }
-
     fn span(&self) -> Option<tracing::span::EnteredSpan> {
         self.patch
             .map(|patch| tracing::error_span!("patch", id = &patch.to_string()[..12]).entered())

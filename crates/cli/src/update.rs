@@ -164,7 +164,8 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let peer = peer.map_err(|it| finish(Failure::from(it)))?;
     let (monitor, patch) = (Monitor::new(peer.part.role()), peer.manifest.id());
     monitor.watch(&peer);
-    let site = args.peer.http.serve(&monitor, None, 0).map_err(finish)?;
+    let site =
+        args.peer.http.endpoint().serve(&monitor, None, 0).map_err(|it| finish(it.into()))?;
     let mut screen = Screen::new(&peer, voice);
     let ask_for = args.ask_for.unwrap_or(if args.peer.commands { Duration::MAX } else { ASK_FOR });
     let (install, unconfirmed, fetch_only) = (install.clone(), args.unconfirmed, args.fetch_only);
@@ -184,7 +185,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
         peer,
     };
     let mut updater = Updater::start(options)?;
-    steering.hand_over(vec![updater.controls().clone()]);
+    steering.hand_over(updater.controls().clone());
     site.iter().for_each(|site| screen.show_http(site.address()));
     let mut ticket_file = args.peer.ticket.clone();
     while let Some(report) = updater.next_report() {

@@ -26,8 +26,7 @@ pub(crate) fn overview(launch: &Launch, now: Instant) -> Value {
         true if problems::is_unsure(launch, now) => "checking",
         true => "fine",
     };
-    let listed = launch.known_channels().flat_map(|it| &it.grant().releases);
-    let mut all = BTreeSet::from_iter(listed.filter(|it| it.is_served).map(|it| it.patch));
+    let mut all = BTreeSet::from_iter(launch.known_channels().flat_map(|it| it.served()));
     all.extend(launch.boards.keys().chain(launch.ended.keys()));
     let mut all = Vec::from_iter(all);
     let number = |it: &PatchId| Some(launch.boards.get(it)?.release.as_ref()?.index().number);

@@ -15,17 +15,20 @@ use crate::launch::Launch;
 /// The peer reports every second. A busy machine may delay that, but not for this long.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub(crate) struct Health {
     pub(crate) healthy: bool,
     failures: Vec<&'static str>,
     warnings: Vec<&'static str>,
+    /// What the warnings about a game's ledger mean, and what to do.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    reasons: Vec<String>,
 }
 
 impl Health {
     /// That of the `shown` release, if any has begun, and what is wrong with any other.
     pub(crate) fn of_process(launch: &Launch, shown: Option<&Board>, now: Instant) -> Self {
-        let starting = || Self { healthy: false, failures: vec!["starting"], warnings: Vec::new() };
+        let starting = || Self { failures: vec!["starting"], ..Self::default() };
         let mut health = shown.map_or_else(starting, |it| Self::in_launch(launch, it, now));
         // A server that goes from one release to the next has started long ago.
         health.failures.retain(|&it| it != "starting" || launch.main.is_none());
@@ -47,13 +50,17 @@ impl Health {
         health.failures.extend(lacks_the_live.then_some("live_release_ended"));
         let of_all = those_that_hold([
             (!launch.ended.is_empty(), "release_ended"),
-            (launch.channels.values().any(|it| it.trouble.is_some()), "channel_failed"),
+            (launch.channels.values().any(|it| it.status.trouble.is_some()), "channel_failed"),
             (
                 launch.totals().generations_damaged > 0 && shown.is_none_or(|it| !it.withdrawn),
                 "disk_has_rotted",
             ),
         ]);
         add_troubles(&mut health.warnings, of_all);
+        for (name, reason) in launch.ledger_troubles() {
+            add_troubles(&mut health.warnings, vec![name]);
+            health.reasons.push(reason);
+        }
         Self { healthy: health.failures.is_empty(), ..health }
     }
 
@@ -76,12 +83,12 @@ impl Health {
     fn of(board: &Board, now: Instant) -> Self {
         // It must stay up to tell callers so, and a supervisor should not restart it for its silence.
         if board.withdrawn {
-            return Self { healthy: true, failures: Vec::new(), warnings: vec!["withdrawn"] };
+            return Self { healthy: true, warnings: vec!["withdrawn"], ..Self::default() };
         }
         let Some((status, heard_at)) = &board.status else {
             let failures = those_that_hold([(!board.is_at_other_work, "starting")]);
             let warnings = those_that_hold([(board.is_stuck(now), "stuck")]);
-            return Self { healthy: failures.is_empty(), failures, warnings };
+            return Self { healthy: failures.is_empty(), failures, warnings, reasons: Vec::new() };
         };
         let (detail, is_origin) = (&status.detail, board.role == Role::Origin);
         let key_age_s = board.key_age_s(now).unwrap_or((now - board.started_at).as_secs_f64());
@@ -102,7 +109,7 @@ impl Health {
             (board.unsure_since.is_some_and(|it| now - it > board.patience()), "no_yes"),
             (board.is_on_the_wrong_port(), "wrong_port"),
         ]);
-        Self { healthy: failures.is_empty(), failures, warnings }
+        Self { healthy: failures.is_empty(), failures, warnings, reasons: Vec::new() }
     }
 }
 

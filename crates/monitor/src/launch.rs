@@ -1,12 +1,12 @@
 //! All the releases and channels of one process.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use patchswarm_protocol::Role;
-use patchswarm_runtime::{Code, Totals};
-use patchswarm_trust::{Channel, PatchId};
+use patchswarm_runtime::{Code, KeeperStatus, Totals};
+use patchswarm_trust::{ChannelState, PatchId};
 
 use crate::board::Board;
 
@@ -20,31 +20,46 @@ pub(crate) struct Launch {
     pub(crate) ended: BTreeMap<PatchId, (Code, String)>,
     /// By their places on the command line.
     pub(crate) channels: BTreeMap<usize, Followed>,
-    /// The places at which a channel had yet to be made, when it was first looked for.
-    pub(crate) unmade: BTreeSet<usize>,
+    /// One for each game that a server carries.
+    pub(crate) keepers: Vec<KeeperStatus>,
     /// The first channel's live release. Until the next has reported, it stays the last.
     pub(crate) main: Option<PatchId>,
     /// What the releases that have gone had counted.
     gone: Totals,
 }
 
+/// What a server knows of a channel that it follows.
+#[derive(Clone, Debug)]
+pub struct ChannelStatus {
+    /// Its path or URL, with no password.
+    pub location: String,
+    /// The name of its file.
+    pub name: String,
+    /// What the server's ledger says of it.
+    pub state: Option<ChannelState>,
+    /// The Unix time, in milliseconds, at which the copy that players get expires.
+    pub expires_ms: Option<u64>,
+    /// It has yet to be made, and so has no release.
+    pub is_unmade: bool,
+    /// Why it cannot be followed.
+    pub trouble: Option<String>,
+}
+
 pub(crate) struct Followed {
-    pub(crate) location: String,
-    pub(crate) channel: Option<Channel>,
-    pub(crate) trouble: Option<String>,
+    pub(crate) status: ChannelStatus,
     /// When its live release was first seen.
     pub(crate) live_since: Instant,
 }
 
 impl Shared {
     pub(crate) fn new(role: Role) -> Self {
-        let (boards, ended, channels, unmade, gone) = Default::default();
+        let (boards, ended, channels, keepers, gone) = Default::default();
         Self(Arc::new(Mutex::new(Launch {
             role,
             boards,
             ended,
             channels,
-            unmade,
+            keepers,
             main: None,
             gone,
         })))
@@ -66,7 +81,8 @@ impl Launch {
             self.gone + self.boards.remove(&patch).map_or_else(Totals::default, |it| it.totals());
     }
 
-    pub(crate) fn follow(&mut self, place: usize, mut followed: Followed) {
+    pub(crate) fn follow(&mut self, place: usize, status: ChannelStatus) {
+        let mut followed = Followed { status, live_since: Instant::now() };
         let same = self.channels.get(&place).filter(|it| it.live() == followed.live());
         followed.live_since = same.map_or(followed.live_since, |it| it.live_since);
         self.channels.insert(place, followed);
@@ -86,18 +102,22 @@ impl Launch {
 
     /// The live release of the first channel that exists. `None` while that one is unread.
     pub(crate) fn first_live(&self) -> Option<PatchId> {
-        let live = |place| self.channels.get(&place)?.live();
-        live((0..).find(|&it| live(it).is_some() || !self.unmade.contains(&it))?)
+        self.channels.values().find(|it| !it.status.is_unmade)?.live()
     }
 
-    pub(crate) fn known_channels(&self) -> impl Iterator<Item = &Channel> {
-        self.channels.values().filter_map(|it| it.channel.as_ref())
+    pub(crate) fn known_channels(&self) -> impl Iterator<Item = &ChannelState> {
+        self.channels.values().filter_map(|it| it.status.state.as_ref())
     }
 
     /// The names of the channels on which this release is the live one.
     pub(crate) fn live_on(&self, patch: PatchId) -> Vec<&str> {
-        let channels = self.known_channels().filter(|it| it.live().patch == patch);
-        channels.map(|it| it.grant().name.as_str()).collect()
+        let names = |it: &&ChannelStatus| it.state.as_ref().is_some_and(|it| it.names(patch));
+        self.channels
+            .values()
+            .map(|it| &it.status)
+            .filter(names)
+            .map(|it| it.name.as_str())
+            .collect()
     }
 
     /// Whether players are sent to this release. With no channel, any may be.
@@ -105,15 +125,45 @@ impl Launch {
         self.channels.is_empty() || !self.live_on(patch).is_empty()
     }
 
+    /// What is wrong with the games' ledgers here: each trouble's name, and what it means in words.
+    pub(crate) fn ledger_troubles(&self) -> Vec<(&'static str, String)> {
+        let mut all = Vec::new();
+        for KeeperStatus { doubt, gone_back, forked, unsaved } in &self.keepers {
+            let repair =
+                |source, what| format!("The ledger at {source} {what}. Run `patchswarm repair`.");
+            all.extend(
+                doubt
+                    .iter()
+                    .map(|why| ("unsure", format!("This origin confirms no update, since {why}."))),
+            );
+            all.extend(
+                forked
+                    .iter()
+                    .map(|it| ("source_forked", repair(it, "has forked from this server's"))),
+            );
+            all.extend(
+                gone_back
+                    .iter()
+                    .map(|it| ("source_gone_back", repair(it, "has gone back to an earlier one"))),
+            );
+            all.extend(
+                unsaved
+                    .iter()
+                    .map(|why| ("ledger_not_saved", format!("The ledger is not saved: {why}."))),
+            );
+        }
+        all
+    }
+
     pub(crate) fn choose_main(&mut self) {
-        let live = self.known_channels().next().map(|it| it.live().patch);
+        let live = self.known_channels().find_map(|it| it.live);
         self.main = live.filter(|it| self.boards.get(it).is_some_and(has_reported)).or(self.main);
     }
 }
 
 impl Followed {
     pub(crate) fn live(&self) -> Option<PatchId> {
-        self.channel.as_ref().map(|it| it.live().patch)
+        self.status.state.as_ref()?.live
     }
 }
 

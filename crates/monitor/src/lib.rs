@@ -5,6 +5,7 @@
 
 mod api;
 mod board;
+mod endpoint;
 mod estimate;
 mod health;
 mod history;
@@ -21,11 +22,13 @@ use std::net::{SocketAddr, TcpListener};
 use std::time::Instant;
 
 use patchswarm_protocol::Role;
-use patchswarm_runtime::{Code, Options, Report, without_password};
-use patchswarm_trust::{Channel, PatchId};
+use patchswarm_runtime::{Code, KeeperStatus, Options, Report, without_password};
+use patchswarm_trust::PatchId;
 
 use board::Board;
-use launch::{Followed, Shared};
+pub use endpoint::{Endpoint, ListenError};
+pub use launch::ChannelStatus;
+use launch::Shared;
 use server::Server;
 
 /// What is known of a process's peers, one for each release. Clones share it.
@@ -92,22 +95,14 @@ impl Monitor {
         launch.ended.remove(&patch);
     }
 
-    /// The latest that is known of the channel at this place on the command line, and any trouble with it.
-    pub fn note_channel(
-        &self,
-        (place, location): (usize, &str),
-        channel: Option<Channel>,
-        trouble: Option<String>,
-    ) {
-        self.0.lock().follow(
-            place,
-            Followed { location: location.into(), channel, trouble, live_since: Instant::now() },
-        );
+    /// The latest that is known of the channel at this place on the command line.
+    pub fn note_channel(&self, place: usize, status: ChannelStatus) {
+        self.0.lock().follow(place, status);
     }
 
-    /// The channel at this place on the command line has yet to be made, and so has no release.
-    pub fn note_unmade_channel(&self, place: usize) {
-        self.0.lock().unmade.insert(place);
+    /// How the keeper of each game that the server carries is faring.
+    pub fn note_keepers(&self, statuses: Vec<KeeperStatus>) {
+        self.0.lock().keepers = statuses;
     }
 }
 

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::board::Board;
 use crate::health::Health;
-use crate::launch::{Followed, Launch};
+use crate::launch::{ChannelStatus, Launch};
 use crate::servers::State;
 
 /// What players say of themselves is a problem if more than one in this many say it. Attackers may
@@ -46,7 +46,12 @@ pub(crate) enum Kind {
     ReleaseEnded,
     LiveIsWithdrawn,
     LiveIsSealed,
+    NothingLive,
     LiveNotServed,
+    Unsure,
+    SourceForked,
+    SourceGoneBack,
+    LedgerNotSaved,
     NoYes,
     WrongPort,
     ThisOrigin,
@@ -86,7 +91,17 @@ pub(crate) fn causes(board: &Board) -> Vec<Cause> {
 
 /// One that several releases share is listed once.
 pub(crate) fn find(launch: &Launch, now: Instant) -> Vec<Problem> {
-    let mut found = Vec::from_iter(launch.channels.values().filter_map(of_channel));
+    let mut found =
+        Vec::from_iter(launch.channels.values().filter_map(|it| of_channel(&it.status)));
+    for (name, text) in launch.ledger_troubles() {
+        let kind = match name {
+            "unsure" => Kind::Unsure,
+            "source_forked" => Kind::SourceForked,
+            "source_gone_back" => Kind::SourceGoneBack,
+            _ => Kind::LedgerNotSaved,
+        };
+        found.push((kind, text));
+    }
     for (patch, (_, why)) in &launch.ended {
         found.push((Kind::ReleaseEnded, format!("Release {patch:.12} is not served here: {why}.")));
     }
@@ -113,8 +128,11 @@ pub(crate) fn is_unsure(launch: &Launch, now: Instant) -> bool {
         board.status.is_none() || states.any(|it| it == State::Unknown)
     };
     launch.boards.is_empty()
-        || launch.channels.values().any(|it| it.channel.is_none())
-        || launch.known_channels().any(|it| !launch.boards.contains_key(&it.live().patch))
+        || launch.channels.values().any(|it| it.status.state.is_none())
+        || launch
+            .known_channels()
+            .flat_map(|it| it.named())
+            .any(|it| !launch.boards.contains_key(&it))
         || launch.boards.iter().any(|(&id, it)| launch.is_live(id) && !it.withdrawn && is_open(it))
 }
 
@@ -124,7 +142,8 @@ fn of_live_releases(launch: &Launch, now: Instant) -> Vec<(Kind, String)> {
         let board = launch.boards.get(&live);
         let is_late = now - channel.live_since > FETCH_MAX && !launch.ended.contains_key(&live);
         if board.map_or(is_late, |it| !it.withdrawn && it.is_stuck(now)) {
-            let text = format!("This origin still lacks the live release of {}.", channel.location);
+            let text =
+                format!("This origin still lacks the live release of {}.", channel.status.location);
             found.push((Kind::LiveNotServed, text));
         }
     }
@@ -136,23 +155,30 @@ fn of_live_releases(launch: &Launch, now: Instant) -> Vec<(Kind, String)> {
     found
 }
 
-fn of_channel(Followed { location, channel, trouble, .. }: &Followed) -> Option<(Kind, String)> {
+fn of_channel(channel: &ChannelStatus) -> Option<(Kind, String)> {
+    let ChannelStatus { location, state, expires_ms, trouble, .. } = channel;
     if let Some(why) = trouble {
         return Some((Kind::ChannelFailed, format!("Cannot follow {location}: {why}.")));
     }
-    let channel = channel.as_ref()?;
-    let left_ms = channel.expires_ms().saturating_sub(unix_ms());
+    let state = state.as_ref()?;
+    if state.live.is_none() {
+        return Some((Kind::NothingLive, format!("{location} names no release. Promote one.")));
+    }
+    let left_ms = (*expires_ms)?.saturating_sub(unix_ms());
     let text = format!("{location} expires in {} min. Renew it.", left_ms.div_ceil(60_000));
-    (left_ms < channel.grant().valid_ms / LIFETIME_PARTS).then_some((Kind::ChannelExpiring, text))
+    (left_ms < state.valid_ms? / LIFETIME_PARTS).then_some((Kind::ChannelExpiring, text))
 }
 
 fn of_servers(launch: &Launch, board: &Board, now: Instant) -> Vec<(Kind, String)> {
     let mut found = Vec::new();
     for name in Health::in_launch(launch, board, now).troubles() {
         let (kind, what) = match name {
-            "no_yes" => {
-                (Kind::NoYes, "no yes, for a bad statement or channel, or until `vouch`".into())
-            }
+            "no_yes" if launch.keepers.iter().any(|it| it.doubt.is_some()) => continue,
+            "no_yes" => (
+                Kind::NoYes,
+                "not confirmed, for a damaged statement, an expired channel or a revoked key"
+                    .into(),
+            ),
             "wrong_port" => (Kind::WrongPort, "players call another host or port".into()),
             _ => (Kind::ThisOrigin, name.replace('_', " ")),
         };

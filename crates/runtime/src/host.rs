@@ -3,16 +3,16 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock, RwLock};
+use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use patchswarm_net::{BindError, Config, Events, Network};
-use patchswarm_trust::{Change, Channel, Manifest, PeerId};
+use patchswarm_trust::{Change, Manifest, PeerId, Statement};
 use tokio::runtime::Runtime;
 use tokio::sync::Mutex;
 
 use crate::workers::cores;
-use crate::{Archive, Error, desk};
+use crate::{Error, Keepers, desk};
 
 /// A source has a network thread for every two cores, within these bounds. Handshakes and tag pages
 /// at a full launch's rate keep between one and two busy, and sending is about half of a seeder's work.
@@ -39,7 +39,6 @@ struct Shared {
     /// How many peers have joined it, and may have left since.
     joined: AtomicUsize,
     banned_from_relay: Arc<RwLock<BTreeSet<PeerId>>>,
-    archive: OnceLock<Archive>,
     /// The network's tasks must outlive whichever peer started them.
     runtime: Option<Runtime>,
 }
@@ -72,24 +71,6 @@ impl Host {
         have_the_same_keys(one, other).then_some(()).ok_or(Error::CannotShare)
     }
 
-    /// Gives the port's peers what the server knows beyond their own patches. An origin then also answers
-    /// for the patches that it does not serve. Call it before any peer starts.
-    #[must_use]
-    pub fn with_archive(self, archive: &Archive) -> Self {
-        self.0.archive.get_or_init(|| archive.clone());
-        self
-    }
-
-    /// That archive.
-    pub fn archive(&self) -> Option<&Archive> {
-        self.0.archive.get()
-    }
-
-    /// The newest state of each channel that the server follows.
-    pub fn channels(&self) -> Vec<Channel> {
-        self.archive().map(Archive::channels).unwrap_or_default()
-    }
-
     fn with(manifests: Vec<Manifest>, is_lasting: bool) -> Result<Self, Error> {
         Ok(Self(Arc::new(Shared {
             manifests,
@@ -97,7 +78,6 @@ impl Host {
             network: Mutex::default(),
             joined: AtomicUsize::new(0),
             banned_from_relay: Arc::default(),
-            archive: OnceLock::new(),
             runtime: Some(network_threads().map_err(Error::System)?),
         })))
     }
@@ -115,13 +95,19 @@ impl Host {
     /// it may name a port that has been left since. Of such patches, the last to be amended knows best.
     pub(crate) fn leading_manifest(&self) -> &Manifest {
         let manifests = &self.0.manifests;
-        let serial = |manifest: &&Manifest| {
-            manifest.statements().find_map(|statement| match statement.change {
+        let recency = |manifest: &&Manifest| {
+            let roster = manifest
+                .ledger()
+                .iter()
+                .flat_map(|it| it.keys().running_origins())
+                .collect::<Vec<_>>();
+            let serial = manifest.statements().find_map(|statement| match statement.change {
                 Change::Servers { serial, .. } => Some(serial),
                 _ => None,
-            })
+            });
+            (roster == manifest.terms().origins, is_amended(manifest), serial)
         };
-        let latest = || manifests.iter().rev().max_by_key(serial);
+        let latest = || manifests.iter().rev().max_by_key(recency);
         manifests
             .iter()
             .find(|it| it.withdrawal().is_none())
@@ -145,10 +131,12 @@ impl Host {
     }
 }
 
-/// Opens a port. Of the peers that share a `host`, the first does that, and the others join it.
+/// Opens a port. Of the peers that share a `host`, the first does that, and the others join it. An origin's port has
+/// a desk for its `keepers`.
 pub(crate) async fn bind(
     mut config: Config,
     host: Option<&Host>,
+    keepers: Option<&Keepers>,
 ) -> Result<(Network, Events), BindError> {
     let mut shared = None;
     if let Some(host) = host {
@@ -160,8 +148,8 @@ pub(crate) async fn bind(
         _ => {
             let bound = Network::bind(config.clone()).await?;
             let is_origin = config.serve_relay.as_ref().is_some_and(|it| it.is_origin);
-            if let Some(archive) = host.and_then(Host::archive).filter(|_| is_origin) {
-                tokio::spawn(desk::open(&bound.0, &config, archive.clone()));
+            if let Some(keepers) = keepers.filter(|_| is_origin) {
+                desk::open(&bound.0, &config, keepers);
             }
             bound
         }
@@ -182,10 +170,16 @@ impl std::fmt::Debug for Host {
 /// Each patch is amended by itself, and a server must be able to start between the two commands. So
 /// once either has been, only the keys are compared.
 fn have_the_same_origins(one: &Manifest, other: &Manifest) -> bool {
-    match one.statement().or(other.statement()) {
-        Some(_) => have_the_same_keys(one, other),
-        None => one.published_origins() == other.published_origins(),
+    match [one, other].into_iter().any(|it| is_amended(it) || it.withdrawal().is_some()) {
+        true => have_the_same_keys(one, other),
+        false => one.published_origins() == other.published_origins(),
     }
+}
+
+fn is_amended(manifest: &Manifest) -> bool {
+    let is_a_list = |it: &Statement| matches!(it.change, Change::Servers { .. });
+    manifest.ledger().is_some_and(|it| it.servers(manifest.id()).is_some())
+        || manifest.statements().any(is_a_list)
 }
 
 fn have_the_same_keys(one: &Manifest, other: &Manifest) -> bool {

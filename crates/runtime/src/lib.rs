@@ -41,7 +41,6 @@
 //! A peer has one thread for the network and the protocol, and a few for everything that touches
 //! payloads. Whatever waits for the disk to sync runs on a thread of its own.
 
-mod archive;
 mod clock;
 mod code;
 mod controls;
@@ -51,6 +50,7 @@ mod driver;
 mod error;
 pub mod files;
 mod host;
+mod keeper;
 pub mod listing;
 mod location;
 mod old_channel;
@@ -70,10 +70,10 @@ mod start;
 mod state;
 mod statements;
 mod totals;
+mod watched_file;
 mod web;
 mod workers;
 
-pub use archive::Archive;
 pub use code::Code;
 pub use controls::{Controls, on_stop_signal};
 pub use copying::{copy_patch, count_beside_copies};
@@ -84,6 +84,7 @@ pub use driver::{
 };
 pub use error::Error;
 pub use host::Host;
+pub use keeper::{GameKeeper, KeeperSetup, KeeperStatus, Keepers, Source, SourceKind, SourceRead};
 pub use location::{
     ChannelCopy, Loaded, Loader, Trust, file_name_of, load_manifest, load_manifest_as_published,
     load_manifest_unless_stopped, resolve_hint,
@@ -113,6 +114,7 @@ pub use statements::{
     withdrawal_location,
 };
 pub use totals::Totals;
+pub use watched_file::{Sighting, WatchedFile};
 
 /// The system's Unix time, in milliseconds.
 pub fn unix_ms() -> u64 {

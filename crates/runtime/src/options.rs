@@ -10,7 +10,7 @@ use patchswarm_protocol::{ClockPolicy, Role};
 use patchswarm_trust::{Identity, Manifest, PeerId, Ticket, WebUrl};
 
 use crate::files::Place;
-use crate::{Asker, Error, Host, Selected, statements};
+use crate::{Asker, Error, GameKeeper, Host, Selected, statements};
 
 /// The bits a second that a limit or a pace may be. Below a few packets a second no link survives.
 pub const RATES: RangeInclusive<u64> = 32_000..=1_000_000_000_000;
@@ -47,11 +47,9 @@ pub struct Options {
     pub host: Option<Host>,
     /// For an origin: its server has been given a later release of the same game too. Players are told so.
     pub is_replaced: bool,
-    /// For an origin: it says no yes until the [publisher](crate::vouch_for) or another origin has vouched for
-    /// the patch, in this run or an earlier one. Set it unless a withdrawal would lie beside the manifest.
-    pub awaits_vouch: bool,
-    /// For an origin: its caller has read all that the publisher would have, so no later start need await that.
-    pub is_vouched: bool,
+    /// For a server: what holds the game's ledger for all the process's peers. An origin that is given none trusts its
+    /// disk, and so may confirm a release whose withdrawal a restored state folder lacks.
+    pub keeper: Option<GameKeeper>,
     /// For a player: save only once an origin has confirmed the patch, and wait for that.
     pub needs_confirmation: bool,
     /// Needed by all but origins, unless the patch is open.
@@ -178,8 +176,7 @@ impl Options {
             listen: None,
             host: None,
             is_replaced: false,
-            awaits_vouch: false,
-            is_vouched: false,
+            keeper: None,
             needs_confirmation: false,
             ticket: None,
             limits: Limits::default(),

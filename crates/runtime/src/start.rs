@@ -22,8 +22,8 @@ use crate::report::Reports;
 use crate::state::{Kept, State, is_any_unlisted};
 use crate::workers::joined;
 use crate::{
-    Act, Cleared, Controls, Ending, Error, Options, Part, Report, Tell, ask_without_a_peer,
-    platform,
+    Act, Cleared, Controls, Ending, Error, KeeperSetup, Keepers, Options, Part, Report, Tell,
+    ask_without_a_peer, platform,
 };
 
 const CHECKING_EVERY: Duration = Duration::from_secs(1);
@@ -62,6 +62,7 @@ pub(crate) async fn run(
     reports.tell_of_set_aside(opened.custody.patch().aside.take_untold());
 
     let options = Options { manifest: Manifest::clone(&opened.settings.manifest), ..options };
+    let options = with_a_keeper(options)?;
     let is_empty = options.manifest.layout().size() == 0;
     let is_witness = || is_any_unlisted(opened.settings.convicted.iter(), &opened.settings.memos);
     let is_done = matches!(opened.found, Found::Output(_))
@@ -76,6 +77,20 @@ pub(crate) async fn run(
         }
         links => Driver::start(&options, opened, links?, build, &controls, reports)?.run().await,
     }
+}
+
+/// An origin that is no part of a server needs a desk too, or the studio could get no receipt from it.
+fn with_a_keeper(options: Options) -> Result<Options, Error> {
+    let (Part::Origin { key, .. }, None, Some(game)) =
+        (&options.part, &options.keeper, options.manifest.game())
+    else {
+        return Ok(options);
+    };
+    let setup = KeeperSetup { state: options.state.clone(), spare: None, origin: Some(key.id()) };
+    let keeper = Keepers::open(setup)?.keeper(game);
+    keeper.recall(&options.manifest);
+    keeper.trust_disk();
+    Ok(Options { keeper: Some(keeper), ..options })
 }
 
 async fn report_checking(options: &Options, hashed: &AtomicU64, reports: &Reports) -> Infallible {

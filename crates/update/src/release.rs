@@ -142,6 +142,15 @@ impl Release {
         if manifest.layout().has_objects() { Self::OBJECTS } else { Self::PAYLOADS }
     }
 
+    /// The patch's URL on each of these mirrors. For a release, one may be given as the URL of the public folder.
+    pub fn mirror_urls(manifest: &Manifest, urls: &[String]) -> Vec<String> {
+        let in_full = |url: &String| match manifest.index() {
+            Some(_) => Self::patch_url(Self::patch_name(manifest), url),
+            None => url.clone(),
+        };
+        urls.iter().map(in_full).collect()
+    }
+
     /// The URL on a mirror of the patch of this [name](Self::patch_name), which may be given as that of
     /// the public folder. One that cannot be parsed is left as it is, for whoever uses it to refuse.
     pub fn patch_url(name: &str, mirror: &str) -> String {

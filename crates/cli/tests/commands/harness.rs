@@ -31,6 +31,8 @@ pub(crate) const SLOWLY: &str = "--down-mbit 8";
 
 pub(crate) struct Launch {
     folder: TempDir,
+    /// Stands for `/run`.
+    runtime_folder: TempDir,
     pub(crate) bytes: Vec<u8>,
     pub(crate) port: u16,
 }
@@ -49,7 +51,8 @@ impl Launch {
     pub(crate) fn new(size: usize, options: &str) -> Self {
         let mut bytes = vec![0; size];
         rand::fill(&mut bytes[..]);
-        let launch = Self { folder: TempDir::new().unwrap(), bytes, port: free_port() };
+        let [folder, runtime_folder] = [(); 2].map(|()| TempDir::new().unwrap());
+        let launch = Self { folder, runtime_folder, bytes, port: free_port() };
         launch.write("patch", &launch.bytes);
         launch.publish("patch", "pub", options);
         launch
@@ -81,6 +84,11 @@ impl Launch {
         for name in children.map(|it| it.unwrap().file_name().into_string().unwrap()) {
             self.copy(&format!("{from}/{name}"), &format!("{to}/{name}"));
         }
+    }
+
+    /// An origin that starts after this is unsure, as after a reboot or on another machine.
+    pub(crate) fn reboot(&self) {
+        fs::remove_dir_all(self.runtime_folder.path().join("patchswarm")).ok();
     }
 
     pub(crate) fn has(&self, name: &str) -> bool {
@@ -218,6 +226,7 @@ impl Launch {
         for name in ["http_proxy", "https_proxy", "all_proxy", "no_proxy"] {
             command.env_remove(name).env_remove(name.to_uppercase());
         }
+        command.env("RUNTIME_DIRECTORY", self.runtime_folder.path());
         command
     }
 }

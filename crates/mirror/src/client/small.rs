@@ -57,6 +57,10 @@ pub struct SmallFile {
     pub moved_to: Option<String>,
     /// It may be the copy of a cache that we could not get past.
     pub is_old: bool,
+    /// A cache has said that this is its own copy.
+    pub is_cached: bool,
+    /// See [`Client::is_unchanged`].
+    validator: Option<(Url, HeaderValue)>,
 }
 
 /// A file as far as it has come.
@@ -121,6 +125,20 @@ impl Client {
         }
     }
 
+    /// Whether the server itself says that this `copy` of a large file is still current, which takes one request and
+    /// no body. Any doubt, such as a failure or a file too small to be worth asking about, gives false.
+    pub async fn is_unchanged(&self, url: &str, copy: &SmallFile) -> bool {
+        let url = patchswarm_trust::WebUrl::parse(url).map(Url::from);
+        let (Ok(url), Some(validator), false) = (url, &copy.validator, copy.is_old) else {
+            return false;
+        };
+        let caches = Caches::Bypassed(rand::random(), Some(validator.clone()));
+        let request = Request { caches, ..Request::new(url, STALL) };
+        let answer = self.send(&request, None).await;
+        matches!(answer, Err(FetchError::Status(StatusCode::NOT_MODIFIED)))
+            && request.doubts.gravest() == Doubt::None
+    }
+
     async fn download<'a>(
         &self,
         request: Request,
@@ -159,8 +177,10 @@ impl Client {
 
 impl Download<'_> {
     fn into_file(self, asked_at: &Url, doubt: Doubt) -> SmallFile {
+        let (is_old, is_cached) = (doubt != Doubt::None, doubt == Doubt::Admitted);
+        let validator = self.validator();
         let moved_to = (self.request.url != *asked_at).then(|| self.request.url.into());
-        SmallFile { bytes: self.bytes, moved_to, is_old: doubt != Doubt::None }
+        SmallFile { bytes: self.bytes, moved_to, is_old, is_cached, validator }
     }
 
     /// By what to ask whether it is still current, if that is worth it.

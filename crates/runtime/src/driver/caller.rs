@@ -99,7 +99,7 @@ fn call(
     owner: (&Controls, Tell, &dyn Fn() -> bool),
 ) -> Result<(Manifest, Option<Order>), Error> {
     let work = async {
-        let (bound, mut clock) = (host::bind(config, None).await?, Clock::new(None)?);
+        let (bound, mut clock) = (host::bind(config, None, None).await?, Clock::new(None)?);
         let machine = machine(clock.read().now);
         let links = Links::new(bound, machine.manifest().clone());
         let lookups = Lookups::new(LazyClient::default(), machine.manifest().clone());

@@ -48,7 +48,7 @@ fn send(options: &Options, code: Code) -> Result<(), Error> {
     let runtime = patchswarm_net::build_runtime(&mut tokio::runtime::Builder::new_current_thread());
     let runtime = runtime.map_err(Error::System)?;
     let sent = runtime.block_on(async {
-        let mut links = Links::new(host::bind(config, None).await?, manifest);
+        let mut links = Links::new(host::bind(config, None, None).await?, manifest);
         timeout(WAIT_MAX, deliver(&mut links, &message)).await.ok();
         links.shutdown().await;
         Ok(())

@@ -25,6 +25,8 @@ pub(super) struct KeptStatements {
     news: Option<Heard>,
     retry_at: Time,
     has_warned: bool,
+    /// Otherwise the server's keeper does that.
+    pub(super) keeps_the_memory: bool,
 }
 
 impl KeptStatements {
@@ -38,6 +40,7 @@ impl KeptStatements {
             news: None,
             retry_at,
             has_warned: false,
+            keeps_the_memory: true,
         }
     }
 
@@ -102,9 +105,12 @@ impl KeptStatements {
 
     fn write(&mut self) {
         if let Some(manifest) = self.unwritten.take_if(|_| self.writing.is_idle()) {
-            let state = self.state.clone();
+            let (state, keeps_the_memory) = (self.state.clone(), self.keeps_the_memory);
             self.writing.start(move || {
-                let kept = state.keep_statements(&manifest);
+                let kept = match keeps_the_memory {
+                    true => state.keep_statements(&manifest),
+                    false => state.keep_statements_alone(&manifest),
+                };
                 Ok((manifest, kept))
             });
         }

@@ -19,7 +19,7 @@ use super::frames::Frames;
 use super::seeders::{homes, is_seeder};
 use super::{BATCH_MAX, joined};
 use crate::workers::cores;
-use crate::{Error, Host, Options, Part, host, places};
+use crate::{Error, GameKeeper, Host, Keepers, Options, Part, host, places};
 
 /// In the order of [`net::Lane::ALL`].
 const LANES: [Lane; 3] = [Lane::Control, Lane::Evidence, Lane::Bulk];
@@ -78,7 +78,8 @@ impl Links {
         if let Some(banned) = &banned_from_relay {
             banned.write().unwrap_or_else(PoisonError::into_inner).extend(&settings.convicted);
         }
-        let (network, events) = host::bind(config, options.host.as_ref()).await?;
+        let (network, events) =
+            host::bind(config, options.host.as_ref(), keepers_of(options)).await?;
         if settings.role != Role::Player {
             network.assume_uplink(SOURCE_UPLINK);
         }
@@ -365,9 +366,16 @@ pub fn open_port(options: &Options) -> Result<(), Error> {
         // One that has no address must not settle on any free port.
         && (options.listen.is_some() || options.manifest.terms().origins.iter().any(|it| it.key == key.id()))
     {
-        host.runtime().block_on(host::bind(config_of(options, key).0, Some(host)))?.0.leave();
+        host.runtime()
+            .block_on(host::bind(config_of(options, key).0, Some(host), keepers_of(options)))?
+            .0
+            .leave();
     }
     Ok(())
+}
+
+fn keepers_of(options: &Options) -> Option<&Keepers> {
+    options.keeper.as_ref().map(GameKeeper::keepers)
 }
 
 /// With those whom a server keeps from its relay.

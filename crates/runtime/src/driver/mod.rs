@@ -10,6 +10,7 @@ mod caller;
 mod chore;
 mod farewell;
 mod frames;
+mod game_keeper;
 mod keeper;
 mod kept_statements;
 mod leaving;
@@ -52,6 +53,7 @@ pub(crate) use addresses::default_listen;
 use budget::Budget;
 pub use caller::{ask_the_origins, ask_without_a_peer, exchange_statements};
 pub use farewell::report_failure;
+use game_keeper::KeeperLink;
 use keeper::Keeper;
 use leaving::Leaving;
 pub(crate) use links::Links;
@@ -93,6 +95,7 @@ pub(crate) struct Driver {
     waiting_looks: VecDeque<Place>,
     asker: Asker,
     confirmation: Confirmation,
+    game_keeper: KeeperLink,
     stage: Stage,
     stalls: Stalls,
     own_address: own_address::OwnAddress,
@@ -141,7 +144,8 @@ impl Driver {
         let workers = Workers::start(&custody.patch().store, settings.role);
         let at = clock.read();
         let budget = Budget::new(state.resume().sent_bytes);
-        let keeper = Keeper::new(state, kept, custody.patch(), &settings, at.now);
+        let mut keeper = Keeper::new(state, kept, custody.patch(), &settings, at.now);
+        keeper.statements.keeps_the_memory = options.keeper.is_none();
         let (peer, role, listen) = (settings.identity.id(), settings.role, links.local_addr());
         let is_resumed = role == Role::Player
             && settings.stored == Stored::Unknown
@@ -161,6 +165,7 @@ impl Driver {
                 is_needed: options.needs_confirmation,
                 is_given: is_confirmed,
             },
+            game_keeper: KeeperLink::new(options.keeper.clone()),
             machine: build(settings, at.now, links.network()),
             links,
             keeper,
@@ -264,6 +269,7 @@ impl Driver {
             }
         }
         self.links.gather(&mut self.inputs);
+        self.game_keeper.put_news_first(&mut self.inputs);
         self.inputs.iter().for_each(|it| self.own_address.note(it));
         self.inputs.extend(self.keeper.statements.take_news().map(Input::Statements));
         for _ in 0..BATCH_MAX {
@@ -489,6 +495,7 @@ impl Turns for Driver {
                 self.keeper.statements.mend(&heard);
                 self.inputs.push(Input::Statements(heard));
             }
+            () = self.game_keeper.changed() => {}
             question = self.asker.question() => self.ask(question),
             result = self.saving.finished(), if !self.machine.node().is_withdrawn() => {
                 self.finished = Some(result?);

@@ -44,8 +44,11 @@ impl Driver {
             Order::Fetch(place) if url_of(&place).is_none() => self.lookups.fetch(place),
             Order::Fetch(place) => self.waiting_looks.push_back(place),
             Order::LookUp(origin) => self.lookups.look_up(origin, self.links.local_addr()),
-            Order::Keep(manifest) => self.keeper.statements.keep(manifest),
-            Order::Offer { .. } => {}
+            Order::Keep(manifest) => {
+                self.game_keeper.keep_withdrawal_of(&manifest);
+                self.keeper.statements.keep(manifest);
+            }
+            Order::Offer { ledger, is_trusted } => self.game_keeper.offer(&ledger, is_trusted),
             Order::Changed(manifest) => self.change(manifest),
             Order::Withdrawn => {
                 let reason = self.links.manifest().withdrawal().unwrap_or_default().into();

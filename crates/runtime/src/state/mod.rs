@@ -36,7 +36,6 @@ pub use moving::{claim_state, move_records, retire_state};
 pub(crate) use noting::{Known, known_in};
 pub(crate) use ownership::{Claim, Fingerprint, Ownership};
 pub(crate) use resume::Resume;
-pub(crate) use statements::keep_statements_in;
 pub use statements::{amended_manifest, remember_withdrawal};
 
 const TICKET: &str = "ticket";

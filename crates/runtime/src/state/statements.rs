@@ -45,22 +45,22 @@ impl State {
             keep_twice(memory_paths(folder, &it.game().id().to_string()), &it.to_bytes())
         };
         let kept = memory.map_or(Ok(()), keep);
+        self.keep_statements_alone(manifest).and(kept)
+    }
+
+    /// The same without the game's memory.
+    pub(crate) fn keep_statements_alone(&self, manifest: &Manifest) -> Result<(), Error> {
         // A file with none would read as a damaged one.
-        if manifest.statements().next().is_some() {
-            keep_statements_in(folder, manifest.id(), &Statement::to_file(manifest.statements()))?;
+        if manifest.statements().next().is_none() {
+            return Ok(());
         }
-        kept
+        keep_twice(paths(&self.folder, manifest.id()), &Statement::to_file(manifest.statements()))
     }
 
     /// Whether this folder's file is the one that lies beside that `place`.
     pub(crate) fn keeps_statements_at(&self, place: &Path) -> bool {
         *self.folder.join(self.manifest.id().to_string()) == *place
     }
-}
-
-/// Writes the `file` of this patch's statements where [`amended_manifest`] finds it.
-pub(crate) fn keep_statements_in(folder: &Place, patch: PatchId, file: &[u8]) -> Result<(), Error> {
-    keep_twice(paths(folder, patch), file)
 }
 
 fn keep_twice(paths: [Place; 2], file: &[u8]) -> Result<(), Error> {

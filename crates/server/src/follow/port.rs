@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
-use patchswarm_runtime::{Archive, Error, Host};
+use patchswarm_runtime::{Error, Host};
 use patchswarm_trust::{Manifest, PatchId};
 
 #[derive(Default)]
@@ -20,19 +20,14 @@ pub(super) struct Port {
 
 impl Port {
     /// The release holds what this returns for as long as it uses the port.
-    pub(super) fn join(
-        &mut self,
-        manifest: &Manifest,
-        archive: &Archive,
-    ) -> Result<Arc<Host>, Error> {
+    pub(super) fn join(&mut self, manifest: &Manifest) -> Result<Arc<Host>, Error> {
         self.users.retain(|(it, _)| it.strong_count() > 0);
         self.admit(manifest)?;
         self.host
             .take_if(|(_, opener)| self.users.is_empty() && Host::admit(opener, manifest).is_err());
         let (host, _) = match &mut self.host {
             Some(open) => open,
-            none => none
-                .insert((Host::lasting(manifest.clone())?.with_archive(archive), manifest.clone())),
+            none => none.insert((Host::lasting(manifest.clone())?, manifest.clone())),
         };
         let held = Arc::new(host.clone());
         self.users.push((Arc::downgrade(&held), manifest.clone()));

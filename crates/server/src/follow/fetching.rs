@@ -10,7 +10,9 @@ use patchswarm_runtime::{Controls, Error, Report, copy_patch, count_beside_copie
 use patchswarm_trust::{Manifest, WebUrl};
 use patchswarm_update::Release;
 
-use super::{Follower, TICK, lock};
+use super::Follower;
+use crate::lock;
+use crate::server::TICK;
 
 /// After so many key intervals without progress, the swarm and the studio's folders are both asked.
 const STALL_INTERVALS: u32 = 12;
@@ -46,14 +48,14 @@ impl<'scope, 'env> Copier<'scope, 'env> {
     /// For a release whose peer has yet to start. Waits while the copy makes progress, and says whether the release is
     /// whole now. A seeder gives the swarm the first try, so that thousands do not all ask one web server.
     pub(super) fn fetch(&mut self, manifest: &Manifest, is_first: bool) -> Result<bool, Error> {
-        let Follower { store, origin, .. } = self.follower;
+        let Follower { store, server, .. } = self.follower;
         if manifest.layout().has_objects() && !manifest.objects().all(|it| store.has_file_for(&it))
         {
             store.mark(manifest.id(), false);
             manifest.objects().try_for_each(|it| store.free_name_of(&it))?;
         }
         let is_on_the_web = sources(self.follower, manifest).first().is_some_and(|it| is_url(it));
-        if store.is_whole(manifest.id()) || (is_first && origin.is_none() && is_on_the_web) {
+        if store.is_whole(manifest.id()) || (is_first && server.key.is_none() && is_on_the_web) {
             return Ok(store.is_whole(manifest.id()));
         }
         self.start(manifest.clone(), is_first)?;
@@ -79,7 +81,7 @@ impl<'scope, 'env> Copier<'scope, 'env> {
             let (follower, controls, moved_at) =
                 (self.follower, self.controls.clone(), self.moved_at.clone());
             *lock(&moved_at) = Instant::now();
-            let work = move || copy(follower, &manifest, trusts, (&controls, &moved_at));
+            let work = move || copy(follower, &manifest, trusts, &controls, &moved_at);
             self.running =
                 Some(thread::Builder::new().spawn_scoped(self.scope, work).map_err(Error::System)?);
         }
@@ -122,7 +124,8 @@ fn copy(
     follower: &Follower,
     manifest: &Manifest,
     trusts: bool,
-    (controls, moved_at): (&Controls, &Mutex<Instant>),
+    controls: &Controls,
+    moved_at: &Mutex<Instant>,
 ) -> Result<bool, Error> {
     let (store, from) = (&follower.store, sources(follower, manifest));
     let trusts = trusts && manifest.layout().has_objects();
@@ -147,11 +150,13 @@ fn copy(
 /// The release's own folder, the channels', those of all the other releases, which may be its bases, and
 /// its mirrors.
 fn sources(follower: &Follower, manifest: &Manifest) -> Vec<PathBuf> {
-    let mut manifests = manifest.via().map_or(Vec::new(), |it| it.manifest_at.clone());
-    for by in lock(&follower.channels).values().filter(|_| manifest.layout().has_objects()) {
+    let mut manifests = manifest.followed().map_or(Vec::new(), |it| it.manifest_at.clone());
+    for channel in follower.channels().values().filter(|_| manifest.layout().has_objects()) {
+        let by = &channel.copy;
         manifests.push(by.found_at.clone().unwrap_or(by.location.clone()));
-        let others = by.channel.grant().releases.iter().filter(|it| it.patch != manifest.id());
-        manifests.extend(others.map(|it| by.place_of(it)));
+        // Whatever has no hint lies where `promote --copy` puts it, with its objects beside the channel.
+        let others = by.file.hints.iter().filter(|it| it.patch != manifest.id());
+        manifests.extend(others.map(|it| by.place_of(it.patch)));
     }
     let name = Release::patch_name(manifest);
     let beside = |place: &PathBuf| match place.to_str().filter(|_| is_url(place)).map(WebUrl::parse)

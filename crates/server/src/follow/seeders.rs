@@ -4,8 +4,9 @@
 use patchswarm_protocol::wire::Contact;
 use patchswarm_runtime::remembered_contacts;
 
-use super::{Follower, lock};
-use crate::records::inner_state;
+use super::Follower;
+use crate::lock;
+use crate::server::inner_state;
 
 /// Any one that answers names more.
 const FROM_EACH_RELEASE: usize = 16;
@@ -15,10 +16,11 @@ impl Follower<'_> {
     /// deleted before the next one starts. An origin needs none, since it is called.
     pub(super) fn recall_seeders(&self) -> Vec<Contact> {
         let releases =
-            self.store.releases().into_iter().flatten().filter(|_| self.origin.is_none());
+            self.store.releases().into_iter().flatten().filter(|_| self.server.key.is_none());
         let mut found = Vec::new();
         for manifest in releases.filter_map(|it| self.store.manifest(it)) {
-            let contacts = remembered_contacts(&inner_state(&self.state, &manifest), &manifest);
+            let contacts =
+                remembered_contacts(&inner_state(&self.server.state, &manifest), &manifest);
             for seeder in contacts.into_iter().filter(|it| it.seeder).take(FROM_EACH_RELEASE) {
                 found.extend((!found.contains(&seeder)).then_some(seeder));
             }

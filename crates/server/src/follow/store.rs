@@ -4,8 +4,8 @@
 //! | --- | --- |
 //! | `objects/` | the objects of all the releases, each once |
 //! | `releases/PATCH/` | a manifest, a mark once the release is whole, and the file of one that has no objects |
-//! | `channels/HASH` | [the latest of each channel](super::kept) |
-//! | `withdrawn/` | a copy of the server's [archive](patchswarm_runtime::Archive) |
+//! | `channels/HASH` | [the latest file of each channel](super::copies) |
+//! | `games/` | a copy of what the server's [keepers](patchswarm_runtime::Keepers) hold |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
@@ -15,12 +15,11 @@ use std::sync::{Arc, Mutex, Weak};
 
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers, children};
 use patchswarm_runtime::{Error, ensure_room, read_statements, statement_location};
-use patchswarm_trust::{Digest, Manifest, Object, PatchId, PeerId, Statement};
+use patchswarm_trust::{Digest, Manifest, Object, PatchId, Statement};
 use patchswarm_update::Release;
 
-use super::kept::{KeptChannels, keep_redirect, write_if_changed};
-use super::lock;
-use crate::failure::Failure;
+use super::copies::{ChannelCopies, write_if_changed};
+use crate::lock;
 
 /// Shows that the folder is ours to delete from, and is locked while a server uses it.
 const MARK: &str = "patchswarm-store";
@@ -36,7 +35,7 @@ const SPARE_BYTES: u64 = 256 << 10;
 
 pub(super) struct Store {
     root: PathBuf,
-    pub(super) channels: KeptChannels,
+    pub(super) channels: ChannelCopies,
     /// Manifests that could not be written. Only they can say what may be deleted to make room.
     unwritten: Mutex<BTreeMap<PatchId, Manifest>>,
     /// The releases that are being served, or fetched for that.
@@ -45,20 +44,17 @@ pub(super) struct Store {
 }
 
 impl Store {
-    pub(super) fn open(
-        root: &Path,
-        followed: &[PathBuf],
-        pinned: Option<PeerId>,
-    ) -> Result<Self, Failure> {
+    pub(super) fn open(root: &Path) -> Result<Self, crate::Error> {
         let has = |name| files::is_taken(&root.join(name));
         if !has(MARK)? && (has(Release::OBJECTS)? || has(RELEASES)? || has(CHANNELS)?) {
-            return Err(Failure::NotAStore(root.into()));
+            return Err(crate::Error::NotAStore(root.into()));
         }
         files::create_folder(root)?;
-        let lock = Lock::take(root.join(MARK))?.ok_or_else(|| Failure::StoreInUse(root.into()))?;
+        let lock =
+            Lock::take(root.join(MARK))?.ok_or_else(|| crate::Error::StoreInUse(root.into()))?;
         files::sync_folder(root).to("sync", root)?;
         files::create_folder(root.join(Release::OBJECTS))?;
-        let channels = KeptChannels::open(root.join(CHANNELS), followed, pinned)?;
+        let channels = ChannelCopies::open(root.join(CHANNELS))?;
         Ok(Self {
             root: root.into(),
             channels,
@@ -75,7 +71,7 @@ impl Store {
         Some(manifest.amended_by_any(&read_statements(statement_location(&path)).ok()?))
     }
 
-    pub(super) fn manifest_path(&self, patch: PatchId) -> PathBuf {
+    fn manifest_path(&self, patch: PatchId) -> PathBuf {
         self.release(patch).join(Release::MANIFEST)
     }
 
@@ -88,12 +84,9 @@ impl Store {
     pub(super) fn keep_manifest(&self, manifest: &Manifest) -> Result<(), Error> {
         let path = self.manifest_path(manifest.id());
         let write = |()| {
-            if let Some([place, found @ ..]) = manifest.via().map(|it| &it.manifest_at[..]) {
-                keep_redirect(&path, place, found.first().map(PathBuf::as_path))?;
-            }
             let statements =
                 manifest.statements().next().map(|_| Statement::to_file(manifest.statements()));
-            write_if_changed(&statement_location(&path), statements.as_deref(), Readers::Anyone)?;
+            write_if_changed(&statement_location(&path), statements.as_deref())?;
             files::write_durably(&path, &manifest.to_bytes(), Readers::Anyone)
         };
         files::create_folder(self.release(manifest.id())).and_then(write).inspect_err(|_| {

@@ -1,0 +1,126 @@
+//! What a server holds of each game, outside its peers, so that it outlasts any release.
+//!
+//! The rules are [`patchswarm_trust::Keeper`]'s. This module adds the disk, and tells the game's peers. Whoever runs
+//! the server reads the sources, and hands each read to [`GameKeeper::source_read`].
+
+mod boot_note;
+mod disk;
+mod game;
+mod sources;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use patchswarm_trust::{Game, GameId, Memory, PeerId};
+
+use self::disk::Disk;
+pub use self::game::{GameKeeper, KeeperStatus};
+pub(crate) use self::game::{Handed, KeeperView, Kept};
+pub use self::sources::{Source, SourceKind, SourceRead};
+use crate::Error;
+
+/// Callers can have the sources read out of turn no more often than this.
+const ROUND_GAP: Duration = Duration::from_millis(50);
+
+/// Where a server keeps its memory of games, and whose it is.
+#[derive(Clone, Debug)]
+pub struct KeeperSetup {
+    /// The server's state folder. No other server may use it meanwhile.
+    pub state: PathBuf,
+    /// Another folder that gets a copy, so that either is enough.
+    pub spare: Option<PathBuf>,
+    /// An origin's key. Any other server confirms nothing, and so is never unsure.
+    pub origin: Option<PeerId>,
+}
+
+/// The keepers of all the games that a process knows. Clones share them.
+#[derive(Clone, Debug)]
+pub struct Keepers(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    setup: KeeperSetup,
+    games: Mutex<Vec<Arc<Kept>>>,
+    /// The games of which the disk has a memory that cannot be read.
+    lost: BTreeSet<GameId>,
+    /// The number of the latest round of reads that was asked for, and when it is due.
+    round: Mutex<(u64, Instant)>,
+}
+
+impl Keepers {
+    /// Takes up every game that the folders hold.
+    pub fn open(setup: KeeperSetup) -> Result<Self, Error> {
+        let (mut games, mut lost) = (Vec::new(), BTreeSet::new());
+        for name in disk::names(&setup) {
+            let mut disk = Disk::new(&setup, name);
+            match disk.load()? {
+                Some(memory) => games.push(Kept::new(&setup, memory, disk, false)),
+                None => _ = lost.insert(name),
+            }
+        }
+        let round = Mutex::new((0, Instant::now()));
+        Ok(Self(Arc::new(Shared { setup, games: games.into(), lost, round })))
+    }
+
+    /// The keeper of this game, which is made if the game is new.
+    pub fn keeper(&self, game: &Game) -> GameKeeper {
+        let mut games = lock(&self.0.games);
+        let kept = find(&games, game).unwrap_or_else(|| {
+            let Shared { setup, lost, .. } = &*self.0;
+            let (memory, disk) = (Memory::new(game.clone()), Disk::new(setup, game.id()));
+            games.push(Kept::new(setup, memory, disk, lost.contains(&game.id())));
+            games[games.len() - 1].clone()
+        });
+        GameKeeper { keepers: self.clone(), kept }
+    }
+
+    /// The keeper of this game, if the process knows it.
+    pub(crate) fn find(&self, game: &Game) -> Option<GameKeeper> {
+        let kept = find(&lock(&self.0.games), game)?;
+        Some(GameKeeper { keepers: self.clone(), kept })
+    }
+
+    /// The keeper of every game that the process knows.
+    pub fn all(&self) -> Vec<GameKeeper> {
+        let games = lock(&self.0.games).clone();
+        games.into_iter().map(|kept| GameKeeper { keepers: self.clone(), kept }).collect()
+    }
+
+    /// Rises when the sources are to be read out of turn, as when the studio awaits a receipt. Note it before a read.
+    pub fn round(&self) -> u64 {
+        let (round, due) = *lock(&self.0.round);
+        round - u64::from(Instant::now() < due)
+    }
+
+    /// Has every source read again soon. Returns the round that those reads will have.
+    pub fn ask_for_reads(&self) -> u64 {
+        let ((round, due), now) = (&mut *lock(&self.0.round), Instant::now());
+        if *due <= now {
+            (*round, *due) = (*round + 1, now.max(*due + ROUND_GAP));
+        }
+        *round
+    }
+
+    /// The last try at saving what is not saved yet. Blocks.
+    pub fn finish(&self) {
+        self.all().iter().for_each(|it| it.kept.save());
+    }
+}
+
+/// A release from before ledgers names only its signer, so its game may lack the first owners.
+fn find(games: &[Arc<Kept>], game: &Game) -> Option<Arc<Kept>> {
+    let related = games
+        .iter()
+        .map(|it| (it.game(), it))
+        .filter(|it| it.0.is_related_to(game) || it.0.id() == game.id());
+    related.max_by_key(|it| it.0.owners().count()).map(|it| it.1.clone())
+}
+
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests;

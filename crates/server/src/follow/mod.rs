@@ -1,0 +1,278 @@
+//! A server of whatever some channels list. It goes by the ledger that each game's keeper holds, fetches the
+//! releases into its store, and deletes those that are no longer listed.
+
+mod copies;
+mod fetching;
+mod port;
+mod release;
+mod seeders;
+mod store;
+mod watching;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use patchswarm_protocol::wire::Contact;
+use patchswarm_runtime::{
+    ChannelCopy, Controls, GameKeeper, SourceKind, file_name_of, files, retire_state,
+};
+use patchswarm_trust::{ChannelState, PatchId};
+
+use self::port::Port;
+use self::store::Store;
+use crate::server::{self, Catalog, Folders, INNER, Server, Serving};
+use crate::{Config, Error, Event, lock};
+
+type RuntimeError = patchswarm_runtime::Error;
+
+/// Between tries at deleting.
+const DELETE_EVERY: Duration = Duration::from_secs(1);
+
+struct Follower<'a> {
+    server: &'a Server<'a>,
+    /// The channels' paths and URLs. A channel is known by its place in this list.
+    locations: &'a [PathBuf],
+    store: Store,
+    /// Those whose game is known.
+    channels: Mutex<BTreeMap<usize, Channel>>,
+    /// Those that have been read in this run, or found to be absent.
+    read: Mutex<BTreeSet<usize>>,
+    /// The releases that have yet to be whole, or to fail, for the first time.
+    on_first_fetch: Mutex<BTreeSet<PatchId>>,
+    /// Why players cannot load that live release, for each channel.
+    unloadable: Mutex<BTreeMap<usize, (PatchId, String)>>,
+    /// See [`Self::recall_seeders`].
+    seeders: Mutex<Vec<Contact>>,
+    port: Mutex<Port>,
+    deleting: Mutex<Deleting>,
+}
+
+#[derive(Clone)]
+struct Channel {
+    /// The latest file that has been read, for its hints.
+    copy: ChannelCopy,
+    keeper: GameKeeper,
+}
+
+#[derive(Default)]
+struct Deleting {
+    /// The releases that have been listed in this run, until they are deleted.
+    once_listed: BTreeSet<PatchId>,
+    /// Whether what earlier runs have left is gone too.
+    is_tidy: bool,
+    tried_at: Option<Instant>,
+}
+
+pub(crate) fn run(
+    config: &Config,
+    locations: &[PathBuf],
+    root: &Path,
+    controls: &Controls,
+    events: &(dyn Fn(Event) + Sync),
+) -> Result<(), Error> {
+    let key = server::read_key(config)?;
+    locations.iter().try_for_each(|it| config.trust.admits(it))?;
+    let store = Store::open(root)?;
+    let folders = Folders {
+        state: config.state.clone().unwrap_or_else(|| root.join("state")),
+        store: Some(root.into()),
+        former_state: config.origin.as_ref().map(|it| files::with_suffix(&it.key, ".state")),
+    };
+    let server = &Server::open(config, key, folders, controls, events)?;
+    let (channels, read, on_first_fetch, unloadable, seeders, port, deleting) = Default::default();
+    let follower = &Follower {
+        server,
+        locations,
+        store,
+        channels,
+        read,
+        on_first_fetch,
+        unloadable,
+        seeders,
+        port,
+        deleting,
+    };
+    follower.recall();
+    let site = config.http.serve(&server.monitor, None, 0)?;
+    site.iter().for_each(|it| events(Event::Http { patch: None, address: it.address() }));
+    thread::scope(|scope| {
+        for place in 0..locations.len() {
+            server.spawn(scope, move || follower.watch(place));
+            if server.key.is_some() {
+                server.spawn(scope, move || follower.watch_live_manifest(place));
+            }
+        }
+        server.supervise(scope, follower);
+    });
+    server.finish()
+}
+
+impl Channel {
+    /// The channel in the ledger that the server goes by, which may be later than the file's.
+    fn state(&self) -> Option<ChannelState> {
+        self.keeper.memory().ledger()?.channel(&self.copy.name).cloned()
+    }
+
+    /// The file's hints, with that ledger.
+    fn under_the_ledger(&self) -> ChannelCopy {
+        let memory = self.keeper.memory();
+        self.copy.under(memory.ledger().unwrap_or(self.copy.ledger()))
+    }
+}
+
+impl Follower<'_> {
+    /// Takes up the channels that the store has, so that a restart needs no web server.
+    fn recall(&self) {
+        let Server { sources, config, .. } = self.server;
+        self.locations.iter().for_each(|it| sources.set_place(it, SourceKind::Channel, None));
+        for (place, location) in self.locations.iter().enumerate() {
+            if let Some(copy) = self.store.channels.at_start(location, self.locations, config.trust)
+                // The channel's reader tries again, and reports the error.
+                && let Ok(keeper) = self.server.keeper(copy.ledger().game())
+            {
+                keeper.recall_ledger(copy.ledger());
+                self.hold(place, Channel { copy, keeper });
+            }
+        }
+    }
+
+    fn hold(&self, place: usize, channel: Channel) {
+        self.server.sources.set_place(
+            &self.locations[place],
+            SourceKind::Channel,
+            Some(&channel.keeper),
+        );
+        lock(&self.channels).insert(place, channel);
+        self.tell_the_keepers();
+    }
+
+    fn channels(&self) -> BTreeMap<usize, Channel> {
+        lock(&self.channels).clone()
+    }
+
+    /// The studio asks which channels an origin follows, and a player why a release is not served.
+    fn tell_the_keepers(&self) {
+        let channels = self.channels();
+        for Channel { keeper, .. } in channels.values() {
+            let is_its = |place: &usize| channels.get(place).is_none_or(|it| it.keeper.is(keeper));
+            let places = Vec::from_iter((0..self.locations.len()).filter(is_its));
+            let states = places.iter().filter_map(|it| channels.get(it)?.state());
+            let named = states.flat_map(|it| Vec::from_iter(it.named())).collect();
+            keeper.set_channels(
+                places.iter().map(|&it| file_name_of(&self.locations[it])).collect(),
+                named,
+            );
+        }
+    }
+
+    /// Whether all may be deleted that is not listed. A channel that has not been read in this run may list what the
+    /// store does not know of, so until then only what another has dropped may go.
+    fn knows_all(&self) -> bool {
+        let (read, channels) = (lock(&self.read).len(), self.channels());
+        read == self.locations.len()
+            && !channels.is_empty()
+            && channels.values().all(|it| it.keeper.has_read_a_source())
+    }
+
+    /// Deletes all else, or `only` those of it. Returns false if it is too early to tell.
+    fn keep_only(&self, wanted: &BTreeSet<PatchId>, only: Option<&BTreeSet<PatchId>>) -> bool {
+        let give_up =
+            |error: &RuntimeError| tracing::warn!(%error, "an old release stays on the disk");
+        self.recall_seeders();
+        let states = files::children(&self.server.state.join(INNER)).inspect_err(give_up);
+        for state in states.iter().flatten().filter(|it| it.is_dir()) {
+            let has = |all: &BTreeSet<_>| all.iter().any(|it| state.ends_with(format!("{it:.16}")));
+            if !has(wanted) && only.is_none_or(has) {
+                retire_state(state).inspect_err(give_up).ok();
+            }
+        }
+        self.store.keep_only(wanted, only).inspect_err(give_up).unwrap_or(true)
+    }
+
+    /// Whether a release that has been dropped still takes its disk.
+    fn is_about_to_delete(&self) -> bool {
+        let listed = self.listed();
+        !lock(&self.deleting).once_listed.is_subset(&listed)
+    }
+
+    /// Each release to be served, with the place of the first channel that names it for players.
+    fn listing(&self) -> BTreeMap<PatchId, Option<usize>> {
+        let mut listing = BTreeMap::<_, Option<usize>>::new();
+        for (place, state) in
+            self.channels().iter().filter_map(|(&place, it)| Some((place, it.state()?)))
+        {
+            for patch in state.served() {
+                let named_on = listing.entry(patch).or_default();
+                *named_on = named_on.or(state.names(patch).then_some(place));
+            }
+        }
+        listing
+    }
+
+    /// The channel by which to fetch a release: if possible, one whose own file lists it, and so says where it lies.
+    fn channel_for(&self, patch: PatchId) -> Option<Channel> {
+        let serving = self
+            .channels()
+            .into_values()
+            .filter(|it| it.state().is_some_and(|it| it.serves(patch)));
+        serving.min_by_key(|it| !it.lists_itself(patch))
+    }
+}
+
+impl Channel {
+    fn lists_itself(&self, patch: PatchId) -> bool {
+        self.copy.ledger().channel(&self.copy.name).is_some_and(|it| it.serves(patch))
+    }
+}
+
+impl Catalog for Follower<'_> {
+    fn listed(&self) -> BTreeSet<PatchId> {
+        self.listing().into_keys().collect()
+    }
+
+    /// One at a time. Live releases come first, and earlier ones then find most of their objects here.
+    fn due(&self, running: &BTreeSet<PatchId>) -> Vec<PatchId> {
+        let mut on_first_fetch = lock(&self.on_first_fetch);
+        on_first_fetch.retain(|it| running.contains(it));
+        let is_due = |(patch, named_on): &(PatchId, Option<usize>)| {
+            !running.contains(patch)
+                && (named_on.is_some() || on_first_fetch.is_empty() || self.store.is_whole(*patch))
+        };
+        let next =
+            self.listing().into_iter().filter(is_due).min_by_key(|it| it.1.unwrap_or(usize::MAX));
+        let next = Vec::from_iter(next.map(|it| it.0));
+        on_first_fetch.extend(&next);
+        lock(&self.deleting).once_listed.extend(&next);
+        next
+    }
+
+    fn serve(&self, serving: &Serving) {
+        release::serve(self, serving);
+    }
+
+    fn tidy(&self, running: &BTreeSet<PatchId>) {
+        self.tell_the_keepers();
+        // Asked first, since a channel may be read at any moment.
+        let knows_all = self.knows_all();
+        let listed = self.listed();
+        let wanted = &listed | running;
+        let mut deleting = lock(&self.deleting);
+        deleting.once_listed.extend(listed);
+        let dropped = &deleting.once_listed - &wanted;
+        let is_due = !dropped.is_empty() || (knows_all && !deleting.is_tidy);
+        if !is_due || deleting.tried_at.is_some_and(|it| it.elapsed() < DELETE_EVERY) {
+            return;
+        }
+        let is_done = self.keep_only(&wanted, (!knows_all).then_some(&dropped));
+        (deleting.is_tidy, deleting.tried_at) = (is_done && knows_all, Some(Instant::now()));
+        for patch in dropped.into_iter().filter(|_| is_done) {
+            deleting.once_listed.remove(&patch);
+            tracing::info!(%patch, "no channel lists this release any more");
+            patchswarm_runtime::return_freed_memory();
+            (self.server.events)(Event::Dropped(patch));
+        }
+    }
+}

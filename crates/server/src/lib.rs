@@ -1,0 +1,50 @@
+//! Runs an origin or a seeder. It parses no arguments and prints nothing: it takes a [`Config`], and gives [`Event`]s.
+//!
+//! One server carries whatever its [`Releases`] list. Channels list other releases as time goes on, and manifests
+//! are a list that never changes.
+//!
+//! | module | its job |
+//! | --- | --- |
+//! | `server` | starts and stops a peer for each listed release |
+//! | `given` | the list, and the files, of a server that is given manifests |
+//! | `follow` | those of a server that follows channels, and fetches and deletes releases |
+//! | `sources` | reads each game's ledger for its [keeper](patchswarm_runtime::GameKeeper) |
+//! | `import` | takes up the withdrawals that earlier programs have kept |
+
+mod config;
+mod error;
+mod follow;
+mod given;
+mod import;
+mod readers;
+mod server;
+mod sources;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use patchswarm_runtime::Controls;
+
+pub use crate::config::{Config, Event, Given, MakeOptions, OriginConfig, Releases};
+pub use crate::error::Error;
+
+/// Serves until `controls` are stopped, or nothing can be served. `events` is called from several threads.
+pub fn run(
+    config: &Config,
+    controls: &Controls,
+    events: &(dyn Fn(Event) + Sync),
+) -> Result<(), Error> {
+    let served = match &config.releases {
+        Releases::Given(given) => given::run(config, given, controls, events),
+        Releases::Followed { channels, store } => {
+            follow::run(config, channels, store, controls, events)
+        }
+    };
+    match served {
+        Err(Error::Runtime(patchswarm_runtime::Error::Stopped)) => Ok(()),
+        served => served,
+    }
+}
+
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
+}
