@@ -309,7 +309,7 @@ fn ledger() -> Ledger {
     draft.set_servers(patch, Servers { origins, former_origins, ..Servers::default() });
     draft.set_deadline(patch, Some(Deadline { set_ms: 22, due_ms: 23 }));
     draft.set_unlock(patch, Unlocking { key: UnlockKey([24; 32]), at_ms: 25 });
-    draft.open_push(OpenPush { base: None, began_ms: 26 });
+    draft.open_push(OpenPush { version: "w".into(), base: None, began_ms: 26 });
     let first = draft.sign(&identity(), 0).unwrap();
     Draft::after(&first, ChangeId([27; 16])).sign(&identity(), 28).unwrap()
 }
@@ -343,7 +343,7 @@ fn ledger_and_channel_files() {
         &[1], patch, set_by, b"\x01\x03b:2\0\x01\0\x03a:1\0\0",
         &[1], patch, set_by, &[1, 22, 23],
         &[1], patch, set_by, &[24; 32], &[25],
-        &[1], set_by, set_by, &[0, 26],
+        &[1], set_by, set_by, b"\x01w", &[0, 26],
         &identity().id().0, &[28],
     ].concat();
     let digest = derive::<32>("ledger body", &[&body]);
