@@ -16,7 +16,7 @@ groups:
       - alert: SeederProblem
         # An origin's are among the launch's problems. A copy is incomplete during every fetch.
         expr: >-
-          patchswarm_health_troubles{name=~"release_ended|channel_failed|stuck|no_keys"}
+          patchswarm_health_troubles{name=~"release_ended|channel_failed|source_forked|ledger_not_saved|stuck|no_keys"}
           unless on (instance) patchswarm_launch_problems
         for: 2m
         annotations:
@@ -25,7 +25,7 @@ groups:
         expr: absent(rate(patchswarm_keys_disclosed_total[1m]) > 0)
         for: 30s
         annotations:
-          summary: No origin discloses keys, so updates wait for a yes and forgers go uncaught for longer
+          summary: No origin discloses keys, so updates wait for a confirmation and forgers go uncaught for longer
       - alert: OriginClockDoubted
         expr: patchswarm_clock_doubted == 1
         for: 1m

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use patchswarm_net::Network;
 use patchswarm_trust::{Digest, Game, Identity, Ledger, Origin, PatchId, Statement};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 use super::line::{self, Link, Reach, Unanswered};
@@ -62,6 +62,8 @@ struct Call {
     origin: Origin,
     network: Network,
     reach: watch::Receiver<Reach>,
+    /// Has a closed link dialled again.
+    wanted: Arc<Notify>,
     /// It has once let a request go unanswered, so a new link to it is not waited for.
     has_hung: bool,
     /// The link that gave the last report.
@@ -98,26 +100,8 @@ impl OriginCalls {
     pub fn add(&mut self, origins: &[Origin]) -> Result<(), Error> {
         for origin in origins {
             if self.calls.iter().all(|it| it.origin != *origin) {
-                let config = line::config(origin, self.secret);
-                let (network, events) = self.runtime().block_on(Network::bind(config))?;
-                let (sender, reach) = watch::channel(Reach::Dialling);
-                let origin = origin.clone();
-                self.runtime().spawn(line::keep_linked(
-                    origin.clone(),
-                    network.clone(),
-                    events,
-                    sender,
-                ));
-                let (game, reported_on, offered) = (self.game.clone(), None, None);
-                self.calls.push(Call {
-                    game,
-                    origin,
-                    network,
-                    reach,
-                    has_hung: false,
-                    reported_on,
-                    offered,
-                });
+                let call = self.dial(origin.clone())?;
+                self.calls.push(call);
             }
         }
         Ok(())
@@ -126,7 +110,12 @@ impl OriginCalls {
     /// Waits so long at most for every origin to answer the dial, as for one that may be starting just now.
     pub fn wait_for_all(&mut self, time: Duration) {
         self.for_each(move |mut call| async move {
-            let has_answered = |it: &Reach| matches!(it, Reach::Linked(_) | Reach::OtherVersion);
+            let has_answered = |reach: &Reach| {
+                if matches!(reach, Reach::Dialling) {
+                    call.wanted.notify_one();
+                }
+                matches!(reach, Reach::Linked(_) | Reach::OtherVersion)
+            };
             tokio::time::timeout(time, call.reach.wait_for(has_answered)).await.ok();
             (call, ())
         });
@@ -170,6 +159,17 @@ impl OriginCalls {
             let has_reported = call.reported_on.as_ref().is_some_and(|it| Arc::ptr_eq(it, link));
             has_reported.then(|| Ask::Attest { ledger: ledger.clone() })
         })
+    }
+
+    fn dial(&self, origin: Origin) -> Result<Call, Error> {
+        let config = line::config(&origin, self.secret);
+        let (network, events) = self.runtime().block_on(Network::bind(config))?;
+        let ((sender, reach), wanted) = (watch::channel(Reach::Dialling), Arc::<Notify>::default());
+        let linking =
+            line::keep_linked(origin.clone(), network.clone(), events, sender, wanted.clone());
+        self.runtime().spawn(linking);
+        let (game, has_hung, reported_on, offered) = (self.game.clone(), false, None, None);
+        Ok(Call { game, origin, network, reach, wanted, has_hung, reported_on, offered })
     }
 
     fn ask_for_receipts(
@@ -221,7 +221,10 @@ impl Call {
         let mut closed = None;
         for _ in 0..2 {
             let is_settled = |reach: &Reach| match reach {
-                Reach::Dialling => self.has_hung,
+                Reach::Dialling => {
+                    self.wanted.notify_one();
+                    self.has_hung
+                }
                 Reach::Linked(link) => closed.as_ref().is_none_or(|it| !Arc::ptr_eq(it, link)),
                 Reach::Down | Reach::OtherVersion => true,
             };

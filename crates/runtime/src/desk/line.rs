@@ -10,7 +10,7 @@ use std::time::Duration;
 use patchswarm_net::{Address, Config, Event, Events, Lane, Network};
 use patchswarm_trust::Origin;
 use tokio::net::TcpStream;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -55,12 +55,14 @@ pub(super) struct Link {
     replies: Mutex<tokio::sync::mpsc::Receiver<Reply>>,
 }
 
-/// Keeps a link to the origin, and tells how that goes.
+/// Dials the origin, and tells how that goes. A link that closes is dialled again only once it is `wanted`, or callers
+/// would take turns at pushing each other from a full desk.
 pub(super) async fn keep_linked(
     origin: Origin,
     network: Network,
     mut events: Events,
     reach: watch::Sender<Reach>,
+    wanted: Arc<Notify>,
 ) -> Infallible {
     network.assume_uplink(UPLINK);
     loop {
@@ -68,6 +70,8 @@ pub(super) async fn keep_linked(
             number = dial(&origin, &network, &mut events, &reach) => number,
             never = give_up_after(sleep(DIAL_MAX), &reach) => match never {},
         };
+        // A wish from before this link has been met.
+        std::pin::pin!(wanted.notified()).enable();
         let (sender, replies) = tokio::sync::mpsc::channel(1);
         let link = Link { network: network.clone(), number, replies: replies.into() };
         network.trust(number);
@@ -87,7 +91,9 @@ pub(super) async fn keep_linked(
                 None => pending().await,
             }
         }
+        drop(sender);
         reach.send_replace(Reach::Dialling);
+        wanted.notified().await;
     }
 }
 
