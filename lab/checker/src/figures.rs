@@ -176,20 +176,24 @@ impl Proofs {
 pub struct Withdrawal {
     /// Honest peers that heard of a withdrawal.
     pub peers_heard: u64,
-    /// Origins that gave the publisher a receipt for it.
+    /// Origins that told the publisher that they had synced it.
     pub origins_confirmed: u64,
+    /// Receipts that origins gave for changes of the ledger.
+    pub receipts: u64,
     /// Times that a player wanted to change its game.
     pub commits_asked: u64,
     /// Times that one did.
     pub commits: u64,
-    /// Those of them that had only a mirror's yes.
-    pub commits_by_mirror: u64,
+    /// Those of them that were under a later ledger than the first.
+    pub commits_under_a_change: u64,
+    /// Those of them that had only the store's confirmation.
+    pub commits_by_store: u64,
     /// Saves after the withdrawal was signed, by players that it had not reached.
     pub saves_unaware: u64,
     /// The same for commits.
     pub commits_unaware: u64,
-    /// Yeses to nonces that were sent after the origin had confirmed. It had lost its disk since, and
-    /// nobody who knew was in its reach.
+    /// Confirmations by an origin that had synced the withdrawal, and given no receipt since its source
+    /// lacked that. It had lost its disk since, and nobody who knew was in its reach.
     pub excused_nobody_to_ask: u64,
 }
 

@@ -110,12 +110,20 @@ impl Life {
         self.seen.iter().filter(move |&&(_, seen)| seen == what).map(|&(time, _)| time)
     }
 
+    /// From each time that the harness saw such a thing, until that process ended.
+    pub(crate) fn since(&self, is_it: impl Fn(Seen) -> bool) -> Spans {
+        let times = self.seen.iter().filter(|&&(_, seen)| is_it(seen));
+        times
+            .filter_map(|&(time, _)| Some(Span::new(time, self.process_at(time)?.span.until)))
+            .collect()
+    }
+
     /// Whether it was handed a withdrawal at one of these times, or between them.
     pub(crate) fn has_heard(&self, from: Time, to: Time) -> bool {
         self.times_of(Seen::Heard).any(|time| (from..=to).contains(&time))
     }
 
-    /// Whether it knew of a withdrawal at this place in `seen`. One packet can bring a yes and then
+    /// Whether it knew of a withdrawal at this place in `seen`. One packet can bring a confirmation and then
     /// the withdrawal, so in the microsecond in which it first hears, the order of the record decides.
     pub(crate) fn knew_at(&self, place: usize) -> bool {
         let (before, after) = self.seen.split_at(place);
@@ -128,11 +136,10 @@ impl Life {
 
     /// A process knows from when it is told. Its disk must know a moment later, and before a receipt.
     fn note_withdrawal(&mut self) {
-        let to_its_end = |time| Some(Span::new(time, self.process_at(time)?.span.until));
-        let told: Spans = self.times_of(Seen::Heard).filter_map(to_its_end).collect();
+        let told = self.since(|it| it == Seen::Heard);
         let written = (self.times_of(Seen::Heard).map(|time| (time, time + WRITE_TIME)))
             .filter_map(|(time, by)| (self.awake.lasts_from(time) > by).then_some(by));
-        let on_disk = written.chain(self.times_of(Seen::Confirmed)).map(|time| self.keeps(time));
+        let on_disk = written.chain(self.times_of(Seen::Synced)).map(|time| self.keeps(time));
         self.knows = on_disk.fold(told.clone(), |all, kept| all.or(&kept));
         self.running = self.awake.minus(&told);
     }

@@ -86,12 +86,12 @@ pub enum Promise {
     /// Unchecked bytes stay under the declared cap.
     #[serde(rename = "6b")]
     UncheckedIsCapped,
-    /// A game is changed only on a fresh yes.
+    /// A game is changed only on a fresh confirmation of the player's own ledger, which allows it.
     #[serde(rename = "8a")]
-    CommitsOnlyOnAYes,
-    /// An origin that knows of a withdrawal, or could ask one who does, says no yes.
+    CommitsOnlyIfConfirmed,
+    /// An origin confirms only once it is sure, and nothing that it knows, or could learn, to be out of date.
     #[serde(rename = "8b")]
-    YesIsTrue,
+    ConfirmationIsTrue,
     /// A peer that has heard of a withdrawal does nothing more with the patch.
     #[serde(rename = "8c")]
     HeedsAWithdrawal,
@@ -104,9 +104,9 @@ pub enum Promise {
     /// A peer that has heard of a withdrawal falls quiet.
     #[serde(rename = "8f")]
     FallsQuiet,
-    /// A player that reaches an origin gets its yes.
+    /// A player that reaches an origin gets its confirmation.
     #[serde(rename = "8g")]
-    GetsItsYes,
+    GetsItsConfirmation,
 }
 
 impl fmt::Display for Promise {

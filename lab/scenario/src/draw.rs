@@ -35,6 +35,7 @@ impl Plan {
             seeder_list: scenario.seeder_list,
             time_service: scenario.time_service,
             withdrawals: scenario.withdrawals.clone(),
+            changes: scenario.changes.clone(),
             steps: Vec::new(),
         };
         schedule(&mut plan, &scenario.faults, &mut rng);

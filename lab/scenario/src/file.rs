@@ -48,6 +48,9 @@ pub struct Scenario {
     /// Each time that the publisher takes the patch back, or somebody pretends to.
     #[serde(default, rename = "withdrawal")]
     pub withdrawals: Vec<Withdrawal>,
+    /// Each other change of the game's ledger.
+    #[serde(default, rename = "change")]
+    pub changes: Vec<Change>,
 }
 
 impl Scenario {
@@ -164,13 +167,30 @@ pub struct Fault {
 pub struct Withdrawal {
     /// When it is signed.
     pub at_s: f64,
-    /// The publisher calls this many origins, from the first on, until each has confirmed; by default, all.
+    /// The publisher calls this many origins, from the first on, until each has given a receipt; by default, all.
     pub origins: Option<usize>,
-    /// When it replaces the current statement on the mirrors; by default, never.
+    /// When the mirrors get it; by default, never.
     pub upload_s: Option<f64>,
+    /// When the store gets it, which is every origin's source; by default, never.
+    pub store_s: Option<f64>,
     /// Whether a stranger has signed it, and shows it to every peer that is running.
     #[serde(default)]
     pub forged: bool,
+}
+
+/// A change of the game's ledger that withdraws nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Change {
+    /// When it is signed.
+    pub at_s: f64,
+    /// As in [`Withdrawal::origins`].
+    pub origins: Option<usize>,
+    /// As in [`Withdrawal::store_s`].
+    pub store_s: Option<f64>,
+    /// Whether it promotes another release on the players' channel. Otherwise their release stays live.
+    #[serde(default)]
+    pub replaces: bool,
 }
 
 /// A peer's part in the launch.

@@ -25,13 +25,13 @@ pub use audit::{Audit, Challenge, ORPHAN_INTERVALS};
 pub use bound::{Bound, Jump};
 pub use cut::Cut;
 pub use file::{
-    ArriveShape, AttackKind, Fault, FaultKind, Group, Link, Nat, PortMapping, Role, Scenario,
-    Withdrawal,
+    ArriveShape, AttackKind, Change, Fault, FaultKind, Group, Link, Nat, PortMapping, Role,
+    Scenario, Withdrawal,
 };
 pub use fleet::{Fleet, Partition};
 pub use folder::RunFolder;
 pub use patch::Patch;
-pub use plan::{Attack, Peer, Plan, Starvation};
+pub use plan::{Attack, Effect, Peer, Plan, PlannedLedger, Starvation};
 pub use reach::Crossing;
 pub use step::{Action, Step, Stop};
 pub use timeline::Timeline;

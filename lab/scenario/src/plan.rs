@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttackKind, Cut, Link, Nat, Patch, PeerIndex, Role, Scenario, Step, Withdrawal};
+use crate::{
+    AttackKind, Change, Cut, Link, Nat, Patch, PeerIndex, Role, Scenario, Step, Withdrawal,
+};
 
 /// Everything that a harness must do. Times are microseconds from release.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -48,6 +50,9 @@ pub struct Plan {
     /// As the scenario has them.
     #[serde(default)]
     pub withdrawals: Vec<Withdrawal>,
+    /// As in the scenario.
+    #[serde(default)]
+    pub changes: Vec<Change>,
     /// Arrivals, faults and their undoing before the deadline, in order.
     pub steps: Vec<Step>,
 }
@@ -135,6 +140,30 @@ pub struct Attack {
     pub tickets: usize,
 }
 
+/// One of [`Plan::later_ledgers`]. It follows all before it, and keeps their effects.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PlannedLedger {
+    /// When it is signed.
+    pub at_us: u64,
+    /// How many origins the publisher hands it to, if not all.
+    pub origins: Option<usize>,
+    /// When the store gets it.
+    pub store_us: Option<u64>,
+    /// What it does to the launch's release.
+    pub effect: Effect,
+}
+
+/// See [`PlannedLedger::effect`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Effect {
+    /// Nothing.
+    None,
+    /// The channel names another release.
+    Replaces,
+    /// The release is withdrawn.
+    Withdraws,
+}
+
 impl Plan {
     /// The same plan with its mirrors after its peers, for whatever wires machines together.
     pub fn hosts(&self) -> Self {
@@ -173,6 +202,33 @@ impl Plan {
         self.withdrawals.iter().filter(|it| !it.forged)
     }
 
+    /// Whether the game has a ledger. A plain launch has none.
+    pub fn has_ledger(&self) -> bool {
+        !self.withdrawals.is_empty()
+            || !self.changes.is_empty()
+            || self.peers.iter().any(|it| it.commits)
+    }
+
+    /// The ledgers after the first, in order. The one at place `n` here has the number `n + 1`.
+    pub fn later_ledgers(&self) -> Vec<PlannedLedger> {
+        let planned = |at_s, origins, store_s: Option<f64>, effect| PlannedLedger {
+            at_us: crate::micros(at_s),
+            origins,
+            store_us: store_s.map(crate::micros),
+            effect,
+        };
+        let withdrawal =
+            |it: &Withdrawal| planned(it.at_s, it.origins, it.store_s, Effect::Withdraws);
+        let change = |it: &Change| {
+            let effect = if it.replaces { Effect::Replaces } else { Effect::None };
+            planned(it.at_s, it.origins, it.store_s, effect)
+        };
+        let mut all = Vec::from_iter(self.true_withdrawals().map(withdrawal));
+        all.extend(self.changes.iter().map(change));
+        all.sort_by_key(|it| it.at_us);
+        all
+    }
+
     /// When the mirrors get a withdrawal, if they do.
     pub fn upload_us(&self) -> Option<u64> {
         self.true_withdrawals().filter_map(|it| it.upload_s).map(crate::micros).min()
@@ -183,6 +239,7 @@ impl Plan {
         let any = |has: fn(&Peer) -> bool| self.peers.iter().any(has);
         let keys = [
             ("withdrawal", !self.withdrawals.is_empty()),
+            ("change", !self.changes.is_empty()),
             ("commits", any(|peer| peer.commits)),
             ("time_service", self.time_service),
         ];

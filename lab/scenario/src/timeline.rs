@@ -120,26 +120,38 @@ pub enum Event {
     },
 }
 
-/// What the simulator sees of a peer's dealings with the publisher's statements.
+/// What the simulator sees of a peer's dealings with the ledger and with withdrawals.
+///
+/// A `ledger` is one of the launch's, by its number: 0 for the first, and then as in
+/// [`Plan::later_ledgers`](crate::Plan::later_ledgers).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Seen {
-    /// This process was handed the true withdrawal: by a peer, by a mirror, or from its disk.
+    /// This process was handed the true withdrawal: by a peer, a mirror, the store or its keeper, or from its disk.
     Heard,
-    /// It, an origin, gave the publisher a receipt for that.
-    Confirmed,
+    /// An origin's node told the publisher that it had synced that.
+    Synced,
+    /// An origin's keeper gave the publisher a receipt: both it and its source have this ledger.
+    Receipt(u32),
+    /// An origin's keeper was handed this ledger by a read of its source that began in this run. It is
+    /// noted for the first read, and then whenever it changes.
+    ReadSource(u32),
+    /// An origin's keeper gave its node this ledger, or a player's commit was cleared under it.
+    Holds(u32),
     /// It has heard, and dialled somebody.
     Dialled,
-    /// It has heard, and sent a message that is no statement and no receipt.
+    /// It has heard, and sent a message that is no withdrawal, ledger or receipt.
     Spoke,
     /// It was asked whether this may be done.
     Question(Act),
     /// It was cleared, and this was done.
     Did(Act),
-    /// It was handed a yes.
-    Yes {
-        /// Who signed the stamp. `None` for a mirror's current statement.
+    /// It was handed a stamp that speaks for its signer, or the store's ledger.
+    Confirmation {
+        /// Who signed the stamp. `None` for a read of the store.
         origin: Option<PeerIndex>,
+        /// The ledger that was named or read. `None` if that is none of the launch's.
+        ledger: Option<u32>,
         /// How long before that it first sent the nonce, or the request.
         age_us: u64,
     },

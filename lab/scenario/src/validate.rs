@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use crate::{Fault, FaultKind, Group, Link, Nat, Role, Scenario, Withdrawal};
+use crate::{Change, Fault, FaultKind, Group, Link, Nat, Role, Scenario, Withdrawal};
 
 /// A fault that repeats more often than this is a typing mistake, and would
 /// fill memory when its repeats are expanded.
@@ -48,6 +48,9 @@ impl Scenario {
         }
         for (i, fault) in self.faults.iter().enumerate() {
             self.check_fault(fault).map_err(at(format!("fault {} ({})", i + 1, fault.kind)))?;
+        }
+        for (i, change) in self.changes.iter().enumerate() {
+            self.check_change(change).map_err(at(format!("change {}", i + 1)))?;
         }
         for (i, withdrawal) in self.withdrawals.iter().enumerate() {
             self.check_withdrawal(withdrawal).map_err(at(format!("withdrawal {}", i + 1)))?;
@@ -209,19 +212,34 @@ impl Scenario {
         )
     }
 
-    fn check_withdrawal(&self, withdrawal: &Withdrawal) -> Check {
-        let Withdrawal { at_s, origins, upload_s, forged } = *withdrawal;
-        let count = |role| self.groups.iter().filter(|g| g.role == role).map(|g| g.count).sum();
+    fn count_of(&self, role: Role) -> usize {
+        self.groups.iter().filter(|group| group.role == role).map(|group| group.count).sum()
+    }
+
+    fn check_change(&self, &Change { at_s, origins, store_s, .. }: &Change) -> Check {
         not_negative("at_s", at_s)?;
         require(at_s < self.deadline_s, "at_s must be before deadline_s")?;
-        require(origins <= Some(count(Role::Origin)), "the launch has fewer origins than that")?;
         require(
-            upload_s.is_none_or(|it| it.is_finite() && it >= at_s && count(Role::Mirror) > 0_usize),
+            origins <= Some(self.count_of(Role::Origin)),
+            "the launch has fewer origins than that",
+        )?;
+        require(
+            store_s.is_none_or(|it| it.is_finite() && it >= at_s),
+            "store_s cannot be before at_s",
+        )
+    }
+
+    fn check_withdrawal(&self, withdrawal: &Withdrawal) -> Check {
+        let Withdrawal { at_s, origins, upload_s, store_s, forged } = *withdrawal;
+        self.check_change(&Change { at_s, origins, store_s, replaces: false })?;
+        require(
+            upload_s
+                .is_none_or(|it| it.is_finite() && it >= at_s && self.count_of(Role::Mirror) > 0),
             "upload_s cannot be before at_s, and needs a group with role = \"mirror\"",
         )?;
         require(
-            !forged || (origins.is_none() && upload_s.is_none()),
-            "a forged withdrawal goes to every peer, so it takes no origins and no upload_s",
+            !forged || (origins.is_none() && upload_s.is_none() && store_s.is_none()),
+            "a forged withdrawal goes to every peer, so it takes no origins, upload_s or store_s",
         )
     }
 
@@ -292,6 +310,7 @@ mod tests {
             ("upload_copies = -1".into(), "upload_copies must be"),
             ("attack = 'flood'\ncommits = true".into(), "for honest players"),
             ("[[withdrawal]]\nat_s = 1\norigins = 2".into(), "withdrawal 1: the launch has fewer"),
+            ("[[change]]\nat_s = 2\nstore_s = 1".into(), "change 1: store_s cannot be before"),
             ("[[withdrawal]]\nat_s = 1\nupload_s = 2".into(), "role = \"mirror\""),
         ] {
             let error = example(&rest).parse::<Scenario>().unwrap_err().to_string();

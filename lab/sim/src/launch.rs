@@ -94,8 +94,7 @@ impl Launch {
                 set_ms: RELEASE_MS as u64,
                 due_ms: RELEASE_MS as u64 + us / 1000,
             }),
-            // The choice that lets more say yes, wherever it makes a difference.
-            web_confirms: !plan.mirrors.is_empty() && plan.peers.iter().any(|peer| peer.commits),
+            web_confirms: false,
             game: None,
             spare_origins: Vec::new(),
         };
@@ -115,7 +114,7 @@ impl Launch {
             !plan.cuts.is_empty() || first.is_some_and(|host| plan.loses_all_origins(host));
         Ok(Self {
             whole_file: Arc::new(File::new(&patch, &patch)),
-            publisher: Publisher::new(&manifest, &publisher),
+            publisher: Publisher::new(&plan, &manifest, &publisher),
             coven: Arc::default(),
             names: Register::default(),
             culprits: Register::default(),
@@ -131,6 +130,11 @@ impl Launch {
             admission,
             identities,
         })
+    }
+
+    /// The store lies with the first honest mirror, so the same cuts hide it. With none, nothing does.
+    pub(crate) fn stores_host(&self) -> Option<PeerIndex> {
+        self.plan.mirrors.iter().position(|it| it.honest()).map(|it| self.plan.peers.len() + it)
     }
 
     pub(crate) fn attackers_take_turns(&self) -> bool {

@@ -21,6 +21,7 @@ fn random_launches_with_withdrawals_keep_every_promise() {
     };
     let summary = (0..count).into_par_iter().map(launch).reduce(Summary::default, Summary::merge);
     assert!(summary.totals["heard_of_withdrawal"] > 0 && summary.totals["commits"] > 0);
+    assert!(summary.totals["receipts"] > 0 && summary.totals["commits_after_change"] > 0);
     let failures: Vec<_> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
@@ -41,7 +42,7 @@ fn all_who_can_hear_of_a_withdrawal_do_and_a_kept_run_is_judged_the_same() {
     let options = Options { keep: Some(kept.path().into()), ..Options::default() };
     let report = simulate(&Scenario::load(&path).unwrap(), options).unwrap();
     assert!(report.held(), "{report}");
-    // All but the exile and its two castaways, who save and wait for a yes.
+    // All but the exile and its two castaways, who save and wait for a confirmation.
     let figures = &report.withdrawal;
     assert_eq!((figures.peers_heard, figures.origins_confirmed), (29, 1), "{figures:?}");
     assert!(figures.commits > 0 && figures.commits_unaware == 0, "{figures:?}");
@@ -49,4 +50,14 @@ fn all_who_can_hear_of_a_withdrawal_do_and_a_kept_run_is_judged_the_same() {
 
     let again = patchswarm_checker::check_folder(&RunFolder::new(kept.path())).unwrap();
     assert_eq!((&again.withdrawal, again.held()), (figures, true));
+}
+
+#[test]
+fn an_origin_that_is_wiped_after_its_receipt_lets_nobody_install_the_replaced_release() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/flaws/replaced.toml");
+    let report = simulate(&Scenario::load(&path).unwrap(), Options::default()).unwrap();
+    assert!(report.held(), "{report}");
+    let figures = &report.withdrawal;
+    assert!(figures.receipts == 2 && figures.commits_under_a_change > 0, "{figures:?}");
+    assert!(figures.commits <= 12 && figures.commits_asked == 20, "{figures:?}");
 }

@@ -4,21 +4,28 @@
 //! to the ledger that a sure origin's stamp names. A server's node holds whatever its keeper gives it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use patchswarm_trust::{
-    ChannelState, Ledger, LedgerHead, LedgerMark, Manifest, Memory, PatchId, Word,
+    ChannelState, Ledger, LedgerHead, LedgerMark, Manifest, Memory, PatchId, Relation, Word,
 };
 
 use super::{Order, Place, Shared, Statements, Why};
-use crate::Role;
+use crate::{Role, Time};
 
 /// Room for the ledger that we held last, the other side of a fork, and one more.
 const PASSED_OVER_MAX: usize = 3;
+
+/// An origin that has checked a later ledger confirms nothing while its keeper syncs that. A keeper that
+/// has not taken it after this long is not going to.
+const KEEPERS_TIME: Duration = Duration::from_secs(5);
 
 /// What a peer knows of ledgers besides the one that its manifest is under.
 pub(super) struct Ledgers {
     /// Whether the server's keeper is sure, if the node has one.
     keeper_is_sure: Option<bool>,
+    /// When the keeper was offered a ledger that follows its own, if it has not answered since.
+    offered_at: Option<Time>,
     /// Checked ledgers that we do not hold, newest first. A stamp may yet name one.
     passed_over: VecDeque<Candidate>,
     /// The file names under which the manifest lay. Any of them may be a channel's.
@@ -41,6 +48,7 @@ impl Ledgers {
     pub(super) fn new(places: &[Place]) -> Self {
         Self {
             keeper_is_sure: None,
+            offered_at: None,
             passed_over: VecDeque::new(),
             file_names: places.iter().filter_map(Place::manifests_name).collect(),
             told_successor: None,
@@ -73,7 +81,7 @@ impl Statements {
         let withdrawal = ledger.withdrawal(cx.manifest.id()).cloned();
         cx.ledgers.pass_over(candidate.clone());
         if cx.ledgers.has_keeper() {
-            cx.order(Order::Offer { ledger: ledger.clone(), is_trusted: candidate.is_trusted });
+            cx.offer(candidate.clone());
         } else if candidate.is_trusted
             || !cx.manifest.memory().is_some_and(|it| it.has_new_owner(ledger))
         {
@@ -86,6 +94,15 @@ impl Statements {
         self.follow_the_origins();
     }
 
+    /// An origin has announced this ledger. If we passed it over for its stranger's handover, that counts now.
+    pub(super) fn reconsider(&mut self, mark: LedgerMark) {
+        let mut passed_over = self.cx.ledgers.passed_over.iter();
+        let untrusted = passed_over.find(|it| !it.is_trusted && it.ledger.mark() == mark);
+        if let Some(ledger) = untrusted.map(|it| it.ledger.clone()) {
+            self.consider(Candidate { ledger, is_trusted: true });
+        }
+    }
+
     /// Crosses over to a ledger that an origin has just confirmed, unless another has confirmed ours.
     pub(super) fn follow_the_origins(&mut self) {
         let cx = &self.cx;
@@ -93,7 +110,7 @@ impl Statements {
             return;
         }
         let since = self.hearing.as_ref().map_or_else(|| cx.recently(), |it| it.since);
-        let confirmed = self.says.confirmed_marks(since).find_map(|it| cx.ledgers.find(it?));
+        let confirmed = self.says.confirmed_marks(cx, since).find_map(|it| cx.ledgers.find(it?));
         if let Some(ledger) = confirmed.filter(|_| !self.says.has_confirmed(cx, since)).cloned() {
             self.take_confirmed(&ledger);
         }
@@ -110,19 +127,28 @@ impl Statements {
 
     /// A keeper takes nothing while it is unsure, so it is offered again what it has passed over.
     pub(super) fn obey_keeper(&mut self, memory: &Memory, is_sure: bool) {
-        self.cx.ledgers.keeper_is_sure = Some(is_sure);
+        (self.cx.ledgers.keeper_is_sure, self.cx.ledgers.offered_at) = (Some(is_sure), None);
         let manifest = self.cx.manifest.with_only(memory);
         self.change_to(manifest);
         let cx = &mut self.cx;
         let lacked = cx.ledgers.passed_over.iter().filter(|it| cx.lacks(&it.ledger.head()));
-        for Candidate { ledger, is_trusted } in Vec::from_iter(lacked.filter(|_| is_sure).cloned())
-        {
-            cx.order(Order::Offer { ledger, is_trusted });
+        for candidate in Vec::from_iter(lacked.filter(|_| is_sure).cloned()) {
+            cx.offer(candidate);
         }
     }
 }
 
 impl Shared {
+    fn offer(&mut self, Candidate { ledger, is_trusted }: Candidate) {
+        let is_later = |it: &Memory| {
+            it.relation_of(&ledger) == Relation::Later && (is_trusted || !it.has_new_owner(&ledger))
+        };
+        if self.manifest.memory().is_some_and(is_later) {
+            self.ledgers.offered_at = Some(self.now);
+        }
+        self.order(Order::Offer { ledger, is_trusted });
+    }
+
     pub(super) fn head(&self) -> Option<LedgerHead> {
         self.manifest.ledger().map(Ledger::head)
     }
@@ -231,8 +257,9 @@ impl Shared {
         let follows = self.manifest.followed().is_some();
         let is_served = !follows
             || channels().any(|(name, it)| it.serves(id) && !self.has_expired(name, self.wall_ms));
-        let may_confirm =
-            self.ledgers.keeper_is_sure != Some(false) && self.manifest.stands() && is_served;
+        let is_sure = self.ledgers.keeper_is_sure != Some(false)
+            && self.ledgers.offered_at.is_none_or(|at| self.now - at > KEEPERS_TIME);
+        let may_confirm = is_sure && self.manifest.stands() && is_served;
         Word {
             speaks_for: if may_confirm { speaks_for } else { 0 },
             is_replaced: self.ledgers.is_replaced

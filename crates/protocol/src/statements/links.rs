@@ -142,7 +142,10 @@ impl Statements {
     fn heard_head(&mut self, id: LinkId, head: LedgerHead) {
         let Some(link) = self.links.all.get(&id) else { return };
         let origin = self.cx.manifest.origin_index(&link.peer);
-        origin.into_iter().for_each(|it| self.says.announced(&self.cx, it, head.mark()));
+        if let Some(origin) = origin {
+            self.says.announced(&self.cx, origin, head.mark());
+            self.reconsider(head.mark());
+        }
         self.links.spread.heard_head(&self.cx, id, head, origin.is_some());
         self.links.spread.step(&mut self.cx);
     }

@@ -76,14 +76,21 @@ impl Says {
         self.announced.insert(origin, Named { at: cx.now, mark: Some(mark), is_confirmed: false });
     }
 
-    /// The ledgers that sure origins have confirmed since then.
-    pub(super) fn confirmed_marks(&self, since: Time) -> impl Iterator<Item = Option<LedgerMark>> {
-        self.stamped.values().filter(move |it| it.is_confirmed && it.at >= since).map(|it| it.mark)
+    /// The ledgers that sure origins have confirmed since then. A spare key confirms nothing until our
+    /// ledger gives it an address, since no change has waited for its receipt.
+    pub(super) fn confirmed_marks(
+        &self,
+        cx: &Shared,
+        since: Time,
+    ) -> impl Iterator<Item = Option<LedgerMark>> {
+        let listed =
+            self.stamped.range(..cx.manifest.terms().origins.len() as u8).map(|(_, it)| it);
+        listed.filter(move |it| it.is_confirmed && it.at >= since).map(|it| it.mark)
     }
 
     /// Whether one of those is the very ledger that we hold.
     pub(super) fn has_confirmed(&self, cx: &Shared, since: Time) -> bool {
-        self.confirmed_marks(since).any(|it| it == cx.mark())
+        self.confirmed_marks(cx, since).any(|it| it == cx.mark())
     }
 
     /// Whether any origin has answered since then, with a confirmation or without.

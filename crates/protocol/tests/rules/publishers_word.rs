@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use patchswarm_protocol::statements::{Act, Answer, Heard, Order, Place, Why};
+use patchswarm_protocol::statements::{Act, Answer, Cleared, Heard, Order, Place, Why};
 use patchswarm_protocol::wire::{Message, StampReply};
 use patchswarm_protocol::{Event, Input, Role};
 use patchswarm_trust::{Change, Digest, Stamp, Statement, Word};
@@ -24,13 +24,9 @@ pub(crate) fn beside() -> Place {
     Place::File("/public/manifest".into())
 }
 
-/// A node that has just started, and looks in these places. Those on the web may say yes.
+/// A node that has just started, and looks in these places.
 pub(crate) fn started(role: Role, places: &[Place]) -> Rig {
-    started_in(&Launch::of_generations(1).confirmed_by_the_web(), role, places)
-}
-
-pub(crate) fn started_in(launch: &Launch, role: Role, places: &[Place]) -> Rig {
-    let mut rig = Rig::new(launch, role);
+    let mut rig = Rig::new(&Launch::of_generations(1), role);
     rig.settings.places = places.to_vec();
     rig.orders.clear();
     rig.restart();
@@ -38,7 +34,7 @@ pub(crate) fn started_in(launch: &Launch, role: Role, places: &[Place]) -> Rig {
 }
 
 pub(crate) fn file(bytes: Vec<u8>) -> Answer {
-    Answer::File { bytes, servers: Vec::new() }
+    Answer::File { bytes, second: Vec::new() }
 }
 
 impl Rig {
@@ -50,8 +46,9 @@ impl Rig {
         self.signed(Change::withdrawal(self.launch.manifest.id(), "crashes"))
     }
 
-    pub(crate) fn current(&self, expires_ms: Option<u64>) -> Vec<u8> {
-        let home = Digest([0; 32]);
+    /// What earlier programs put on the web as a confirmation.
+    pub(crate) fn current(&self) -> Vec<u8> {
+        let (expires_ms, home) = (None, Digest([0; 32]));
         Statement::to_file([&self.signed(Change::Current { serial: 1, expires_ms, home })])
     }
 
@@ -100,10 +97,14 @@ impl Rig {
         }
     }
 
-    /// Whether the last clearance was on a yes, if there has been one.
+    /// Whether the last clearance was confirmed, if there has been one.
     pub(crate) fn cleared(&self) -> Option<bool> {
+        self.clearance().map(Cleared::is_confirmed)
+    }
+
+    pub(crate) fn clearance(&self) -> Option<&Cleared> {
         let order = self.orders.iter().rev().find_map(|it| match it {
-            Order::Cleared(cleared) => Some(cleared.is_confirmed()),
+            Order::Cleared(cleared) => Some(cleared),
             _ => None,
         });
         assert_eq!(

@@ -1,4 +1,4 @@
-//! When an origin says yes, and what a node does once it holds a withdrawal.
+//! When an origin confirms, and what a node does once it holds a withdrawal.
 
 use std::time::Duration;
 
@@ -19,20 +19,20 @@ impl Rig {
         self.say(via, Message::Statement(Box::new(self.withdrawal())));
     }
 
-    fn sync_statements(&mut self) {
+    pub(crate) fn sync_statements(&mut self) {
         for order in Vec::from_iter(self.orders.extract_if(.., |it| matches!(it, Order::Keep(_)))) {
             let Order::Keep(manifest) = order else { unreachable!() };
             self.hear(Heard::Kept(manifest));
         }
     }
 
-    fn receipts(&mut self, name: u16) -> usize {
+    pub(crate) fn receipts(&mut self, name: u16) -> usize {
         self.take(name, |it| matches!(it, Message::Receipt).then_some(())).len()
     }
 }
 
 #[test]
-fn an_origin_says_no_yes_until_it_has_heard_the_other_origins_and_the_mirrors() {
+fn an_origin_confirms_nothing_until_it_has_heard_the_other_origins_and_the_mirrors() {
     let mut rig = started(Role::Origin, &[mirror()]);
     assert_eq!(rig.speaks_for(), Some(0));
     rig.link(ORIGIN);
@@ -109,7 +109,7 @@ fn an_origin_stops_speaking_for_one_that_falls_silent_and_for_anyone_after_a_sle
 }
 
 #[test]
-fn an_origin_that_cannot_read_its_statement_says_no_yes_until_it_can() {
+fn an_origin_that_cannot_read_its_statement_confirms_nothing_until_it_can() {
     let mut rig = started(Role::Origin, &[beside()]);
     rig.link(ORIGIN);
     for trouble in [file(Vec::new()), file(b"patchswarm statement 1\n".into()), Answer::Silent] {
@@ -224,20 +224,13 @@ fn it_calls_soon_again_once_that_origin_has_gone_down() {
 }
 
 #[test]
-fn a_notice_from_a_neighbour_or_a_file_is_kept_and_passed_on() {
+fn an_earlier_programs_notice_beside_the_manifest_is_kept_and_not_passed_on() {
     let mut rig = started(Role::Seeder, &[beside()]);
-    let notices = [1, 2].map(|kind| rig.signed(Change::Other { kind, body: vec![9 - kind as u8] }));
-    rig.link(HONEST);
-    rig.say(HONEST, Message::Statement(Box::new(notices[0].clone())));
-    assert_eq!(rig.receipts(HONEST), 0);
-    rig.sync_statements();
-    assert_eq!(rig.receipts(HONEST), 1);
-
-    rig.drive(INTERVAL * 3, |_| file(Statement::to_file([&notices[1]])));
-    rig.link(TAKER);
-    let told = rig.take(TAKER, |it| match it {
-        Message::Statement(statement) => Some(Statement::clone(statement)),
-        _ => None,
-    });
-    assert!(told == notices && !rig.node.is_withdrawn());
+    let notice = rig.signed(Change::Other { kind: 1, body: vec![8] });
+    rig.drive(INTERVAL * 3, |_| file(Statement::to_file([&notice])));
+    assert!(
+        rig.orders.iter().any(|it| matches!(it, Order::Keep(it) if it.statements().eq([&notice])))
+    );
+    assert!(rig.link(TAKER) && !rig.node.is_withdrawn());
+    assert!(rig.take(TAKER, |it| matches!(it, Message::Statement(_)).then_some(())).is_empty());
 }

@@ -42,11 +42,13 @@ impl Verdicts {
             verdicts.untried.extend([Promise::WrongClockIsRefused, Promise::RefusalEnds]);
         }
         if report.withdrawal.peers_heard == 0 {
-            use Promise::{FallsQuiet, HearsOut, HeedsAWithdrawal, YesIsTrue};
-            verdicts.untried.extend([YesIsTrue, HeedsAWithdrawal, HearsOut, FallsQuiet]);
+            use Promise::{ConfirmationIsTrue, FallsQuiet, HearsOut, HeedsAWithdrawal};
+            verdicts.untried.extend([ConfirmationIsTrue, HeedsAWithdrawal, HearsOut, FallsQuiet]);
         }
         if report.withdrawal.commits_asked == 0 {
-            verdicts.untried.extend([Promise::CommitsOnlyOnAYes, Promise::GetsItsYes]);
+            verdicts
+                .untried
+                .extend([Promise::CommitsOnlyIfConfirmed, Promise::GetsItsConfirmation]);
         }
         verdicts
     }
@@ -106,13 +108,19 @@ const STATEMENTS: [(Promise, &str); 32] = [
     (Promise::RightClockIsServed, "A right clock is not refused."),
     (Promise::RefusalEnds, "A refusal ends once the clock is right."),
     (Promise::UncheckedIsCapped, "Unchecked bytes stay under the declared cap."),
-    (Promise::CommitsOnlyOnAYes, "A game is changed only on a fresh yes."),
-    (Promise::YesIsTrue, "No origin says yes that knows of a withdrawal, or could ask."),
+    (
+        Promise::CommitsOnlyIfConfirmed,
+        "A game is changed only on a fresh confirmation of its ledger.",
+    ),
+    (
+        Promise::ConfirmationIsTrue,
+        "No origin confirms what it knows, or could learn, to be out of date.",
+    ),
     (Promise::HeedsAWithdrawal, "Nobody fetches, serves or saves once it has heard of one."),
     (Promise::HearsOut, "Whoever knows of one and is in reach is heard."),
     (Promise::StopsOnlyIfWithdrawn, "Only the publisher's withdrawal stops a peer."),
     (Promise::FallsQuiet, "Peers fall quiet after it."),
-    (Promise::GetsItsYes, "A player that reaches an origin gets its yes."),
+    (Promise::GetsItsConfirmation, "A player that reaches an origin gets its confirmation."),
 ];
 
 #[cfg(test)]

@@ -15,8 +15,8 @@ impl Report {
     /// The excuses on which the verdict rests.
     pub fn excused(&self) -> Excused {
         use Promise::{
-            ExpelledInTime, ExpulsionHasProof, RightClockIsServed, StaysExpelled,
-            WrongClockIsRefused, YesIsTrue,
+            ConfirmationIsTrue, ExpelledInTime, ExpulsionHasProof, RightClockIsServed,
+            StaysExpelled, WrongClockIsRefused,
         };
         let (late, clocks) = (&self.expulsion_excuses, &self.clocks);
         let counts = [
@@ -37,7 +37,7 @@ impl Report {
             (WrongClockIsRefused, "origin unaware", clocks.excused_origin_unaware),
             (WrongClockIsRefused, "sent in doubt", clocks.excused_sent_in_doubt),
             (RightClockIsServed, "misled by an origin", clocks.excused_misled),
-            (YesIsTrue, "nobody to ask", self.withdrawal.excused_nobody_to_ask),
+            (ConfirmationIsTrue, "nobody to ask", self.withdrawal.excused_nobody_to_ask),
         ];
         let used = counts.into_iter().filter(|&(.., count)| count > 0);
         Excused(used.map(|(promise, excuse, count)| ((promise, excuse), count)).collect())

@@ -1,10 +1,10 @@
-//! Promise 8: silence is never taken for "not withdrawn".
+//! Promise 8: silence is never taken for "not withdrawn", nor an old ledger for the latest.
 //!
 //! All of it rests on what the harness saw go into a process and come out, and none on a peer's word
 //! for what it had heard. A host is *in reach* while it runs and no cut lies between.
 
 use patchswarm_scenario::timeline::{Act, Ending, Seen};
-use patchswarm_scenario::{PeerIndex, Role, micros};
+use patchswarm_scenario::{Effect, PeerIndex, Role, micros};
 
 use super::Swarm;
 use crate::Promise;
@@ -16,18 +16,21 @@ use crate::violation::Breaches;
 
 const SECOND: Time = 1_000_000;
 
-/// A yes is fresh for as long as it can take to hear out three dead origins on the slowest line.
+/// A confirmation is fresh for as long as it can take to hear out three dead origins on the slowest line.
 const FRESH: Time = 20 * SECOND;
 
 /// A host that comes into reach may be taken for absent for this long, by dials that have just failed.
 /// So many key intervals, and so much more.
 const RETURN: (Time, Time) = (2, 8 * SECOND);
 
-/// How long a yes may stand for a save, and one origin's word for what another knew.
+/// How long a confirmation may stand for a save, and one origin's word for what another knew.
 const ECHO: (Time, Time) = (2, SECOND);
 
 /// An origin that was running already has this long to learn what a host in its reach knows.
 const CATCHING_UP: (Time, Time) = (4, 10 * SECOND);
+
+/// An origin has this long to sync what it has read from its source.
+const TAKING: Time = SECOND;
 
 /// A neighbour whose link lasts for the first of these must have heard by the second.
 const PASSING_ON: (Time, Time) = (SECOND, 5 * SECOND);
@@ -47,11 +50,17 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> Withdrawal {
     let origins: Vec<_> = (swarm.plan.origins())
         .filter_map(|origin| Some((origin, &swarm.peers.get(&origin)?.life)))
         .collect();
+    let mut later = (1..).zip(swarm.plan.later_ledgers());
+    let end = later.find(|(_, it)| it.effect != Effect::None).map(|(number, _)| number);
+    let replacements = swarm.plan.changes.iter().filter(|it| it.replaces);
+    let replaced_at = replacements.map(|it| micros(it.at_s) as Time).min().unwrap_or(NEVER);
+    let release = Release { first_ledger_against: end.unwrap_or(u32::MAX), replaced_at };
     for (index, peer) in swarm.honest().filter(|(_, peer)| !peer.life.seen.is_empty()) {
         let life = &peer.life;
         figures.peers_heard += u64::from(life.times_of(Seen::Heard).next().is_some());
-        figures.origins_confirmed += u64::from(life.times_of(Seen::Confirmed).next().is_some());
-        let mut case = Case { swarm, origins: &origins, index, life, figures: &mut figures, out };
+        figures.origins_confirmed += u64::from(life.times_of(Seen::Synced).next().is_some());
+        let mut case =
+            Case { swarm, origins: &origins, release, index, life, figures: &mut figures, out };
         case.judge_questions();
         for heard in life.times_of(Seen::Heard) {
             case.judge_passing_on(peer, heard);
@@ -61,22 +70,37 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> Withdrawal {
     figures
 }
 
+/// What the ledgers do to the launch's release.
+#[derive(Clone, Copy)]
+struct Release {
+    /// From this number on, each ledger withdraws or replaces it.
+    first_ledger_against: u32,
+    replaced_at: Time,
+}
+
 /// One honest peer.
 struct Case<'a> {
     swarm: &'a Swarm<'a>,
     origins: &'a [(PeerIndex, &'a Life)],
+    release: Release,
     index: PeerIndex,
     life: &'a Life,
     figures: &'a mut Withdrawal,
     out: &'a mut Breaches,
 }
 
-/// A yes that a process was handed: by which origin, and when it had asked.
-type Yes = (Option<PeerIndex>, Time);
+/// A confirmation that a process was handed.
+#[derive(Clone, Copy)]
+struct Confirmation {
+    /// `None` for the store.
+    origin: Option<PeerIndex>,
+    ledger: Option<u32>,
+    asked: Time,
+}
 
 impl Case<'_> {
     fn judge_questions(&mut self) {
-        let (mut question, mut yeses) = (None, Vec::new());
+        let (mut question, mut confirmations) = (None, Vec::new());
         for (place, &(time, seen)) in self.life.seen.iter().enumerate() {
             match seen {
                 Seen::Question(act) => {
@@ -86,28 +110,32 @@ impl Case<'_> {
                         self.judge_waiting(time);
                     }
                 }
-                Seen::Yes { origin, age_us } => {
+                Seen::Confirmation { origin, ledger, age_us } => {
                     let asked = time - age_us as Time;
-                    yeses.push((origin, asked));
-                    origin.inspect(|&origin| self.judge_yes(origin, Span::new(asked, time)));
+                    confirmations.push(Confirmation { origin, ledger, asked });
+                    if let Some(origin) = origin {
+                        self.judge_confirmation(origin, ledger, Span::new(asked, time));
+                    }
                 }
+                Seen::Receipt(_) => self.figures.receipts += 1,
                 Seen::Did(act) => {
                     let since = started(self.life, time);
                     let asked = question.take().filter(|&(it, at)| it == act && at >= since);
                     let hearing = Span::new(asked.map_or(time, |it| it.1), time);
-                    self.judge_act(act, place, hearing, &yeses);
+                    self.judge_act(act, place, hearing, &confirmations);
                 }
                 Seen::Spoke => {
                     let what = "went on talking after it had heard of the withdrawal";
                     self.out.add(Promise::FallsQuiet, self.index, time, what.into());
                 }
-                Seen::Heard | Seen::Confirmed | Seen::Dialled => {}
+                Seen::Heard | Seen::Synced | Seen::Dialled => {}
+                Seen::ReadSource(_) | Seen::Holds(_) => {}
             }
         }
     }
 
     /// 8a, 8c and 8d. The `hearing` lasts from the question to the act, which has this `place` in the record.
-    fn judge_act(&mut self, act: Act, place: usize, hearing: Span, yeses: &[Yes]) {
+    fn judge_act(&mut self, act: Act, place: usize, hearing: Span, confirmations: &[Confirmation]) {
         let (life, time) = (self.life, hearing.until);
         let did = if act == Act::Save { "saved" } else { "changed its game" };
         if self.swarm.plan.true_withdrawals().any(|it| micros(it.at_s) as Time <= time) {
@@ -119,58 +147,120 @@ impl Case<'_> {
             return self.out.add(Promise::HeedsAWithdrawal, self.index, time, what);
         }
         if act == Act::Commit {
-            self.judge_commit(hearing, yeses);
+            let held = match place.checked_sub(1).map(|it| life.seen[it].1) {
+                Some(Seen::Holds(ledger)) => Some(ledger),
+                _ => None,
+            };
+            self.judge_commit(hearing, held, confirmations);
         }
         let echo = self.time(ECHO);
         let oldest_nonce = hearing.from - if act == Act::Save { echo } else { 0 };
-        let has_yes =
-            yeses.iter().any(|&(origin, asked)| origin.is_some() && asked >= oldest_nonce);
+        let is_confirmed =
+            confirmations.iter().any(|it| it.origin.is_some() && it.asked >= oldest_nonce);
         let in_reach = self.with_return(hearing);
         // Neither clock tells a process that it was frozen.
         if life.frozen.total_within(Span::new(in_reach.from.min(oldest_nonce - echo), time)) > 0 {
             return;
         }
-        let known_since = if has_yes { oldest_nonce - echo } else { hearing.from };
+        let known_since = if is_confirmed { oldest_nonce - echo } else { hearing.from };
+        let forbids = |seen| {
+            act == Act::Commit
+                && matches!(seen, Seen::Holds(it) if it >= self.release.first_ledger_against)
+        };
         let knew = |&&(origin, theirs): &&(PeerIndex, &Life)| {
             covers(&self.reach(self.index, origin, theirs), in_reach)
-                && covers(&theirs.knows, Span::new(known_since, time))
+                && covers(&theirs.knows.or(&theirs.since(forbids)), Span::new(known_since, time))
         };
         let origin = self.origins.iter().find(knew).map(|&(it, _)| &self.swarm.plan.peers[it].name);
-        let mirror = || self.mirror_that_knew(self.index, hearing).filter(|_| !has_yes);
+        let mirror = || self.mirror_that_knew(self.index, hearing).filter(|_| !is_confirmed);
         if let Some(name) = origin.or_else(mirror) {
-            let what = format!("{did}, though {name} was in reach and knew of the withdrawal");
+            let what = format!("{did}, though {name} was in reach and knew better");
             self.out.add(Promise::HearsOut, self.index, time, what);
         }
     }
 
-    /// 8a. A mirror's yes is only for a player that reaches no origin.
-    fn judge_commit(&mut self, hearing: Span, yeses: &[Yes]) {
+    /// 8a, for a commit under the ledger that is `held`. The store's confirmation is only for a player
+    /// that reaches no origin.
+    fn judge_commit(&mut self, hearing: Span, held: Option<u32>, confirmations: &[Confirmation]) {
         let time = hearing.until;
         let age = |asked| time - asked - self.life.frozen.total_within(Span::new(asked, time));
         let fresh =
-            || yeses.iter().filter(|&&(_, asked)| asked >= hearing.from && age(asked) <= FRESH);
+            || confirmations.iter().filter(|it| it.asked >= hearing.from && age(it.asked) <= FRESH);
+        let matching = || fresh().filter(|it| held.is_some() && it.ledger == held);
         self.figures.commits += 1;
-        if fresh().any(|(origin, _)| origin.is_some()) {
-            return;
-        }
+        self.figures.commits_under_a_change += u64::from(held > Some(0));
         let reaches = |&(origin, theirs): &(PeerIndex, &Life)| {
             covers(&self.reach(self.index, origin, theirs), self.with_return(hearing))
         };
-        let what = match fresh().next() {
-            None => "changed its game with no fresh yes that came after the question",
-            Some(_) if self.origins.iter().any(reaches) => {
-                "changed its game on a mirror's yes, though an origin was in reach"
+        let what = match () {
+            () if fresh().next().is_none() => {
+                "with no fresh confirmation that came after the question"
             }
-            Some(_) => return self.figures.commits_by_mirror += 1,
+            () if matching().next().is_none() => "on a confirmation of another ledger than its own",
+            () if held >= Some(self.release.first_ledger_against) => {
+                "to a release that its ledger had withdrawn or replaced"
+            }
+            () if matching().any(|it| it.origin.is_some()) => return,
+            () if self.origins.iter().any(reaches) => {
+                "on the store's confirmation, though an origin was in reach"
+            }
+            () => return self.figures.commits_by_store += 1,
         };
-        self.out.add(Promise::CommitsOnlyOnAYes, self.index, time, what.into());
+        let what = format!("changed its game {what}");
+        self.out.add(Promise::CommitsOnlyIfConfirmed, self.index, time, what);
     }
 
     /// 8b. The origin signed at some moment of `exchange`, which lasts from our seal to its stamp.
-    fn judge_yes(&mut self, origin: PeerIndex, exchange: Span) {
+    fn judge_confirmation(&mut self, origin: PeerIndex, ledger: Option<u32>, exchange: Span) {
+        let breach =
+            self.outdated(origin, ledger, exchange).or_else(|| self.withdrawn(origin, exchange));
+        if let Some(what) = breach {
+            self.out.add(Promise::ConfirmationIsTrue, origin, exchange.until, what);
+        }
+    }
+
+    /// How the origin could not be sure of this `ledger`, if that is so.
+    fn outdated(&self, origin: PeerIndex, ledger: Option<u32>, exchange: Span) -> Option<String> {
         let life = &self.swarm.peers[&origin].life;
+        let has_read = life.since(|it| matches!(it, Seen::ReadSource(_)));
+        let has_read_later =
+            life.since(|it| matches!(it, Seen::ReadSource(read) if Some(read) > ledger));
+        let had_given_receipt = life.seen.iter().any(|&(time, seen)| {
+            time <= exchange.from && matches!(seen, Seen::Receipt(it) if Some(it) > ledger)
+        });
+        let since = |lead: Time| Span::new(exchange.from - lead, exchange.until);
+        let (started, asking) = self.asking(life, exchange);
+        let held_later = |&&(other, theirs): &&(PeerIndex, &Life)| {
+            let holds = theirs.since(|it| matches!(it, Seen::Holds(held) if Some(held) > ledger));
+            covers(&self.reach(origin, other, theirs).and(&holds), asking)
+        };
+        let could_ask = started <= exchange.from && covers(&life.awake, asking);
+        let what = if has_read.total_within(Span::new(exchange.from, exchange.until + 1)) == 0 {
+            "before it had read its source".into()
+        } else if had_given_receipt {
+            "after it had given a receipt for a later one".into()
+        } else if covers(&has_read_later.and(&life.awake), since(TAKING)) {
+            "after it had read a later one from its source".into()
+        } else {
+            let &(other, _) = self.origins.iter().find(held_later).filter(|_| could_ask)?;
+            format!(
+                "though {} was in reach and held a later one",
+                self.swarm.plan.peers[other].name
+            )
+        };
+        Some(format!("confirmed a ledger {what}"))
+    }
+
+    /// When the origin's process started, and the time for which it must have been asking others.
+    fn asking(&self, life: &Life, exchange: Span) -> (Time, Span) {
         let started = started(life, exchange.until);
-        let asking = Span::new(started.max(exchange.from - self.time(CATCHING_UP)), exchange.until);
+        (started, Span::new(started.max(exchange.from - self.time(CATCHING_UP)), exchange.until))
+    }
+
+    /// How the origin knew of the withdrawal, or could have, if that is so.
+    fn withdrawn(&mut self, origin: PeerIndex, exchange: Span) -> Option<String> {
+        let life = &self.swarm.peers[&origin].life;
+        let (started, asking) = self.asking(life, exchange);
         let knew = |&&(other, theirs): &&(PeerIndex, &Life)| {
             covers(&self.reach(origin, other, theirs).and(&theirs.knows), asking)
         };
@@ -179,31 +269,36 @@ impl Case<'_> {
                 self.origins.iter().find(knew).map(|&(it, _)| &self.swarm.plan.peers[it].name);
             other.or_else(|| self.mirror_that_knew(origin, asking))
         };
-        let what = if covers(&life.knows, exchange) {
-            "said yes, though it had heard of the withdrawal".into()
+        if covers(&life.knows, exchange) {
+            Some("confirmed the release, though it had heard of the withdrawal".into())
         } else if let Some(name) =
             knower().filter(|_| started <= exchange.from && covers(&life.awake, asking))
         {
-            format!("said yes, though {name} was in reach and knew of the withdrawal")
+            Some(format!(
+                "confirmed the release, though {name} was in reach and knew of the withdrawal"
+            ))
         } else {
-            let had_confirmed = life.times_of(Seen::Confirmed).any(|it| it <= exchange.from);
-            return self.figures.excused_nobody_to_ask += u64::from(had_confirmed);
-        };
-        self.out.add(Promise::YesIsTrue, origin, exchange.until, what);
+            let had_synced = life.times_of(Seen::Synced).any(|it| it <= exchange.from);
+            self.figures.excused_nobody_to_ask += u64::from(had_synced);
+            None
+        }
     }
 
-    /// 8g. Once anybody has heard of a withdrawal, no yes is owed.
+    /// 8g. No confirmation is owed once anybody has heard of a withdrawal, or another release has been
+    /// promoted. Nor is one by an origin that has yet to reach its source.
     fn judge_waiting(&mut self, asked: Time) {
         let answered = self.life.times_of(Seen::Did(Act::Commit)).find(|&time| time >= asked);
         let ended = self.life.process_at(asked).map_or(asked, |it| it.span.until);
         let until = answered.unwrap_or(NEVER).min(ended).min(self.swarm.first_heard);
+        let until = until.min(self.release.replaced_at);
         let waiting = self.life.awake.and(&Span::new(asked, until).into());
         for &(origin, theirs) in self.origins {
-            let wait = self.reach(self.index, origin, theirs).and(&waiting).longest();
+            let is_sure = theirs.since(|it| matches!(it, Seen::ReadSource(_)));
+            let wait = self.reach(self.index, origin, theirs).and(&is_sure).and(&waiting).longest();
             if wait.len() > PATIENCE {
                 let (name, took) = (&self.swarm.plan.peers[origin].name, seconds(wait.len()));
-                let what = format!("waited {took} s for a yes, with {name} in reach");
-                self.out.add(Promise::GetsItsYes, self.index, wait.from + PATIENCE, what);
+                let what = format!("waited {took} s for a confirmation, with {name} in reach");
+                self.out.add(Promise::GetsItsConfirmation, self.index, wait.from + PATIENCE, what);
             }
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use patchswarm_protocol::Memo;
 use patchswarm_protocol::wire::Contact;
-use patchswarm_trust::{LogPages, Manifest, Register, Ticket};
+use patchswarm_trust::{LogPages, Manifest, Memory, Register, Ticket};
 
 use crate::proofs::KeptProofs;
 use crate::time::Nanos;
@@ -18,8 +18,12 @@ pub(super) struct State {
     pub(super) saved: bool,
     /// Whether the game has been changed.
     pub(super) committed: bool,
-    /// With the statements that it has kept, if it has kept any.
+    /// Whether the player has been told that its channel names another release.
+    pub(super) is_superseded: bool,
+    /// With the ledger and the withdrawal that it has kept, if it has kept any.
     pub(super) manifest: Option<Arc<Manifest>>,
+    /// What an origin's keeper has synced.
+    pub(super) memory: Option<Arc<Memory>>,
     pub(super) uploaded_bytes: u64,
     pub(super) proofs: KeptProofs,
     logs: LogPages,
@@ -37,13 +41,15 @@ impl State {
 
     pub(super) fn empty(register: &Register) -> Self {
         let (begun, saved, proofs, memos, contacts, unproven_contacts, ticket) = Default::default();
-        let (committed, manifest, uploaded_bytes) = Default::default();
+        let (committed, is_superseded, manifest, memory, uploaded_bytes) = Default::default();
         let logs = LogPages::new(register);
         Self {
             begun,
             saved,
             committed,
+            is_superseded,
             manifest,
+            memory,
             uploaded_bytes,
             proofs,
             logs,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use patchswarm_protocol::statements::{Answer, Place};
 use patchswarm_scenario::timeline::{Act, Ending};
-use patchswarm_trust::{Digest, Manifest};
+use patchswarm_trust::{Digest, Keeper, Manifest};
 
 use crate::time::{Agenda, Nanos};
 
@@ -15,6 +15,17 @@ pub(super) struct Statements {
     /// Set when the process is to end.
     pub(super) ending: Option<Ending>,
     pub(super) watch: Watch,
+    /// An origin's, if the game has a ledger.
+    pub(super) keeping: Option<Box<Keeping>>,
+}
+
+pub(super) struct Keeping {
+    pub(super) keeper: Keeper,
+    /// The keeper as it was last synced, and as the node knows it.
+    pub(super) told: Keeper,
+    pub(super) is_syncing: bool,
+    /// The number of the ledger that the source gave last.
+    pub(super) last_read: Option<u32>,
 }
 
 pub(super) enum Due {
@@ -22,6 +33,10 @@ pub(super) enum Due {
     /// The answer to a request of this time.
     Fetched(Place, Box<Answer>, Nanos),
     Unpacked,
+    ReadSource,
+    /// The source has given the ledger with this number.
+    SourceRead(u32),
+    KeeperSynced(Box<Keeper>),
 }
 
 /// What has been seen of one process.
@@ -34,7 +49,13 @@ pub(super) struct Watch {
 
 impl Default for Statements {
     fn default() -> Self {
-        Self { agenda: Agenda::new(), question: None, ending: None, watch: Watch::default() }
+        Self {
+            agenda: Agenda::new(),
+            question: None,
+            ending: None,
+            watch: Watch::default(),
+            keeping: None,
+        }
     }
 }
 

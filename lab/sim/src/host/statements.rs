@@ -16,7 +16,7 @@ use super::process::Process;
 use crate::time::{MICROSECOND, MILLISECOND, NEVER, Nanos, SECOND};
 
 /// How long a statement takes to be synced.
-const SYNC_TIME: std::ops::Range<Nanos> = 5 * MILLISECOND..300 * MILLISECOND;
+pub(super) const SYNC_TIME: std::ops::Range<Nanos> = 5 * MILLISECOND..300 * MILLISECOND;
 /// From a save to the question before the commit.
 const UNPACK_TIME: std::ops::Range<Nanos> = 0..4 * SECOND;
 /// A request that gets no answer fails after this long.
@@ -37,7 +37,7 @@ impl Host {
     }
 
     pub(super) fn obey_order(&mut self, process: &mut Process, order: Order) {
-        let Statements { agenda, question, ending, .. } = &mut process.statements;
+        let Statements { agenda, question, ending, keeping, .. } = &mut process.statements;
         match order {
             Order::Fetch(place) => {
                 let (time, answer) = self.fetch(&place);
@@ -50,12 +50,19 @@ impl Host {
                 process.net.inputs.push_back(Input::Statements(Heard::Addresses(origin, found)));
             }
             Order::Keep(manifest) => {
+                if let Some((keeping, withdrawal)) = keeping.as_mut().zip(manifest.statement()) {
+                    keeping.keeper.keep_withdrawal(manifest.id(), withdrawal);
+                }
                 agenda.add(self.now + self.rng.random_range(SYNC_TIME), Due::Synced(manifest));
+                self.sync_keeper(process);
             }
-            Order::Cleared(_) => match question.take() {
+            Order::Offer { ledger, .. } => self.offer_to_keeper(process, &ledger),
+            Order::Superseded(_) => self.state.is_superseded = true,
+            Order::Cleared(cleared) => match question.take() {
                 Some(Act::Save) => self.end_save(process),
                 Some(Act::Commit) => {
                     self.state.committed = true;
+                    self.see_held(cleared.manifest().ledger());
                     self.see(Seen::Did(Act::Commit));
                     self.linger(process);
                 }
@@ -66,10 +73,8 @@ impl Host {
             // A player that lingers stays until it has passed the withdrawal on.
             Order::Changed(manifest) if manifest.withdrawal().is_some() => process.exit_at = NEVER,
             Order::Changed(_)
-            | Order::Offer { .. }
             | Order::Withdrawn
             | Order::Leave
-            | Order::Superseded(_)
             | Order::Unconfirmed(_)
             | Order::Exchanged(_) => {}
         }
@@ -81,18 +86,16 @@ impl Host {
                 self.state.manifest = Some(Arc::new(manifest.clone()));
                 Heard::Kept(manifest)
             }
-            Some(Due::Fetched(place, answer, asked_at)) => {
-                if *answer == file_of(&self.launch.publisher.current) {
-                    self.see(Seen::Yes {
-                        origin: None,
-                        age_us: self.now / MICROSECOND - asked_at / MICROSECOND,
-                    });
-                } else if *answer == file_of(&self.launch.publisher.withdrawal) {
+            Some(Due::Fetched(place, answer, _asked_at)) => {
+                if *answer == file_of(&self.launch.publisher.withdrawal) {
                     self.note_heard(process);
                 }
                 Heard::Answer(place, *answer)
             }
             Some(Due::Unpacked) => return self.ask(process, Act::Commit),
+            Some(Due::ReadSource) => return self.read_source(process),
+            Some(Due::SourceRead(number)) => return self.take_read(process, number),
+            Some(Due::KeeperSynced(keeper)) => return self.keeper_synced(process, *keeper),
             None => return,
         };
         process.net.inputs.push_back(Input::Statements(heard));
@@ -113,7 +116,7 @@ impl Host {
             Some(AttackKind::Withhold) => Answer::Silent,
             Some(_) => Answer::Refused,
             None if is_withdrawn => file_of(&self.launch.publisher.withdrawal),
-            None => file_of(&self.launch.publisher.current),
+            None => Answer::Absent,
         };
         (if answer == Answer::Silent { FETCH_MAX } else { time }, answer)
     }

@@ -77,10 +77,12 @@ impl Summary {
             ("honest_expelled", report.honest_expelled as u64),
             ("heard_of_withdrawal", report.withdrawal.peers_heard),
             ("commits", report.withdrawal.commits),
-            ("commits_by_mirror", report.withdrawal.commits_by_mirror),
+            ("receipts", report.withdrawal.receipts),
+            ("commits_after_change", report.withdrawal.commits_under_a_change),
+            ("commits_by_store", report.withdrawal.commits_by_store),
             ("commits_unaware", report.withdrawal.commits_unaware),
             ("saves_unaware", report.withdrawal.saves_unaware),
-            ("yes_of_a_lone_origin", report.withdrawal.excused_nobody_to_ask),
+            ("lone_origin_confirmed", report.withdrawal.excused_nobody_to_ask),
         ];
         let attacks = scenario.groups.iter().filter_map(|group| group.attack);
         let excused = report.excused();

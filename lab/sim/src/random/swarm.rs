@@ -60,6 +60,7 @@ pub(super) fn draw(dice: &mut Dice, seed: u64, attacks: &[AttackKind]) -> (Scena
         seeder_list: false,
         time_service: false,
         withdrawals: Vec::new(),
+        changes: Vec::new(),
     };
     let busy_s = patch_bytes as f64 * 8e-6 / up_mbit_min / 2.0 + 3.0 * key_interval_s;
     let sites = &SITES[..dice.count(1, SITES.len())];

@@ -142,7 +142,7 @@ impl Statements {
         let (says, since) = (&self.says, hearing.since);
         match () {
             () if says.has_confirmed(&self.cx, since) => None,
-            () if says.confirmed_marks(since).next().is_some() => Some(Why::StaleChannel),
+            () if says.confirmed_marks(&self.cx, since).next().is_some() => Some(Why::StaleChannel),
             () if says.unsure >= Some(since) => Some(Why::OriginUnsure),
             () if says.not_served >= Some(since) => Some(Why::NotServed),
             () if meanings.iter().any(|(_, it)| it.is_damaged()) => Some(Why::Damaged),

@@ -113,12 +113,6 @@ impl Launch {
         Self { manifest: Arc::new(manifest), bytes: bytes.into() }
     }
 
-    /// The same patch, which a place on the web may confirm.
-    pub(crate) fn confirmed_by_the_web(self) -> Self {
-        let terms = Terms { web_confirms: true, ..self.manifest.terms().clone() };
-        self.under(terms)
-    }
-
     pub(crate) fn under(self, terms: Terms) -> Self {
         let (layout, key) = (self.manifest.layout().clone(), identity(PUBLISHER));
         let manifest = Manifest::publish(&self.bytes[..], layout, terms, &key).unwrap();

@@ -74,6 +74,7 @@ pub(super) fn scenario(seed: u64, family: Family) -> Scenario {
         seeder_list: super::has_seeder_list(seed),
         time_service: false,
         withdrawals: Vec::new(),
+        changes: Vec::new(),
     };
     let regions = &REGIONS[..dice.pick(&[1, 2, 2, 3, 3])];
     let wait_s = patch_mbit / (scale * supply_mbit);

@@ -1,4 +1,4 @@
-//! Only a yes clears a commit, and a save hears out whoever is in reach.
+//! Only a confirmation clears a commit, and a save hears out whoever is in reach.
 
 use std::time::Duration;
 
@@ -8,8 +8,9 @@ use patchswarm_protocol::wire::Message;
 use patchswarm_trust::{Change, Statement};
 
 use crate::HONEST;
-use crate::publishers_word::{A_ROUND, BOTH, ITSELF, beside, file, mirror, started, started_in};
-use crate::rig::{INTERVAL, Launch, ORIGIN, OWN_ORIGIN, Rig};
+use crate::ledgers::first;
+use crate::publishers_word::{A_ROUND, BOTH, ITSELF, beside, file, mirror, started};
+use crate::rig::{INTERVAL, ORIGIN, OWN_ORIGIN, Rig};
 
 const MOMENT: Duration = Duration::from_millis(300);
 
@@ -61,7 +62,7 @@ fn a_commit_takes_one_stamp_that_a_neighbour_carries_and_none_from_before_it_ask
 }
 
 #[test]
-fn a_forged_stamp_is_no_yes() {
+fn a_forged_stamp_confirms_nothing() {
     let mut rig = started(Role::Player, &[]);
     rig.link(ORIGIN);
     rig.question(Act::Commit);
@@ -91,7 +92,7 @@ fn the_first_origin_does_not_speak_for_one_that_it_cannot_hear() {
 }
 
 #[test]
-fn an_origin_that_is_out_of_reach_only_delays_another_origins_yes() {
+fn an_origin_that_is_out_of_reach_only_delays_another_origins_confirmation() {
     let mut rig = started(Role::Player, &[]);
     rig.link(ORIGIN);
     rig.question(Act::Commit);
@@ -102,51 +103,32 @@ fn an_origin_that_is_out_of_reach_only_delays_another_origins_yes() {
 }
 
 #[test]
-fn only_a_current_statement_is_a_yes_from_the_web() {
-    let on_a_mirror = |answer: &dyn Fn(&Rig) -> Answer| commit_on(mirror(), answer);
-    assert_eq!(on_a_mirror(&|rig| file(rig.current(None))), Ok(()));
-    assert_eq!(on_a_mirror(&|rig| file(rig.current(Some(u64::MAX)))), Ok(()));
-    assert_eq!(on_a_mirror(&|rig| file(rig.current(Some(rig.now.wall_ms)))), Err(Why::NotCurrent));
-    assert_eq!(on_a_mirror(&|_| Answer::Absent), Err(Why::NotCurrent));
-    assert_eq!(on_a_mirror(&|_| Answer::Refused), Err(Why::NotCurrent));
-    assert_eq!(on_a_mirror(&|_| Answer::Silent), Err(Why::NoAnswer));
-    assert_eq!(on_a_mirror(&|_| file(Vec::new())), Err(Why::Damaged));
-    assert_eq!(on_a_mirror(&|rig| file(rig.current(None)[..60].into())), Err(Why::Damaged));
-    let forged = |rig: &Rig| {
-        let mut bytes = rig.current(None);
-        *bytes.iter_mut().nth_back(40).unwrap() ^= 1;
-        file(bytes)
-    };
-    assert_eq!(on_a_mirror(&forged), Err(Why::NotCurrent));
+fn nothing_on_a_mirror_a_site_or_a_disk_confirms() {
+    for place in [mirror(), Place::Site("http://site.test/manifest".into()), beside()] {
+        let with = |answer: &dyn Fn(&Rig) -> Answer| commit_on(place.clone(), answer);
+        assert_eq!(with(&|rig| file(rig.current())), Err(Why::NoAnswer));
+        assert_eq!(with(&|rig| file(first(rig, None).to_bytes())), Err(Why::NoAnswer));
+        for answer in [Answer::Absent, Answer::Refused, Answer::Silent] {
+            assert_eq!(with(&|_| answer.clone()), Err(Why::NoAnswer));
+        }
+        assert_eq!(with(&|_| file(Vec::new())), Err(Why::Damaged));
+        assert_eq!(with(&|rig| file(rig.current()[..60].into())), Err(Why::Damaged));
+        assert_eq!(with(&|rig| file(first(rig, None).to_bytes()[..60].into())), Err(Why::Damaged));
+    }
 }
 
 #[test]
 fn a_statement_of_a_later_kind_is_passed_over() {
     let with_another = |rig: &Rig| {
-        let mut statements = Statement::from_file(&rig.current(None)).unwrap();
+        let mut statements = Statement::from_file(&rig.current()).unwrap();
         statements.insert(0, rig.signed(Change::Other { kind: 7, body: vec![1; 32] }));
         file(Statement::to_file(&statements))
     };
-    assert_eq!(commit_on(mirror(), with_another), Ok(()));
+    assert_eq!(commit_on(mirror(), with_another), Err(Why::NoAnswer));
 }
 
 #[test]
-fn no_file_on_a_disk_says_yes() {
-    assert_eq!(commit_on(beside(), |rig| file(rig.current(None))), Err(Why::NoAnswer));
-    assert_eq!(commit_on(beside(), |_| Answer::Absent), Err(Why::NoAnswer));
-}
-
-#[test]
-fn a_mirror_says_no_yes_unless_the_studio_has_chosen_that() {
-    let mut rig = started_in(&Launch::of_generations(1), Role::Player, &[mirror()]);
-    let current = file(rig.current(None));
-    rig.question(Act::Commit);
-    rig.drive(A_ROUND * 3, |_| current.clone());
-    assert_eq!((rig.cleared(), rig.why()), (None, Some(Why::NoAnswer)));
-}
-
-#[test]
-fn a_withdrawal_on_the_web_beats_an_origins_yes() {
+fn a_withdrawal_on_the_web_beats_an_origins_confirmation() {
     let mut rig = well_served();
     let withdrawal = file(Statement::to_file([&rig.withdrawal()]));
     rig.question(Act::Commit);
@@ -157,65 +139,40 @@ fn a_withdrawal_on_the_web_beats_an_origins_yes() {
 }
 
 #[test]
-fn a_current_statement_from_a_neighbour_is_no_yes() {
+fn a_current_statement_from_a_neighbour_confirms_nothing() {
     let mut rig = started(Role::Player, &[]);
     rig.link(HONEST);
     rig.question(Act::Commit);
-    let current = Statement::from_file(&rig.current(None)).unwrap().remove(0);
+    let current = Statement::from_file(&rig.current()).unwrap().remove(0);
     rig.say(HONEST, Message::Statement(Box::new(current)));
     rig.drive(A_ROUND, |_| Answer::Silent);
     assert_eq!((rig.cleared(), rig.why()), (None, Some(Why::NoAnswer)));
 }
 
 #[test]
-fn a_mirror_does_not_say_yes_for_an_origin_that_is_unsure() {
-    let mut rig = started(Role::Player, &[mirror()]);
-    let current = file(rig.current(None));
-    rig.link(ORIGIN);
-    rig.question(Act::Commit);
-    for _ in 0..A_ROUND.as_millis() / 100 * 2 {
-        rig.answer_seals(ORIGIN, 0);
-        rig.drive(Duration::from_millis(100), |_| current.clone());
-    }
-    assert_eq!((rig.cleared(), rig.why()), (None, Some(Why::OriginUnsure)));
-}
-
-#[test]
-fn a_mirror_that_says_that_it_has_been_removed_says_no_yes() {
-    let mut rig = started(Role::Player, &[]);
-    let list = |rig: &Rig, serial, mirrors| {
-        rig.signed(Change::Servers { serial, origins: vec!["127.0.0.1:9".into(); 2], mirrors })
-    };
-    rig.link(HONEST);
-    let added = list(&rig, 1, vec!["http://mirror.test/patch".into()]);
-    rig.say(HONEST, Message::Statement(Box::new(added)));
-    let mut statements = Statement::from_file(&rig.current(None)).unwrap();
-    statements.insert(0, list(&rig, 2, Vec::new()));
-    rig.question(Act::Commit);
-    rig.drive(A_ROUND, |_| file(Statement::to_file(&statements)));
-    assert_eq!((rig.cleared(), rig.why()), (None, Some(Why::NoAnswer)));
-}
-
-#[test]
-fn a_commit_keeps_asking_until_there_is_a_yes_or_the_launcher_goes_on() {
+fn a_commit_keeps_asking_until_there_is_a_confirmation_or_the_launcher_goes_on() {
     for goes_on in [false, true] {
         let mut rig = started(Role::Player, &[mirror()]);
         rig.question(Act::Commit);
         rig.drive(A_ROUND * 10, |_| Answer::Silent);
         assert_eq!(rig.cleared(), None);
-        let answer = if goes_on { Answer::Silent } else { file(rig.current(None)) };
         if goes_on {
             rig.hear(Heard::GoOnUnconfirmed);
+        } else {
+            rig.link(ORIGIN);
         }
-        rig.drive(A_ROUND * 2, |_| answer.clone());
+        for _ in 0..A_ROUND.as_secs() * 2 {
+            rig.answer_seals(ORIGIN, BOTH);
+            rig.drive(Duration::from_secs(1), |_| Answer::Silent);
+        }
         assert_eq!(rig.cleared(), Some(!goes_on));
     }
 }
 
 #[test]
-fn a_save_needs_no_yes_but_gives_the_origins_their_time() {
+fn a_save_needs_no_confirmation_but_gives_the_origins_their_time() {
     let mut rig = started(Role::Player, &[mirror()]);
-    let current = file(rig.current(None));
+    let current = file(rig.current());
     rig.question(Act::Save);
     rig.drive(Duration::from_secs(7), |_| current.clone());
     assert_eq!(rig.cleared(), None);
