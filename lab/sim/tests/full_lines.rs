@@ -4,12 +4,19 @@ use std::path::Path;
 
 use patchswarm_checker::Report;
 use patchswarm_scenario::Scenario;
-use patchswarm_sim::{Options, random, simulate};
+use patchswarm_sim::{Options, random, simulate, some_salt};
 use rayon::prelude::*;
 
 fn salted(scenario: &Scenario) -> Vec<Report> {
     let run = |salt| simulate(scenario, Options { salt, ..Options::stressed(scenario.seed) });
     (0..3).into_par_iter().map(|salt| run(salt).unwrap()).collect()
+}
+
+fn some_salt_expels_late(scenario: &Scenario) -> bool {
+    some_salt(|salt| {
+        let report = simulate(scenario, Options::stressed(scenario.seed).salted(salt)).unwrap();
+        report.expel_max_intervals >= 2.0
+    })
 }
 
 #[test]
@@ -40,9 +47,9 @@ fn launches_that_were_traced_expel_in_time() {
 #[test]
 #[should_panic(expected = "known issue: tag pages filled a lone origin's line")]
 fn a_slow_lone_origin_has_returning_attackers_expelled_in_time() {
-    let reports = salted(&Scenario { deadline_s: 70.0, ..random::scenario(61_000_302) });
-    let in_time = reports.iter().all(|it| it.expel_max_intervals < 2.0);
-    assert!(in_time, "known issue: tag pages filled a lone origin's line");
+    let late =
+        some_salt_expels_late(&Scenario { deadline_s: 70.0, ..random::scenario(61_000_302) });
+    assert!(!late, "known issue: tag pages filled a lone origin's line");
 }
 
 /// See journal/bugs/a-cold-chain-of-players-expels-late.md.
@@ -50,9 +57,8 @@ fn a_slow_lone_origin_has_returning_attackers_expelled_in_time() {
 #[should_panic(expected = "known issue: a new path was slow to carry evidence")]
 fn evidence_crosses_a_path_that_has_only_just_formed_in_time() {
     for seed in [90_001_339, 90_004_571] {
-        let reports = salted(&Scenario { deadline_s: 6.0, ..random::scenario(seed) });
-        let in_time = reports.iter().all(|it| it.expel_max_intervals < 2.0);
-        assert!(in_time, "known issue: a new path was slow to carry evidence");
+        let late = some_salt_expels_late(&Scenario { deadline_s: 6.0, ..random::scenario(seed) });
+        assert!(!late, "known issue: a new path was slow to carry evidence");
     }
 }
 
@@ -61,8 +67,7 @@ fn evidence_crosses_a_path_that_has_only_just_formed_in_time() {
 #[should_panic(expected = "known issue: evidence waited behind our own traffic")]
 fn whole_blocks_and_copies_of_proofs_leave_a_bridge_room_for_evidence() {
     let in_time = |(seed, deadline_s)| {
-        let reports = salted(&Scenario { deadline_s, ..random::scenario(seed) });
-        reports.iter().all(|it| it.expel_max_intervals < 2.0)
+        !some_salt_expels_late(&Scenario { deadline_s, ..random::scenario(seed) })
     };
     let all = [(77_000_161, 6.5), (77_002_227, 9.0), (78_004_259, 4.0)].into_iter().all(in_time);
     assert!(all, "known issue: evidence waited behind our own traffic");
@@ -88,11 +93,13 @@ const HUGE_CROWD: &str = r#"
 #[test]
 #[should_panic(expected = "known issue: the log was too long for the line")]
 fn a_huge_crowd_of_culprits_is_shut_out_in_time_on_a_slow_line() {
-    let slowest = |scenario: &str| {
-        simulate(&scenario.parse().unwrap(), Options::default()).unwrap().expel_max_intervals
+    let slowest = |scenario: &str, salt| {
+        let options = Options::default().salted(salt);
+        simulate(&scenario.parse().unwrap(), options).unwrap().expel_max_intervals
     };
-    assert!(slowest(&HUGE_CROWD.replace("tickets = 400", "tickets = 2")) < 2.0);
-    assert!(slowest(HUGE_CROWD) < 2.0, "known issue: the log was too long for the line");
+    assert!(slowest(&HUGE_CROWD.replace("tickets = 400", "tickets = 2"), 0) < 2.0);
+    let late = some_salt(|salt| slowest(HUGE_CROWD, salt) >= 2.0);
+    assert!(!late, "known issue: the log was too long for the line");
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! Launches in which an expulsion is still late. Each test turns red once its cause is mended.
 //!
-//! Any change to the protocol reshuffles a random launch, so each cause has several.
+//! Any change to the protocol reshuffles a random launch, so an open bug need only show under some salt.
 
 use patchswarm_checker::Report;
 use patchswarm_scenario::{FaultKind, Scenario};
-use patchswarm_sim::{Options, random, simulate};
+use patchswarm_sim::{Options, random, simulate, some_salt};
 use rayon::prelude::*;
 
 /// Whether it has broken a deadline of promises 3 and 4.
@@ -13,13 +13,25 @@ fn is_late(report: &Report) -> bool {
 }
 
 fn any_is_late(seeds: &[u64]) -> bool {
+    any_is_late_under(seeds, 0)
+}
+
+fn any_is_late_under(seeds: &[u64], salt: u8) -> bool {
     let mut scenarios = seeds.iter().flat_map(|&seed| random::both_ways(random::scenario(seed)));
-    scenarios.any(|scenario| is_late(&reshuffled(&scenario, scenario.seed)))
+    scenarios.any(|scenario| is_late(&stressed(&scenario, salt)))
+}
+
+fn stressed(scenario: &Scenario, salt: u8) -> Report {
+    simulate(scenario, Options::stressed(scenario.seed).salted(salt)).unwrap()
+}
+
+fn unstressed(scenario: &str, salt: u8) -> Report {
+    simulate(&scenario.parse().unwrap(), Options::default().salted(salt)).unwrap()
 }
 
 /// The same launch under another random stream.
 fn reshuffled(scenario: &Scenario, seed: u64) -> Report {
-    simulate(&Scenario { seed, ..scenario.clone() }, Options::stressed(seed)).unwrap()
+    stressed(&Scenario { seed, ..scenario.clone() }, 0)
 }
 
 /// The only peer that could call across a cut must first be told of an address beyond it.
@@ -41,8 +53,8 @@ fn a_surrounded_player_finds_an_honest_neighbour_in_time() {
 fn a_path_is_found_though_its_bridge_dies_in_the_handshake() {
     let mut scenario = random::scenario(5_102_415);
     scenario.faults.iter_mut().find(|it| it.kind == FaultKind::Rollback).unwrap().at_s = 0.1;
-    let report = reshuffled(&scenario, scenario.seed);
-    assert!(!is_late(&report), "known issue: a bridge died before its link had opened");
+    let late = some_salt(|salt| is_late(&stressed(&scenario, salt)));
+    assert!(!late, "known issue: a bridge died before its link had opened");
 }
 
 /// Many attackers turn at once, and all the evidence must cross a line of about 1 Mbit/s.
@@ -50,7 +62,8 @@ fn a_path_is_found_though_its_bridge_dies_in_the_handshake() {
 #[should_panic(expected = "known issue: evidence waited on a slow line")]
 fn evidence_against_a_crowd_crosses_a_slow_line_in_time() {
     let seeds = [574, 842, 7_302_525, 5_100_537, 908_024, 798];
-    assert!(!any_is_late(&seeds), "known issue: evidence waited on a slow line");
+    let late = some_salt(|salt| any_is_late_under(&seeds, salt));
+    assert!(!late, "known issue: evidence waited on a slow line");
 }
 
 /// The holder and the askers are behind symmetric NATs, and liars question the one peer between them.
@@ -58,11 +71,14 @@ fn evidence_against_a_crowd_crosses_a_slow_line_in_time() {
 #[should_panic(expected = "known issue: a proof waited behind answers to liars")]
 fn a_proof_crosses_the_only_slow_go_between_in_time() {
     let scenario = random::scenario_with_every_attack(32_001_456);
-    let is_unfetched = |scenario: &Scenario, seed| {
-        reshuffled(scenario, seed).violations.iter().any(|it| it.promise.to_string() == "3b")
+    let is_unfetched = |scenario: &Scenario, seed, salt| {
+        let report = stressed(&Scenario { seed, ..scenario.clone() }, salt);
+        report.violations.iter().any(|it| it.promise.to_string() == "3b")
     };
-    let any = random::both_ways(scenario)
-        .any(|it| (32_001_456..32_001_472).any(|seed| is_unfetched(&it, seed)));
+    let any = some_salt(|salt| {
+        random::both_ways(scenario.clone())
+            .any(|it| (32_001_456..32_001_472).any(|seed| is_unfetched(&it, seed, salt)))
+    });
     assert!(!any, "known issue: a proof waited behind answers to liars");
 }
 
@@ -121,15 +137,12 @@ const BUSY_NEWCOMER: &str = r#"
 #[test]
 #[should_panic(expected = "known issue: a newcomer without processor time was late")]
 fn a_newcomer_on_a_full_machine_learns_of_old_culprits_in_time() {
-    let launch = |faults: &str| {
-        simulate(&format!("{BUSY_NEWCOMER}{faults}").parse().unwrap(), Options::default()).unwrap()
-    };
-    let control = launch("");
+    let control = unstressed(BUSY_NEWCOMER, 0);
     assert!(control.held() && control.injectors_expelled == 1, "{control}");
-    let starved = launch(
-        "fault = [{ at_s = 5, for_s = 10, kind = 'starve', group = 'late', cores = 0.0002 }]",
-    );
-    assert!(!is_late(&starved), "known issue: a newcomer without processor time was late");
+    let starved = BUSY_NEWCOMER.to_owned()
+        + "fault = [{ at_s = 5, for_s = 10, kind = 'starve', group = 'late', cores = 0.0002 }]";
+    let late = some_salt(|salt| is_late(&unstressed(&starved, salt)));
+    assert!(!late, "known issue: a newcomer without processor time was late");
 }
 
 const RETURNING_ATTACKERS: &str = r#"
@@ -149,12 +162,13 @@ const RETURNING_ATTACKERS: &str = r#"
 #[test]
 #[should_panic(expected = "known issue: evidence crowded out blocks")]
 fn returning_attackers_leave_a_slow_origin_room_for_blocks() {
-    let all_save = |scenario: &str| {
-        let report = simulate(&scenario.parse().unwrap(), Options::default()).unwrap();
+    let all_save = |scenario: &str, salt| {
+        let report = unstressed(scenario, salt);
         report.players_saved == report.players_scored
     };
-    assert!(all_save(&RETURNING_ATTACKERS.replace(r#", attack = "rejoin""#, "")));
-    assert!(all_save(RETURNING_ATTACKERS), "known issue: evidence crowded out blocks");
+    assert!(all_save(&RETURNING_ATTACKERS.replace(r#", attack = "rejoin""#, ""), 0));
+    let some_never_save = some_salt(|salt| !all_save(RETURNING_ATTACKERS, salt));
+    assert!(!some_never_save, "known issue: evidence crowded out blocks");
 }
 
 /// Audits and copies of proofs once filled the origin's line, and brought more of each other.
@@ -183,12 +197,10 @@ const RETURNING_CROWD: &str = r#"
 #[test]
 #[should_panic(expected = "known issue: a returning crowd stopped the only origin's blocks")]
 fn somebody_finishes_though_most_peers_are_attackers_who_return() {
-    let saved = |scenario: &str| {
-        simulate(&scenario.parse().unwrap(), Options::default()).unwrap().players_saved
-    };
-    assert_eq!(saved(&RETURNING_CROWD.replace(r#", attack = "rejoin""#, "")), 36);
+    let saved = |scenario: &str, salt| unstressed(scenario, salt).players_saved;
+    assert_eq!(saved(&RETURNING_CROWD.replace(r#", attack = "rejoin""#, ""), 0), 36);
     assert!(
-        saved(RETURNING_CROWD) > 0,
+        !some_salt(|salt| saved(RETURNING_CROWD, salt) == 0),
         "known issue: a returning crowd stopped the only origin's blocks"
     );
 }
@@ -203,5 +215,6 @@ fn stress_launches_that_were_once_late_expel_in_time() {
 #[test]
 #[should_panic(expected = "known issue: evidence waited on a slow line")]
 fn so_do_those_whose_attackers_return_under_dozens_of_keys() {
-    assert!(!any_is_late(&[33_003_554, 92_000_599]), "known issue: evidence waited on a slow line");
+    let late = some_salt(|salt| any_is_late_under(&[33_003_554, 92_000_599], salt));
+    assert!(!late, "known issue: evidence waited on a slow line");
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 use patchswarm_checker::Report;
 use patchswarm_scenario::{Plan, Role, RunFolder, Scenario};
 use patchswarm_sim::random::{self, Summary};
-use patchswarm_sim::{Options, simulate};
+use patchswarm_sim::{Options, simulate, some_salt};
 use rayon::prelude::*;
 
 const LAUNCHES: u64 = 400;
@@ -274,8 +274,12 @@ fn polluters_beside_a_seeder_are_expelled_in_time_with_no_origin() {
 #[test]
 #[should_panic(expected = "known issue: evidence is late to reach a holder")]
 fn a_witness_among_colluders_reaches_a_holder_in_time() {
-    let holds = |seed| replays(random::scenario(seed)).all(|report| report.held());
-    assert!([1100, 1609].into_iter().all(holds), "known issue: evidence is late to reach a holder");
+    let fails = some_salt(|salt| {
+        let mut launches =
+            [1100, 1609].map(random::scenario).into_iter().flat_map(random::both_ways);
+        launches.any(|it| !simulate(&it, Options::stressed(it.seed).salted(salt)).unwrap().held())
+    });
+    assert!(!fails, "known issue: evidence is late to reach a holder");
 }
 
 /// The only origin rots five times behind a slow downlink, and makes no tag pages while it mends.

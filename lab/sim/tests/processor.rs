@@ -2,7 +2,7 @@
 
 use patchswarm_checker::{Promise, Report};
 use patchswarm_scenario::Scenario;
-use patchswarm_sim::{Options, simulate};
+use patchswarm_sim::{Options, simulate, some_salt};
 
 const LAUNCH: &str = r#"
     name = "starved"
@@ -85,19 +85,21 @@ fn starved_players_keep_nearly_all_their_honest_links_and_finish() {
 #[test]
 #[should_panic(expected = "known issue: a starved player cut an honest link")]
 fn starved_players_cut_no_honest_link() {
-    let cuts_none = (0..8).all(|salt| honest_links_cut(salt) == 0);
+    let cuts_none = !some_salt(|salt| honest_links_cut(salt) > 0);
     assert!(cuts_none, "known issue: a starved player cut an honest link");
 }
 
-/// Whether the launch holds with the `faults`, and then breaks the `promise` once the `starved` ones are added.
+/// Whether the launch holds with the `faults`, and then breaks the `promise` under some salt once the `starved` ones are added.
 fn breaks_once_starved(launch: &str, faults: &str, starved: &str, promise: &str) -> bool {
-    let run = |more| {
+    let run = |more, salt| {
         let scenario = format!("{launch}fault = [{faults} {more}]").parse().unwrap();
-        simulate(&scenario, Options::default()).unwrap()
+        simulate(&scenario, Options::default().salted(salt)).unwrap()
     };
-    let control = run("");
+    let control = run("", 0);
     assert!(control.held() && control.injectors_expelled > 0, "{control}");
-    run(starved).violations.iter().any(|it| it.promise.to_string() == promise)
+    some_salt(|salt| {
+        run(starved, salt).violations.iter().any(|it| it.promise.to_string() == promise)
+    })
 }
 
 const STAMPEDE: &str = r#"
