@@ -81,6 +81,7 @@ class Studio:
         for path, content in self.builds[version].items():
             write(Path(f"game-{version}", path), content)
         earlier = f"--base {base}/public --keys {base}" if base else "--keep settings.ini"
+        earlier += "".join(f" --drop {path}" for path, content in changes.items() if content is None)
         servers = f"--origin {' '.join(self.addresses)} --mirror {self.site}/ --key-interval 1s"
         game = f"game-{version} --name {version} --product skyforge --executable 'bin/*'"
         self.releases[version] = json.loads(run(f"release {game} {earlier} {servers} --out {version} --json {options}"))

@@ -47,6 +47,9 @@ pub(crate) struct ReleaseArgs {
     /// Leave out the paths that match, such as '*.pdb'; may be repeated
     #[arg(long, value_name = "GLOB")]
     exclude: Vec<String>,
+    /// Take the paths that match, which the last release had and BUILD lacks, away from players; may be repeated
+    #[arg(long, value_name = "GLOB")]
+    drop: Vec<String>,
     /// Let players run the files that match, whatever their mode here; may be repeated [default: as in the last release]
     #[arg(long, value_name = "GLOB")]
     executable: Vec<String>,
@@ -106,6 +109,7 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
             .transpose()?,
         scratch: Some(args.launch.out.clone()),
         exclude: args.exclude.clone(),
+        drop: args.drop.clone(),
         executable: args.executable.clone(),
         keep: args.keep.clone(),
         parts: args.parts.clone(),

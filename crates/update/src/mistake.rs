@@ -71,10 +71,10 @@ pub enum Mistake {
     )]
     NearMiss { option: &'static str, pattern: String, missed: Vec<String> },
     #[error(
-        "the build has next to nothing of {earlier} unchanged, like a folder of only the changed files, and \
-         players would lose {}; give the whole game", largest(.lost)
+        "the build lacks files of the game, and players would lose {}; give the whole game and not only the \
+         changed files or, if these are meant to go, name them with --drop", largest(.0)
     )]
-    OnlyChangedFiles { earlier: String, lost: Vec<(String, u64)> },
+    UnnamedDrops(Vec<(String, u64)>),
     #[error(
         "these files move into the part {part}, so players who have chosen other parts would lose them; \
          have the launcher choose it too: {}", some(.paths)

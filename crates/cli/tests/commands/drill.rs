@@ -91,7 +91,7 @@ impl Drill {
 fn nobody_installs_the_withdrawn_release_and_everybody_finishes_the_other() {
     let launch = released("--open --web-confirms");
     let Some(web) = Nginx::start(&launch) else { return };
-    release(&launch, "v1", "--out pub1 --open --web-confirms --keys pub2");
+    release(&launch, "v1", "--out pub1 --open --web-confirms --keys pub2 --drop added");
     let [first, moved, added, moved_again] = [launch.port, free_port(), free_port(), free_port()];
     let mut drill =
         Drill { servers: Vec::new(), has_added_origin: false, is_withdrawn: false, launch };

@@ -79,7 +79,7 @@ fn an_origin_that_is_frozen_or_serves_the_next_release_says_no_yes() {
     assert_eq!(waits(update(&launch, "--ask-for 1s")), "no_answer");
 
     drop(origin);
-    updates::release(&launch, "v1", "--keys pub2 --out pub3 --open");
+    updates::release(&launch, "v1", "--keys pub2 --drop added --out pub3 --open");
     let line = "origin pub3/public/release.manifest pub3/public --key pub2/origin-0.key --no-http";
     let mut next = Process::spawn(
         launch.command(&format!("{line} --json --listen 127.0.0.1:{}", launch.port)),

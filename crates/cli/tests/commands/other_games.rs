@@ -16,7 +16,7 @@ pub(crate) fn publish(launch: &Launch, number: u8, files: &[(&str, u8)], options
         launch.write(&format!("v{number}/{name}"), [*byte; 5_000]);
     }
     let web = format!("--open --web-confirms --mirror {}/r{number}/public", site(launch));
-    let options = format!("--out r{number} --number {number} {web} {options}");
+    let options = format!("--out r{number} --number {number} {web} --drop * {options}");
     release(launch, &format!("v{number}"), &options);
     format!("r{number}/public/release.manifest")
 }

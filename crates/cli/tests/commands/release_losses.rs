@@ -22,10 +22,11 @@ fn a_folder_of_only_the_changed_files_is_refused_though_it_is_most_of_the_game()
     refused(&launch, "v2 --keys r1", "would lose voices.pak");
 
     launch.copy("v1/voices.pak", "v2/speech.pak");
-    release(&launch, "v2", "--keys r1 --out renamed");
+    release(&launch, "v2", "--from v1 --out renamed");
     fs::remove_file(launch.path("v2/speech.pak")).unwrap();
+    release(&launch, "v2", "--from v1 --drop voices.pak --out named");
     launch.copy("v1/music.pak", "v2/music.pak");
-    release(&launch, "v2", "--keys r1 --out dropped");
+    release(&launch, "v2", "--from v1 --out dropped");
 }
 
 #[test]
@@ -99,11 +100,36 @@ fn a_players_world_stays_though_the_old_build_was_a_played_copy_with_no_sign() {
 
 /// See journal/bugs/a-folder-of-changed-files-deletes-the-rest.md.
 #[test]
-#[should_panic(expected = "known issue: it passes for a whole build")]
 fn a_folder_of_the_changed_files_and_a_large_unchanged_one_is_refused() {
-    let launch = released(&["data/voices.pak"], "");
+    let launch = released(&["data/voices.pak", "data/empty"], "");
     build(&launch, "v2", &["game", "data/a.pak", "video.ini"]);
     fs::remove_file(launch.path("v2/data/voices.pak")).unwrap();
-    launch.command("release v2 --keys r1 --origin localhost:1 --out r2").output().unwrap();
-    assert!(!launch.has("r2"), "known issue: it passes for a whole build");
+    for known_by in ["--keys r1", "--base r1", "--keys r1 --drop data/empty"] {
+        refused(&launch, &format!("v2 {known_by}"), "would lose data/voices.pak");
+    }
+    fs::remove_file(launch.path("v2/data/empty")).unwrap();
+    let said = refused(&launch, "v2 --keys r1 --drop voices.*", "would lose data/empty");
+    assert!(!said.contains("voices"), "{said}");
+    let printed = release(&launch, "v2", "--keys r1 --drop voices.* --exclude empty --out r2");
+    assert!(printed.contains("drops      data/voices.pak"));
+}
+
+#[test]
+fn a_drop_is_named_once_and_covers_no_later_release() {
+    let launch = released(&["data/voices.pak", "data/intro.pak"], "");
+    fs::remove_file(launch.path("v2/data/voices.pak")).unwrap();
+    release(&launch, "v2", "--base r1 --keys r1 --drop data --out r2");
+    release(&launch, "v2", "--base r2 --keys r2 --from v1 --out r3");
+    fs::remove_file(launch.path("v2/data/intro.pak")).unwrap();
+    refused(&launch, "v2 --base r3 --keys r3", "would lose data/intro.pak");
+}
+
+#[test]
+fn a_file_that_only_an_old_build_shows_needs_its_drop_and_a_new_spelling_needs_none() {
+    let launch = released(&[], "");
+    launch.copy("v1", "between");
+    build(&launch, "between", &["game", "data/maps.pak"]);
+    refused(&launch, "v2 --keys r1 --from between", "would lose data/maps.pak");
+    fs::rename(launch.path("v2/data/a.pak"), launch.path("v2/data/A.pak")).unwrap();
+    release(&launch, "v2", "--keys r1 --out r2");
 }

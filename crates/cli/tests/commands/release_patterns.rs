@@ -49,7 +49,7 @@ fn every_kind_of_pattern_is_inherited_and_covers_new_files() {
 fn a_mark_outlasts_a_release_that_lacks_the_file() {
     let launch = released(&[], "--keep video.ini");
     fs::remove_file(launch.path("v2/video.ini")).unwrap();
-    release(&launch, "v2", "--out r2 --keys r1");
+    release(&launch, "v2", "--out r2 --keys r1 --drop video.ini");
     release(&launch, "v1", "--out r3 --keys r2");
     assert_eq!(kept(&launch, "r3"), ["video.ini"]);
 }
@@ -148,8 +148,12 @@ fn a_later_releases_keep_marks_no_file_of_a_hotfixs_base() {
     let launch = released(&["servers.ini"], "--keep video.ini");
     release(&launch, "v2", "--out with --base r1 --keys r1 --sealed --keep *.ini");
     fs::remove_file(launch.path("v2/servers.ini")).unwrap();
-    release(&launch, "v2", "--out without --base r1 --keys r1 --sealed --keep *.ini");
-    release(&launch, "v2", "--out beta --base r1 --keys r1 --keep *.ini");
+    release(
+        &launch,
+        "v2",
+        "--out without --base r1 --keys r1 --sealed --keep *.ini --drop servers.ini",
+    );
+    release(&launch, "v2", "--out beta --base r1 --keys r1 --keep *.ini --drop servers.ini");
     build(&launch, "v1", &["servers.ini"]);
     for (later, force) in [("with", "--force"), ("without", ""), ("beta", "")] {
         if !force.is_empty() {
@@ -181,7 +185,7 @@ fn a_sealed_releases_exclude_spares_a_hotfix_and_guards_its_own_successor() {
 fn a_file_that_was_dropped_long_ago_does_not_make_a_build_seem_partial() {
     let launch = released(&["intro"], "");
     fs::remove_file(launch.path("v2/intro")).unwrap();
-    release(&launch, "v2", "--out r2 --keys r1");
+    release(&launch, "v2", "--out r2 --keys r1 --drop intro");
     build(&launch, "v3", &GAME);
     release(&launch, "v3", "--out r3 --keys r2 --from v1");
     fs::remove_file(launch.path("v3/video.ini")).unwrap();

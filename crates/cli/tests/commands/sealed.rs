@@ -221,7 +221,7 @@ fn a_half_updated_game_is_made_playable_before_the_wait_for_a_key() {
         return;
     }
     let launch = crate::updates::released("--open");
-    release(&launch, "v1", "--open --out pub3 --keys pub2 --sealed");
+    release(&launch, "v1", "--open --out pub3 --keys pub2 --drop added --sealed");
     let keys = "--publisher-key pub2/publisher.key";
     let promote = |out| {
         launch.succeed(&format!("promote {out}/public/release.manifest --channel {LIVE} {keys}"))
@@ -256,7 +256,7 @@ fn a_hotfix_with_a_sealed_releases_keys_names_none_of_its_files_and_forgets_no_o
         "--out r3 --keys r1 --sealed --keep pak --part all-data=pak --part all-data=dragon",
     );
     refused(&launch, "v1 --keys r3", "had the part all-data");
-    release(&launch, "v1", "--out r4 --keys r3 --part all-data=pak");
+    release(&launch, "v1", "--out r4 --keys r3 --part all-data=pak --drop dragon");
     let manifest = read_manifest(&launch.path("r4/public/release.manifest")).unwrap();
     let hotfix = patchswarm_update::Release::new(manifest).unwrap();
     assert!(hotfix.index().kept.contains("pak") && !format!("{hotfix:?}").contains("dragon"));

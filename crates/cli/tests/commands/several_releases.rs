@@ -15,7 +15,7 @@ use crate::withdrawals::withdrawal_of;
 
 fn two_releases() -> Launch {
     let launch = updates::released("--open");
-    release(&launch, "v1", "--out pub1 --open --keys pub2");
+    release(&launch, "v1", "--out pub1 --open --keys pub2 --drop added");
     launch
 }
 

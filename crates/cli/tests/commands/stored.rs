@@ -168,8 +168,11 @@ fn an_install_keeps_its_pin_and_takes_a_release_of_today() {
             |out| launch.start(&format!("update {out}/public/release.manifest --install game"));
         update("stranger").expect_failure(3, &line_in(&launch, "publisher.id"));
 
-        let printed =
-            release(&launch, "v2", "--open --product game --keys r1 --from game --out today");
+        let printed = release(
+            &launch,
+            "v2",
+            "--open --product game --keys r1 --from game --drop dropped --out today",
+        );
         assert!(printed.contains("drops      data/dropped") && !printed.contains("save"));
         let _origin = origin(&launch, "today", "public/release.manifest", "today/public");
         update("today").expect_success();

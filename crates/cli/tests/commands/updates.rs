@@ -129,7 +129,7 @@ fn a_player_serves_its_delta_while_the_game_is_in_use_and_no_origin_runs() {
 #[test]
 fn one_origin_and_one_seeder_serve_two_releases_on_one_port_each() {
     let launch = released("--open");
-    release(&launch, "v1", "--out pub1 --open --keys pub2");
+    release(&launch, "v1", "--out pub1 --open --keys pub2 --drop added");
     let mut origin = origin(&launch, "--also pub1/public");
     origin.expect("started");
     let mut seeder = launch.start(&format!("seed {MANIFEST} pub2/public --also pub1/public"));
@@ -170,7 +170,7 @@ fn a_pinned_install_refuses_an_older_or_resigned_release() {
 #[test]
 fn a_first_pin_is_remembered_though_its_run_gets_no_manifest_or_refuses_it() {
     let launch = released("--open");
-    let key = publisher(&release(&launch, "v1", "--out pub1 --open --keys pub2"));
+    let key = publisher(&release(&launch, "v1", "--out pub1 --open --keys pub2 --drop added"));
     let other = publisher(&release(&launch, "v2", "--out forged --open"));
     let _origin = origin(&launch, "--also pub1/public");
     let (honest, forged) = ("pub1/public/release.manifest", "forged/public/release.manifest");

@@ -5,12 +5,8 @@ use patchswarm_trust::PatchId;
 use super::Recipe;
 use super::listing::Unhashed;
 use super::tree::Tree;
-use crate::format::{Ancestry, Build, Entry, Index, Kind, Prints};
+use crate::format::{Ancestry, Build, Index, Prints};
 use crate::{Error, Mistake, Release};
-
-/// Unchanged files that are this many times smaller than the lost ones, such as a licence, do not show
-/// that a build is whole.
-const TRIFLE: u64 = 100;
 
 impl Recipe {
     /// The base, and then the earlier release if that was made after it, as a beta beside a hotfix is.
@@ -37,12 +33,6 @@ impl Recipe {
     pub(super) fn in_play(&self, new: &Build) -> impl Iterator<Item = &Index> {
         let is_apart = |it: &Release| !self.may_show(it) && self.is_beside(it.index(), new);
         self.followed().filter(move |it| self.seal.is_some() || !is_apart(it)).map(Release::index)
-    }
-
-    /// Whether an earlier release has weighed the loss of this path already.
-    fn was_dropped(&self, path: &str) -> bool {
-        !self.predecessors().any(|it| it.build.has_leaf(path))
-            && self.predecessors().flat_map(|it| &it.dropped).any(|it| it.has_leaf(path))
     }
 
     fn may_show(&self, release: &Release) -> bool {
@@ -102,10 +92,14 @@ impl Recipe {
         for (name, build) in earlier.chain(old) {
             builds.extend(builds.iter().all(|it| it.1 != build).then_some((name, build)));
         }
-        builds
-            .into_iter()
-            .filter_map(|(earlier, build)| loss(self, index, earlier, build))
-            .collect()
+        builds.retain(|(_, build)| !is_next_version(index, build));
+        let unrelated = |(earlier, build): (String, &Build)| {
+            let files = build.leaves().filter(|it| it.size() > 0);
+            let gone = files.filter(|it| index.build.find(&it.path).is_none());
+            let lost = gone.map(|it| (it.path.clone(), it.size())).collect();
+            Mistake::Unrelated { earlier, lost }
+        };
+        builds.into_iter().map(unrelated).collect()
     }
 
     /// The release goes on from each earlier build that it is a next version of. The index has no history yet.
@@ -116,9 +110,7 @@ impl Recipe {
         let builds = old.iter().map(Tree::released).map(|it| (it, Ancestry::of(it), false));
         let mut ancestry = Ancestry::default();
         for (build, descent, is_beside) in releases.chain(builds) {
-            if loss(self, index, String::new(), build).is_none()
-                && !index.drops_the_program_of(build)
-            {
+            if is_next_version(index, build) && !index.drops_the_program_of(build) {
                 ancestry.go_on_from(&descent);
             } else if !is_beside {
                 ancestry.replace(&descent);
@@ -141,17 +133,15 @@ impl Recipe {
 
     /// The predecessors whose loss of files has been weighed, the newest first. Only theirs are listed as dropped.
     pub(super) fn weighed(&self, index: &Index) -> Vec<&Index> {
-        let is_weighed = |it: &&Index| {
-            !self.is_beside(it, &index.build)
-                || loss(self, index, String::new(), &it.build).is_none()
-        };
+        let is_weighed =
+            |it: &&Index| !self.is_beside(it, &index.build) || is_next_version(index, &it.build);
         let mut weighed = Vec::from_iter(self.predecessors().filter(is_weighed));
         weighed.reverse();
         weighed
     }
 
     /// Whether the `later` release is on another branch: the new build has none of the paths that it added to the base.
-    fn is_beside(&self, later: &Index, new: &Build) -> bool {
+    pub(super) fn is_beside(&self, later: &Index, new: &Build) -> bool {
         self.predecessors().next().is_some_and(|base| {
             let mut added = later.build.leaves().filter(|it| !base.build.has_leaf(&it.path));
             base.number < later.number && !added.any(|it| new.has_leaf(&it.path))
@@ -206,27 +196,9 @@ impl Recipe {
     }
 }
 
-/// Whether the players of the `old` build would lose more than an update should take.
-fn loss(recipe: &Recipe, index: &Index, earlier: String, old: &Build) -> Option<Mistake> {
+/// Whether the new build is the next version of the `old` one, and no add-on or other game.
+fn is_next_version(index: &Index, old: &Build) -> bool {
     let files = Vec::from_iter(old.leaves().filter(|it| it.size() > 0));
-    let gone = files.iter().filter(|it| index.build.find(&it.path).is_none());
-    let lost = gone.map(|it| (it.path.clone(), it.size())).collect();
     // A player may lack this knowledge, so `follows` lets a renumbered pak pass.
-    if !index.follows(files.clone()) || index.lost_data(&files).is_some() {
-        return Some(Mistake::Unrelated { earlier, lost });
-    }
-    let is_unchanged = |was: &&Entry| {
-        let can_tell = old.piece_len() == index.build.piece_len();
-        let now = index.build.find(&was.path).filter(|it| it.size() == was.size());
-        now.is_some_and(|it| !can_tell || it.hashes() == was.hashes())
-    };
-    let unchanged: u64 = files.iter().copied().filter(is_unchanged).map(Entry::size).sum();
-    let missing = index.lost(&files).into_iter().filter(|it| !recipe.was_dropped(&it.path));
-    let missing: u64 = missing.map(Entry::size).sum();
-    // Nobody adds an old link to such a folder, as they may a licence.
-    let keeps_a_link = old
-        .leaves()
-        .any(|it| matches!(it.kind, Kind::Link { .. }) && index.build.find(&it.path) == Some(it));
-    (missing > unchanged.saturating_mul(TRIFLE) && !keeps_a_link)
-        .then_some(Mistake::OnlyChangedFiles { earlier, lost })
+    index.follows(files.clone()) && index.lost_data(&files).is_none()
 }

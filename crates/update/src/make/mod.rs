@@ -2,6 +2,7 @@
 
 mod anchors;
 mod base;
+mod drops;
 mod forerunners;
 mod history;
 mod listing;
@@ -57,6 +58,8 @@ pub struct Recipe {
     /// The [exclusions](Self::exclusions) of the releases that this one follows, by which a forgotten one shows.
     /// No index has them, since they name what players are not to learn of.
     pub excluded_before: Vec<String>,
+    /// Patterns for the paths of earlier versions that the build lacks on purpose. They are never inherited.
+    pub drop: Vec<String>,
     /// Patterns for the files that may be run, whatever their mode on this disk. With none, they are inherited.
     pub executable: Vec<String>,
     /// The same for [`Index::kept`].
@@ -110,6 +113,7 @@ impl Recipe {
             earlier: None,
             exclude: Vec::new(),
             excluded_before: Vec::new(),
+            drop: Vec::new(),
             executable: Vec::new(),
             keep: Vec::new(),
             parts: Vec::new(),
@@ -178,9 +182,11 @@ impl Recipe {
         mistakes.extend(old.iter().filter_map(|it| self.played(it, &new.build, &old)));
         mistakes.extend(old.iter().filter_map(|it| self.shows_a_sealed_build(it, &new.build)));
         mistakes.extend(self.would_show_a_sealed_base(&new.build));
+        mistakes.extend(self.unnamed_drops(&new.build, &old, &in_force.drop));
         // One `--force` passes all, so a refusal must show all. Only the deltas can tell whether files
         // that seem lost have merely moved.
-        if !self.force && !mistakes.is_empty() && self.unrelated(&index, &old).is_empty() {
+        let losses = |index: &Index, old: &[Tree]| self.losses(index, old, &in_force.drop);
+        if !self.force && !mistakes.is_empty() && losses(&index, &old).is_empty() {
             return Err(Error::Mistakes(mistakes));
         }
 
@@ -195,7 +201,7 @@ impl Recipe {
         let progress = Progress::new("checking the build".into(), maker.new.build.size(), watcher);
         maker.new.check_unchanged(&lister, &progress)?;
 
-        mistakes.extend(self.unrelated(&index, &maker.old));
+        mistakes.extend(losses(&index, &maker.old));
         self.refuse_unless_forced(mistakes)?;
         index.ancestry = self.ancestry(&index, &maker.old);
         index.mends = self.mended(&maker.old);

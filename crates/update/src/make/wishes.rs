@@ -19,6 +19,7 @@ use crate::{Error, Mistake};
 pub(super) struct InForce {
     pub(super) executable: Patterns,
     pub(super) exclude: Patterns,
+    pub(super) drop: Patterns,
     /// Without those of a release that is still sealed, since they may name its files.
     pub(super) signed: Wishes,
 }
@@ -56,6 +57,7 @@ impl Recipe {
             },
             executable: Patterns::new(&typed_or(&self.executable, all))?,
             exclude: Patterns::new(&exclude)?,
+            drop: self.named_drops()?,
         })
     }
 
