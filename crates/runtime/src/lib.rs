@@ -110,6 +110,7 @@ pub use statements::{
     withdrawal_location,
 };
 pub use totals::Totals;
+pub use web::mirrors_offer;
 
 /// The system's Unix time, in milliseconds.
 pub fn unix_ms() -> u64 {

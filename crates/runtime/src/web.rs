@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use patchswarm_mirror::{Client, FetchError, Throttle, without_password};
 
-use crate::{Controls, Error, Report, Tell, workers};
+use crate::{Controls, Error, Options, Report, Tell, amended_manifest, workers};
 
 /// How long a fetch that is stopped waits for a name lookup, which cannot be interrupted.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
@@ -42,6 +42,30 @@ pub(crate) fn on_the_web<T: Send>(
     };
     std::thread::scope(|scope| {
         workers::join(std::thread::Builder::new().spawn_scoped(scope, get).map_err(Error::System)?)
+    })
+}
+
+/// Whether each of these generations is offered by one of the peer's mirrors. Asks until one is not.
+pub fn mirrors_offer(
+    options: &Options,
+    generations: &[u32],
+    controls: &Controls,
+) -> Result<bool, Error> {
+    let manifest = amended_manifest(&options.state, &options.manifest)?;
+    let mut urls = [&manifest.terms().mirrors[..], &options.mirrors].concat();
+    let Some(first) = urls.first().cloned() else { return Ok(generations.is_empty()) };
+    on_the_web(&first, controls, &|_| (), async |client, throttle| {
+        'generations: for &generation in generations {
+            for place in 0..urls.len() {
+                if client.offers(&manifest, &urls[place], generation, throttle).await {
+                    // A mirror that is down would otherwise delay every question.
+                    urls.swap(0, place);
+                    continue 'generations;
+                }
+            }
+            return Ok(false);
+        }
+        Ok(true)
     })
 }
 

@@ -22,6 +22,9 @@ use crate::{Error, Report};
 /// repair of a server's copy, and the other route may be far larger.
 const STARVED_AFTER: u32 = 20;
 
+/// The same while no origin's keys come, when no server's repair is to be expected.
+const STARVED_ALONE_AFTER: u32 = 4;
+
 pub(crate) struct Swarm<'a> {
     options: runtime::Options,
     /// Whether the peer stays once the game is ready.
@@ -57,11 +60,18 @@ struct Heard {
     /// The channel that names another release.
     superseded: Arc<OnceLock<Channel>>,
     key: Arc<Mutex<Option<DatedKey>>>,
-    /// Since when the peer has heard the origins' keys, and no block.
-    starving_since: Arc<Mutex<Option<Instant>>>,
+    starving: Arc<Mutex<Option<Starving>>>,
     key_interval: Duration,
     /// Whether a peer has reported its progress.
     has_reported: Arc<AtomicBool>,
+}
+
+/// A time in which no block has come from any source.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Starving {
+    since: Instant,
+    /// Whether neighbours have brought the origins' keys. The wait begins anew when they first do.
+    has_keys: bool,
 }
 
 impl Heard {
@@ -85,14 +95,16 @@ impl Heard {
 
     /// Only a block ends the starving, and no moment without links does.
     fn note_stall(&self, stalled: Option<runtime::Stall>, key_age: Option<Duration>) {
-        let is_starving = stalled == Some(runtime::Stall::NoBlocks)
+        let has_keys = stalled == Some(runtime::Stall::NoBlocks)
             && key_age.is_some_and(|it| it < 3 * self.key_interval);
-        let mut since = self.starving_since();
-        *since = stalled.and(since.or(is_starving.then(Instant::now)));
+        let mut starving = self.starving();
+        let lasting = starving.filter(|it| it.has_keys || !has_keys);
+        *starving =
+            stalled.map(|_| lasting.unwrap_or(Starving { since: Instant::now(), has_keys }));
     }
 
-    fn starving_since(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.starving_since.lock().unwrap_or_else(PoisonError::into_inner)
+    fn starving(&self) -> MutexGuard<'_, Option<Starving>> {
+        self.starving.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn unconfirmed(&self) -> MutexGuard<'_, Option<UnconfirmedReason>> {
@@ -354,10 +366,17 @@ impl Supply for Swarm<'_> {
                 }
             }
         }
-        let is_over =
-            |it: &mut Instant| is_idle && it.elapsed() > STARVED_AFTER * self.heard.key_interval;
-        let starved = self.heard.starving_since().take_if(is_over).and(self.running.as_ref());
+        let is_over = |it: &mut Starving| {
+            let intervals = if it.has_keys { STARVED_AFTER } else { STARVED_ALONE_AFTER };
+            is_idle && it.since.elapsed() > intervals * self.heard.key_interval
+        };
+        let starved = self.heard.starving().take_if(is_over).and(self.running.as_ref());
         Ok(News { offered_instead: starved.map(|it| it.selected.offered()), ..news })
+    }
+
+    /// A question that fails is asked again after the next wait.
+    fn is_on_mirrors(&self, generations: &[u32]) -> bool {
+        runtime::mirrors_offer(&self.options, generations, &self.pace.controls).unwrap_or(false)
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -436,10 +455,10 @@ mod tests {
     fn a_lost_link_does_not_begin_the_wait_for_a_delta_anew() {
         let heard = Heard { key_interval: Duration::from_secs(5), ..Heard::default() };
         heard.note_stall(Some(runtime::Stall::NoBlocks), Some(Duration::ZERO));
-        let since = heard.starving_since().unwrap();
+        let since = heard.starving().unwrap();
         heard.note_stall(Some(runtime::Stall::NoPeers), None);
-        assert_eq!(*heard.starving_since(), Some(since));
+        assert_eq!(*heard.starving(), Some(since));
         heard.note_stall(None, None);
-        assert_eq!(*heard.starving_since(), None);
+        assert_eq!(*heard.starving(), None);
     }
 }

@@ -261,3 +261,42 @@ fn a_disk_that_just_holds_the_game_and_its_download_does_not_run_full() {
     assert_eq!(player.count("planned"), 1);
     assert_holds(&launch, "copy", "v2");
 }
+
+/// A release with a mirror that answers 404 for its delta's object, and for all objects unless it `has_the_rest`.
+fn with_a_mirror_that_lacks_the_delta(has_the_rest: bool) -> (Launch, String) {
+    let launch = released("--open");
+    let manifest = patchswarm_runtime::files::read_manifest(&launch.path(MANIFEST)).unwrap();
+    let release = patchswarm_update::Release::new(manifest.clone()).unwrap();
+    let first = manifest.layout().generation_at(release.index().payloads[1].segments[0].offset);
+    let (lost, root) = (manifest.object(first).unwrap().path(), launch.path("pub2/public"));
+    let site = scripted(move |path, caller| {
+        let path = path[1..].split('?').next().unwrap();
+        match fs::read(root.join(path)) {
+            Ok(bytes) if has_the_rest && !path.ends_with(&lost) => reply(caller, 200, &bytes),
+            _ => reply(caller, 404, b""),
+        }
+    });
+    (launch, format!("--json --mirror {site}"))
+}
+
+#[test]
+fn with_no_origin_a_mirror_that_has_lost_the_delta_gives_the_whole_build() {
+    for (option, end) in [("--unconfirmed", "saved"), ("--fetch-only", "fetched")] {
+        let (launch, mirror) = with_a_mirror_that_lacks_the_delta(true);
+        let mut player = Process::spawn(update(&launch, &format!("{mirror} {option}")));
+        assert_eq!(player.expect("planned")["from"], "v1");
+        assert!(player.expect(end)["mirror_bytes"].as_u64() > Some(100_000));
+        player.expect_success();
+        assert_holds(&launch, "game", if end == "saved" { "v2" } else { "v1" });
+    }
+}
+
+#[test]
+fn a_mirror_that_has_nothing_yet_does_not_cost_the_delta() {
+    let (launch, mirror) = with_a_mirror_that_lacks_the_delta(false);
+    let mut player = Process::spawn(update(&launch, &mirror));
+    outlast_the_turn(&mut player);
+    let _origin = updates::origin(&launch, "");
+    player.expect_success();
+    assert_eq!(player.count("planned"), 1);
+}

@@ -10,12 +10,17 @@ use tokio::time::{Instant, sleep};
 
 use super::Client;
 use super::piece::{PROGRESS_MIN, Reader};
+use super::request::Request;
+use crate::body::STALL;
 use crate::ranges::{self, Piece};
 use crate::retry::Backoff;
 use crate::{FetchError, Mirror, Throttle};
 
 /// A generation may hold thousands of small files, and each costs a round trip.
 const PIECES_AT_ONCE: usize = 4;
+
+/// Enough bytes to tell a file from a web page that is sent in its place.
+const SAMPLE_LEN: u64 = 512;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 
@@ -62,6 +67,25 @@ impl Client {
         let manifest = manifest.clone();
         let check = move || Generation::check(&manifest, generation, bytes);
         tokio::task::spawn_blocking(check).await.ok().flatten().ok_or(FetchError::Wrong)
+    }
+
+    /// Whether the mirror at `url` offers the files that hold a generation. Only the start of each is asked for.
+    pub async fn offers(
+        &self,
+        manifest: &Manifest,
+        url: &str,
+        generation: u32,
+        throttle: &Throttle,
+    ) -> bool {
+        let Ok(mirror) = WebUrl::parse(url) else { return false };
+        for piece in ranges::pieces(manifest, &mirror, generation) {
+            let range = Some(piece.range.start..piece.range.start + piece.len().min(SAMPLE_LEN));
+            let request = Request { range, ..Request::new(piece.url, STALL) };
+            if !self.ask(&request, throttle, || ()).await.answer.is_ok_and(|it| !it.is_page()) {
+                return false;
+            }
+        }
+        true
     }
 }
 

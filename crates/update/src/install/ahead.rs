@@ -138,10 +138,9 @@ impl Job<'_> {
             news.decoded.iter().for_each(|it| _ = to_come.remove(it));
             if news.is_saved {
                 return Ok(true);
-            } else if news
-                .offered_instead
-                .is_some_and(|it| self.go_round(plan, &Vec::from_iter(to_come.clone()), &it))
-            {
+            } else if news.offered_instead.is_some_and(|it| {
+                self.go_round(plan, &Vec::from_iter(to_come.clone()), &it, supply)
+            }) {
                 supply.end();
                 return Download::unselect(self.disk).map(|()| false);
             }

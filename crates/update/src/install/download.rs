@@ -58,6 +58,11 @@ pub(crate) trait Supply {
     /// What has come since the last call. It may wait a moment first if `is_idle`.
     fn news(&mut self, is_idle: bool) -> Result<News, Error>;
 
+    /// Whether web mirrors offer all of these generations.
+    fn is_on_mirrors(&self, generations: &[u32]) -> bool {
+        generations.is_empty()
+    }
+
     /// Reads within a generation that has come, at an offset of the patch.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 

@@ -109,10 +109,9 @@ impl Job<'_> {
                     memory = memory.max(memory_for(fetched, began.elapsed()));
                     if is_saved {
                         meter = self.pace.start(Phase::Applying, left);
-                    } else if news
-                        .offered_instead
-                        .is_some_and(|it| self.go_round(plan, &queue.generations_to_come(), &it))
-                    {
+                    } else if news.offered_instead.is_some_and(|it| {
+                        self.go_round(plan, &queue.generations_to_come(), &it, supply)
+                    }) {
                         return Ok(true);
                     }
                 }
@@ -145,14 +144,28 @@ impl Job<'_> {
         Ok(if failed.is_empty() { Staged::All } else { Staged::SomeWrong })
     }
 
-    /// The `lacking` generations do not come. If the other route is `offered`, has the next plan take from the whole
-    /// build what deltas in them would make, or else try the deltas again. Both lists rise. Says whether it did.
-    pub(super) fn go_round(&mut self, plan: &Plan, lacking: &[u32], offered: &[u32]) -> bool {
+    /// The `lacking` generations do not come. If neighbours have `offered` the other route, or mirrors have what they
+    /// lack of it, has the next plan take from the whole build what deltas in those generations would make, or else
+    /// try the deltas again. Both lists rise. Says whether the next plan differs.
+    pub(super) fn go_round(
+        &mut self,
+        plan: &Plan,
+        lacking: &[u32],
+        offered: &[u32],
+        supply: &dyn Supply,
+    ) -> bool {
         let (layout, payloads) = (self.release.manifest().layout(), &self.release.index().payloads);
         let is_offered =
             |it: &Segment| it.generations(layout).all(|it| offered.binary_search(&it).is_ok());
         let is_lacking =
             |it: &&Segment| it.generations(layout).any(|it| lacking.binary_search(&it).is_ok());
+        let can_be_had = |segments: &mut dyn Iterator<Item = &Segment>| {
+            let generations = BTreeSet::from_iter(segments.flat_map(|it| it.generations(layout)));
+            let rest = generations.into_iter().filter(|it| offered.binary_search(it).is_err());
+            let rest = Vec::from_iter(rest);
+            // The peer has been asking the mirrors for the lacking ones all along.
+            rest.iter().all(|it| lacking.binary_search(it).is_err()) && supply.is_on_mirrors(&rest)
+        };
         let deltas = || payloads.iter().skip(1).flat_map(|it| &it.segments);
         let waits = |step: &&Step| {
             let mut read = step.body.iter().flat_map(|it| it.generations(layout));
@@ -163,9 +176,11 @@ impl Job<'_> {
         let is_needed = |it: &&Segment| it.makes.iter().any(|it| to_make.contains(&it.hash));
         let whole = payloads.iter().take(1).flat_map(|it| &it.segments);
         let before = self.lost.len();
-        if !self.is_whole_too_large && whole.filter(is_needed).all(is_offered) {
+        if !self.is_whole_too_large && can_be_had(&mut whole.filter(is_needed)) {
             let lost = deltas().filter(is_lacking).filter(|it| !is_offered(it));
             self.lost.extend(lost.map(|it| it.offset));
+        } else if can_be_had(&mut deltas().filter(|it| self.lost.contains(&it.offset))) {
+            self.lost.clear();
         } else {
             deltas().filter(|it| is_offered(it)).for_each(|it| _ = self.lost.remove(&it.offset));
         }
