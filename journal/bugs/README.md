@@ -8,10 +8,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
-| S1 | [A deleted game was finished into a withdrawn release](a-deleted-game-is-finished-into-a-withdrawn-release.md) | B74 | partly mended |
 | S1 | [A first install takes another game's channel](a-first-install-takes-another-games-channel.md) | new | partly mended |
 | S1 | [A first install with no pin takes any publisher](a-first-install-with-no-pin-takes-any-publisher.md) | B80 | partly mended |
-| S1 | [A folder of only the changed files deletes the rest of the game](a-folder-of-changed-files-deletes-the-rest.md) | B64 | partly mended |
 | S1 | [A lone origin with an old disk says yes to a withdrawn release](a-lone-origin-with-an-empty-disk-says-yes.md) | new | partly mended |
 | S1 | [A manifest passes for a channel whose name has no suffix](a-manifest-passes-for-a-channel-with-no-suffix.md) | B70 | partly mended |
 | S1 | [A retired key still speaks for its releases](a-retired-key-still-speaks-for-its-releases.md) | B82 | partly mended |
@@ -25,7 +23,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | partly mended |
 | S1 | [`withdraw` with a key in a folder of its own misses the release's other sites](withdraw-with-the-new-key-misses-copies.md) | new | partly mended |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
-| S2 | [A dropped file that the game wrote again was set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | partly mended |
 | S2 | [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) | B9 | partly mended |
 | S2 | [A hotfix draws a second key for an origin that the beta has added](a-hotfix-gets-a-second-key-for-an-origin.md) | new | partly mended |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
@@ -72,7 +69,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
 | S3 | [A hotfix strands an earlier run's proof](a-hotfix-strands-an-earlier-runs-proof.md) | new | open |
 | S3 | [A hotfix with one file of a pre-load made that older](a-backported-fix-makes-a-pre-load-older.md) | new | partly mended |
-| S3 | [A kill and a rollback left a file executable that no release marks so](a-rollback-leaves-a-killed-updates-modes.md) | new | partly mended |
 | S3 | [A later part waits while the last part's peer stays as a witness](a-later-part-waits-for-a-witness.md) | new | open |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | B44 | open |
 | S3 | [A pause in a handshake puts off the next dial to an origin](a-pause-in-a-handshake-puts-off-the-next-dial.md) | new | open |
@@ -127,11 +123,13 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A damaged withdrawal beside the manifest passes for another patch's](a-damaged-withdrawal-passes-for-another-patchs.md) | new | mended |
 | S1 | [A day-one patch resets the settings that its sealed release keeps](a-day-one-patch-resets-kept-settings.md) | new | mended |
 | S1 | [A dead link hid an origin's withdrawal](a-dead-link-hid-an-origins-withdrawal.md) | new | mended |
+| S1 | [A deleted game was finished into a withdrawn release](a-deleted-game-is-finished-into-a-withdrawn-release.md) | B74 | mended |
 | S1 | [A delta from a played copy that has no record takes saves from their place](a-played-copy-with-no-record-sets-saves-aside.md) | new | mended |
 | S1 | [A dropped pak that the player had moved to another disk stayed in the game](a-dropped-pak-stayed-behind-a-link.md) | new | mended |
 | S1 | [A file that a killed `update` had just set aside could be lost in a power cut during the next](file-set-aside-was-lost-in-a-later-power-cut.md) | new | mended |
 | S1 | [A file that another account had open was deleted with what it then wrote](another-users-open-file-is-deleted-with-its-writes.md) | B66 | mended |
 | S1 | [A filter's 404 says yes to a release of an earlier format](a-filters-404-says-yes-to-an-earlier-format.md) | B61 | mended |
+| S1 | [A folder of only the changed files deletes the rest of the game](a-folder-of-changed-files-deletes-the-rest.md) | B64 | mended |
 | S1 | [A folder that the player made let a withdrawn release into an untouched game](a-folder-of-saves-let-a-withdrawn-release-in.md) | new | mended |
 | S1 | [A following origin with an old state folder says yes](a-following-origin-with-an-old-state-folder-says-yes.md) | new | mended |
 | S1 | [A full disk hides a withdrawal after a restart](a-full-disk-hides-a-withdrawal-after-a-restart.md) | new | mended |
@@ -419,6 +417,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A deadline left no time to sync many files](a-deadline-left-no-time-for-syncs.md) | new | mended |
 | S2 | [A deadline left no time to sync many folders](a-deadline-left-no-time-to-sync-folders.md) | new | mended |
 | S2 | [A download that was deleted freed its polluter](a-deleted-download-frees-its-polluter.md) | new | mended |
+| S2 | [A dropped file that the game wrote again was set aside at every check](a-file-that-the-game-writes-is-set-aside-for-ever.md) | new | mended |
 | S2 | [A dropped part stayed if the first try failed](a-second-run-keeps-a-dropped-part.md) | new | mended |
 | S2 | [A dropped release still decides who fits the port](a-dropped-release-still-decides-who-fits-the-port.md) | new | mended |
 | S2 | [A failed fix and a rollback deleted a pre-load](a-failed-fix-and-a-rollback-delete-a-pre-load.md) | new | mended |
@@ -454,6 +453,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A late origin made players drop their deltas](a-late-origin-makes-players-drop-their-delta.md) | new | mended |
 | S2 | [A lawful answer from the router aborted a player that maps a port](a-pcp-option-aborted-a-player.md) | A3 | mended |
 | S2 | [A lost delta stalled an update although the whole build was there](a-lost-delta-stalls-an-update-beside-the-whole-build.md) | new | mended |
+| S2 | [A mirror that had lost a delta was asked for it for ever](a-mirror-that-lost-a-delta-is-asked-for-ever.md) | new | mended |
 | S2 | [A mirror that was slow on each connection was never given a second](a-slow-mirror-kept-one-connection.md) | new | mended |
 | S2 | [A mistyped move that was corrected hid where the origin still was](a-corrected-typo-hid-where-an-origin-still-was.md) | new | mended |
 | S2 | [A mistyped origin address was signed, and then nothing could start](a-mistyped-address-was-signed.md) | O4 | mended |
@@ -756,6 +756,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A housemate's link has an upload limit of its own](a-housemates-link-has-an-upload-limit-of-its-own.md) | new | mended |
 | S3 | [A journal of culprits that one start could not read was never read again](unread-journal-of-culprits-was-never-read-again.md) | new | mended |
 | S3 | [A kept file that may not be read stopped every update](an-unreadable-kept-file-stops-every-update.md) | new | mended |
+| S3 | [A kill and a rollback left a file executable that no release marks so](a-rollback-leaves-a-killed-updates-modes.md) | new | mended |
 | S3 | [A killed `promote --copy` keeps sealed releases from leaving its site](a-killed-promote-blocks-a-sealed-release.md) | new | mended |
 | S3 | [A killed player leaves a port forwarded for good](a-killed-player-leaves-a-port-forwarded-for-good.md) | new | mended |
 | S3 | [A late reader was not told of every file that was set aside](set-aside-files-went-unreported.md) | new | mended |

@@ -1,6 +1,6 @@
 # A deleted game was finished into a withdrawn release
 
-Found as B74. Severity S1. Partly mended.
+Found as B74. Severity S1. Mended.
 
 **Promises.** Z37.
 
@@ -16,6 +16,6 @@ Found as B74. Severity S1. Partly mended.
 
 **Cost.** One more note for such a commit. If it is killed while the folder is empty, and a staged file is then lost, the next run needs a yes.
 
-For the rest no fix is possible. The update deletes the old files one by one, and may be killed after any of them. So the player's deleting the others leaves a disk that a later kill leaves too, and that one must be finished with no network.
+**The rest.** The update deletes the old files one by one, and may be killed after any of them. The player's deleting the others leaves a disk that a later kill leaves too, so no rule can tell the two apart. A run that finds such a folder, and knows of the withdrawal, now removes the note, and the folder counts as deleted from then on. The exception is a game whose every old file the update has provably taken itself: a lone file, or paks that lie in the stage for a rewrite. That state can last for minutes, and leaves the player nothing to delete.
 
-**Still open.** If an update that replaces every file is killed after it has removed some and before it has put any in place, and the player deletes the others, the next run finishes it even if the release is withdrawn. It reports the withdrawal. The expected failure is `nor_does_one_of_which_the_player_has_deleted_only_what_was_about_to_go`.
+The test is `nor_does_one_of_which_the_player_has_deleted_only_what_was_about_to_go`, which failed without this. The cost is that a player whose update was killed at just that moment needs the rollback or the next release.

@@ -1,6 +1,6 @@
 # A dropped file that the game wrote again was set aside at every check
 
-Found as new. Severity S2. Partly mended.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent test of the fixes to installs.
 
@@ -10,10 +10,15 @@ Found as new. Severity S2. Partly mended.
 
 **Cause.** [The fix for an old pak that is copied back](an-old-pak-that-is-copied-back-is-called-right.md) brought this. Both leave an old release's very bytes at a dropped path, and the install cannot see who wrote them.
 
-**Fix.** The path decides. A file stays if the release's `--keep` covers it, or if it is named like settings, a log or a save. For any other name the two cases leave the same disk, so no rule can get both right.
+**Fix.** Once the record is past a dropped path, a file there is the player's, whatever its name. Only a byte-for-byte copy of a released file of at least 32 KiB is taken for an old pak, unless `--keep` covers it or it has the extension of settings.
 
-**Test.** `a_dropped_file_stays_if_the_game_writes_it_again`. The reproduction's second `release` was given `--force`, since that build changes every file and drops one.
+| rule | a 5-byte `keys.bin` that the game writes | a 50 kB pak from a backup |
+| --- | --- | --- |
+| usual names of settings, the first fix | set aside at every check | set aside |
+| every file is the player's | stays | stays, and the game may load it |
+| the file's time | stays | stays unless the backup kept times |
+| the size | stays | set aside |
 
-**Cost.** Old settings that a backup puts back stay too, and `verify` passes them.
+**Test.** `a_dropped_file_of_any_name_stays_if_the_game_writes_it_again`, which failed without the fix.
 
-**Still open.** If a game writes exactly the bytes that an older release shipped at that path, under a name that is not a usual one for settings, `verify` calls it a fault and every update sets it aside. Cover the path with `--keep`. The expected failure is `a_dropped_file_of_any_name_stays_if_the_game_writes_it_again`.
+**Cost.** The size is a guess too, since the two cases leave the same disk. A small old file that a backup puts back stays, and `verify` passes it. A game that writes 32 KiB or more exactly as a release once shipped them needs `--keep`.

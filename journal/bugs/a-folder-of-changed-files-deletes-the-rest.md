@@ -1,6 +1,6 @@
 # A folder of only the changed files deletes the rest of the game
 
-Found as B64. Severity S1. Partly mended.
+Found as B64. Severity S1. Mended.
 
 **Found by.** An independent test of the known bugs, on real processes.
 
@@ -10,13 +10,10 @@ Found as B64. Severity S1. Partly mended.
 
 **Cause.** The guard went by shares of the game, and the changed files were most of it.
 
-**Fix.** Such a folder has nothing unchanged. So `release` refuses a build that loses a file and has no unchanged one, or only trifles such as a licence. A file that has moved is not lost, and an unchanged link shows that a build is whole.
+**Fix.** Such a folder and a build that drops the rest are one command on the same bytes, so the studio must say which it means. With `--keys` or `--base`, each dropped path needs `--drop GLOB`.
 
-**Test.** `a_folder_of_only_the_changed_files_is_refused_though_it_is_most_of_the_game`.
+**What failed.** The first fix refused a build that lost a file and had only trifles unchanged. One large unchanged pak in the folder defeated it. That guess remains only for a release with nothing but `--from`, which has new keys, and whose old builds may be any folders.
 
-**Cost.** A release that changes every file and drops one needs `--force`. A build that lacks a file and has others unchanged is an ordinary release, with a `drops` line.
+**Test.** `a_folder_of_the_changed_files_and_a_large_unchanged_one_is_refused`, which failed without the fix, and `a_folder_of_only_the_changed_files_is_refused_though_it_is_most_of_the_game`.
 
-No guard can go further without refusing every release that drops a file: the two are one command on the same bytes.
-
-**Still open.** `release` takes a folder of only the changed files and one large unchanged one for a build that drops the rest, if the rest is under half of the game's data. Players then lose those files. Read its `drops` lines.
-The expected failure is `a_folder_of_the_changed_files_and_a_large_unchanged_one_is_refused`.
+**Cost.** A release that drops or renames a file needs one more option. Of about 1,060 tests of the commands, 35 had to be given it.

@@ -1,6 +1,6 @@
 # A kill and a rollback left a file executable that no release marks so
 
-Found as new. Severity S3. Partly mended.
+Found as new. Severity S3. Mended.
 
 **Promises.** None.
 
@@ -10,10 +10,8 @@ Found as new. Severity S3. Partly mended.
 
 **Cause.** The old version's bytes were whole, so the commit was taken back, but its modes were not. A bit that no build on record has counts as the player's own.
 
-**Fix.** Taking a commit back also puts back the modes that it has changed. The record notes the bits that the player had set before, and those stay.
+**Fix.** Taking a commit back also puts back the modes that it has changed. The record notes the bits that the player had set before, and those stay. A game with no record notes them too, by comparing its files with every older version that the release describes.
 
-**Test.** `a_rollback_takes_back_the_modes_that_a_killed_update_has_set`, which failed without the fix.
+**Test.** `a_rollback_takes_back_the_modes_that_a_killed_update_has_set` and `so_it_does_in_a_game_with_no_record`, which failed without the fix.
 
-**Cost.** None.
-
-**Still open.** If the game had no record, or loses it, a file that a killed update has made executable stays so after a rollback, since nothing shows who set the bit. The expected failure is `so_it_does_in_a_game_with_no_record`.
+**Cost.** None. If both copies of the record are lost after the kill, nothing shows who set a bit, and it is kept as the player's.

@@ -6,7 +6,9 @@
 //! there unless a record or a release shows that it is the game's.
 
 use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
 
 use patchswarm_runtime::files::{FileContext, if_present};
 use patchswarm_trust::folded;
@@ -248,8 +250,14 @@ impl<'a> Job<'a> {
         let likeness = |build: &Build| {
             let present = build.entries().iter().filter(|entry| survey.has(entry));
             let folders = present.clone().filter(|entry| entry.kind == Kind::Folder).count();
-            let files = present.count() - folders;
-            (files > 0 || folders == build.entries().len()).then_some((files, folders))
+            let files = present.clone().count() - folders;
+            // Builds may differ only in modes. A player may have added a bit, but hardly removed one.
+            let lacks_its_bit = |entry: &&Arc<Entry>| {
+                matches!(entry.kind, Kind::File { executable: true, .. })
+                    && survey.file(&entry.path).is_some_and(|it| it.executable == Some(false))
+            };
+            let likeness = (files, folders, Reverse(present.filter(lacks_its_bit).count()));
+            (files > 0 || folders == build.entries().len()).then_some(likeness)
         };
         let builds = self.versions().into_iter().filter_map(|it| Some((likeness(it)?, it)));
         builds.max_by_key(|(likeness, _)| *likeness).into_iter().map(|(_, build)| build).collect()

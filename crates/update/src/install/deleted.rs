@@ -1,7 +1,8 @@
 //! Tells a half updated game that the player has deleted from one that the update itself has emptied.
 //!
 //! Only a mix is finished without a yes, and a deleted game is none. But a rewrite takes its paks out of the
-//! folder, and a small game may have nothing else.
+//! folder, and a small game may have nothing else. Where the disk cannot tell who emptied the folder, the update is
+//! finished, unless its release is known to be withdrawn.
 
 use std::collections::BTreeSet;
 
@@ -9,11 +10,13 @@ use patchswarm_trust::PatchId;
 
 use super::Job;
 use super::changes::Changes;
+use super::download::Supply;
 use super::found::Found;
 use super::notes::Note;
+use super::rewrite::Rewrite;
 use super::survey::Survey;
 use crate::Error;
-use crate::format::Kind;
+use crate::format::{Build, Kind};
 
 /// Names the last release whose commit could leave the folder with no file of the game.
 pub(super) const NOTE: &str = "emptying";
@@ -40,6 +43,27 @@ impl Job<'_> {
             true => Ok(()),
             false => self.disk.keep(NOTE, &self.release.manifest().id()),
         }
+    }
+
+    /// For the start of a run. An empty folder counts as deleted from now on if its release has been withdrawn,
+    /// unless the update has taken every old file itself.
+    pub(super) fn doubt_emptying(&self, supply: &dyn Supply) -> Result<(), Error> {
+        let Some(commit) = self.record.state.commit().filter(|_| self.is_committing()) else {
+            return Ok(());
+        };
+        if matches!(self.disk.read_note::<PatchId>(NOTE)?, Note::Absent)
+            || supply.withdrawal()?.is_none()
+        {
+            return Ok(());
+        }
+        let (survey, rewrite) = (self.survey()?, Rewrite::unfinished(self.disk)?);
+        let old = commit.earlier().flat_map(Build::leaves).map(|it| it.path.as_str());
+        let old = BTreeSet::from_iter(old.filter(|it| !survey.kept.contains(*it)));
+        let paks = BTreeSet::from_iter(rewrite.iter().flat_map(Rewrite::paths));
+        let is_taken = |path: &&str| survey.staged.contains_key(*path);
+        // The first change is on record, so a lone old file was the update's to take.
+        let has_taken_all = old.len() == 1 || old.is_subset(&paks) && old.iter().all(is_taken);
+        if is_bare(&survey) && !has_taken_all { self.disk.forget(NOTE) } else { Ok(()) }
     }
 
     /// For a game that is on record as committing.

@@ -223,6 +223,7 @@ impl<'a> Job<'a> {
         self.disk.sync_aside()?;
         self.admit(wishes)?;
         self.learn_of_later_releases()?;
+        self.doubt_emptying(supply)?;
         let result = self.recover(supply).and_then(|()| self.converge(wishes, supply));
         if result.as_ref().is_err_and(|it| matches!(it.code(), Code::Withdrawn | Code::Unconfirmed))
             && self.record.state.commit().is_some()

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use patchswarm_trust::folded;
 
 use super::Job;
-use super::state::{Commit, Start, State};
+use super::state::{Commit, State};
 use super::survey::Survey;
 use crate::Error;
 use crate::format::{Build, Entry, Kind};
@@ -28,7 +28,14 @@ impl Job<'_> {
     /// The same of those that this release is the first to mark.
     pub(super) fn marked_by_the_player_first(&self, survey: &Survey) -> Vec<String> {
         let new = &self.release.index().build;
-        let paths = runnable_despite(&self.record.state.builds(), survey).into_iter();
+        let paths = match &self.record.state {
+            // Any older version may be the one that the game turns back to.
+            State::Unrecorded(_) => {
+                self.versions().iter().flat_map(|&it| runnable_despite(&[it], survey)).collect()
+            }
+            state => runnable_despite(&state.builds(), survey),
+        };
+        let paths = paths.into_iter();
         paths.filter(|it| new.find(it).and_then(mark) == Some(true)).map(folded).collect()
     }
 
@@ -46,10 +53,8 @@ impl Job<'_> {
                 continue;
             };
             let mut versions = begun.clone().filter_map(|it| survey.entry_at(path, &it.build));
-            let may_be_the_players =
-                || matches!(commit.from, Start::Like(_)) || commit.runnable.contains(&folded(path));
             if !found.has_mode_of(entry)
-                && (executable || !may_be_the_players())
+                && (executable || !commit.runnable.contains(&folded(path)))
                 && !found.has_other_names()
                 && versions.any(|it| found.is(it) && found.has_mode_of(it))
                 && disk.reaches(path)?

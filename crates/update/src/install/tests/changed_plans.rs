@@ -88,8 +88,8 @@ fn a_hotfix_keeps_a_download_that_has_become_staged_files() {
 }
 
 /// Whether a file stays that the second release has dropped, and that then comes back with the same bytes.
-fn stays_if_written_again(path: &str, keep: &[&str]) -> bool {
-    let (defaults, new) = (tree([(path, file(1, 9))]), tree([("game", file(2, 9))]));
+fn stays_if_written_again(path: &str, len: usize, keep: &[&str]) -> bool {
+    let (defaults, new) = (tree([(path, file(1, len))]), tree([("game", file(2, 9))]));
     let keep = |it: &mut Recipe| it.keep = keep.iter().map(|&it| it.into()).collect();
     let (first, mut player) = (release_as(&defaults, &[], 1, keep), Player::with(&Tree::new()));
     let second = on(&first, &new);
@@ -103,22 +103,19 @@ fn stays_if_written_again(path: &str, keep: &[&str]) -> bool {
 }
 
 #[test]
-fn a_dropped_file_stays_if_the_game_writes_it_again() {
-    for path in ["settings", "bin/Video.INI", "options.json"] {
-        assert!(stays_if_written_again(path, &[]), "{path}");
-    }
-    assert!(stays_if_written_again("keys.bin", &["*.bin"]));
-    assert!(!stays_if_written_again("config/options.pak", &[]));
+fn a_large_dropped_file_stays_if_it_is_settings_or_kept() {
+    assert!(stays_if_written_again("bin/Video.INI", 32 << 10, &[]));
+    assert!(stays_if_written_again("keys.bin", 32 << 10, &["*.bin"]));
+    assert!(!stays_if_written_again("config/options.pak", 32 << 10, &[]));
 }
 
 /// See journal/bugs/a-file-that-the-game-writes-is-set-aside-for-ever.md.
 #[test]
-#[should_panic(expected = "known issue: the game's own file is set aside")]
 fn a_dropped_file_of_any_name_stays_if_the_game_writes_it_again() {
-    assert!(
-        stays_if_written_again("keys.bin", &[]),
-        "known issue: the game's own file is set aside"
-    );
+    for path in ["keys.bin", "settings", "bin/Video.INI", "options.json"] {
+        assert!(stays_if_written_again(path, 9, &[]), "{path}");
+    }
+    assert!(stays_if_written_again("keys.bin", (32 << 10) - 1, &[]));
 }
 
 #[test]

@@ -126,7 +126,6 @@ fn nor_does_one_whose_update_had_emptied_it_on_the_way() {
 
 /// See journal/bugs/a-deleted-game-is-finished-into-a-withdrawn-release.md.
 #[test]
-#[should_panic(expected = "known issue: the withdrawn release is installed")]
 fn nor_does_one_of_which_the_player_has_deleted_only_what_was_about_to_go() {
     let old = tree([("a", file(1, 9)), ("b", file(2, 9))]);
     let (first, mut player) = (release(&old, &[]), Player::with(&Tree::new()));
@@ -137,8 +136,15 @@ fn nor_does_one_of_which_the_player_has_deleted_only_what_was_about_to_go() {
         player.update(&second).unwrap_err();
     }
     fs::remove_file(player.path("a")).unwrap();
-    let ended = player.update(&Made { is_withdrawn: true, ..second });
-    assert!(ended.is_err(), "known issue: the withdrawn release is installed");
+    let error = player.refusal(&Made { is_withdrawn: true, ..second });
+    assert!(error.to_string().contains("withdrawn"), "{error}");
+    // A later run that cannot load any manifest does not finish it either.
+    let disk = Disk::new(player.root()).unwrap();
+    crate::install::finish_mixed(&disk, &Pace::unwatched(), None, u64::MAX).unwrap();
+    assert!(read_tree(player.root()).is_empty());
+    player.wishes.allow_older = true;
+    player.update(&first).unwrap();
+    player.assert_holds(&[&old]);
 }
 
 #[test]
@@ -171,16 +177,19 @@ fn a_rollback_takes_back_the_modes_that_a_killed_update_has_set() {
 
 /// See journal/bugs/a-rollback-leaves-a-killed-updates-modes.md.
 #[test]
-#[should_panic(expected = "known issue: the file stays executable")]
 fn so_it_does_in_a_game_with_no_record() {
-    let (old, new) = (tree([("a", Node::File(vec![1]))]), tree([("a", Node::Program(vec![1]))]));
-    let (second, mut player) = (release(&new, &[&old]), Player::with(&old));
-    let root = player.root().to_owned();
-    player.gate = Some(Box::new(move |_, _| match read_tree(&root) == new {
-        true => Err(io::Error::other("killed")),
-        false => Ok(()),
-    }));
-    player.update(&second).unwrap_err();
-    player.update(&Made { is_withdrawn: true, ..second }).ok();
-    assert!(read_tree(player.root()) == old, "known issue: the file stays executable");
+    let with = |[a, b]: [fn(Vec<u8>) -> Node; 2]| tree([("a", a(vec![1])), ("b", b(vec![2]))]);
+    let (old, new) = (with([Node::File; 2]), with([Node::Program; 2]));
+    // A bit that the player had set stays.
+    for before in [old.clone(), with([Node::File, Node::Program])] {
+        let (second, mut player) = (release(&new, &[&old]), Player::with(&before));
+        let (root, new) = (player.root().to_owned(), new.clone());
+        player.gate = Some(Box::new(move |_, _| match read_tree(&root) == new {
+            true => Err(io::Error::other("killed")),
+            false => Ok(()),
+        }));
+        player.update(&second).unwrap_err();
+        player.update(&Made { is_withdrawn: true, ..second }).unwrap_err();
+        assert!(read_tree(player.root()) == before);
+    }
 }

@@ -69,7 +69,7 @@ fn a_mod_does_not_make_a_save_pass_for_an_old_versions_file() {
 
 #[test]
 fn a_dropped_pak_that_is_copied_back_is_a_fault_and_is_set_aside() {
-    let (pak, new) = (tree([("old.pak", file(1, 9))]), tree([("game", file(2, 9))]));
+    let (pak, new) = (tree([("old.pak", file(1, 50_000))]), tree([("game", file(2, 9))]));
     let second = on(&release(&pak, &[]), &new);
     let mut player = installed(&second);
     lay_out(player.root(), &pak);
