@@ -115,6 +115,7 @@ pub use statements::{
 };
 pub use totals::Totals;
 pub use watched_file::{Sighting, WatchedFile};
+pub use web::mirrors_offer;
 
 /// The system's Unix time, in milliseconds.
 pub fn unix_ms() -> u64 {
