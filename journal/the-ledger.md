@@ -61,3 +61,7 @@ The model leaves out expiry, rollouts, pruning, a withdrawal that travels alone,
 
 - A granted key can fill the ledger to its limit with withdrawals or history, and a ledger that follows must keep the former. Before `grant` exists, a granted key needs a lower limit than the owner's.
 - Readers cannot tell which entries a granted key has changed, so its thief can amend and unlock too.
+
+## Fuzzing
+
+The target `ledger` lets a granted key sign any body, and asks that no stop is lost, no key changes, and the owner can still sign a ledger that follows. It found nothing in 3.6 million inputs (180 s).

@@ -18,8 +18,8 @@ const MEMORY: u8 = 2;
 const TICKET: u8 = 3;
 const EARLIER_CHANNEL: u8 = 4;
 
-const OWNER: u8 = 1;
-const GRANTED: u8 = 3;
+const OWNER: u16 = 1;
+const GRANTED: u16 = 3;
 const LEDGER_LABEL: &[u8] = b"patchswarm ledger 1\n";
 const MEMORY_LABEL: &[u8] = b"patchswarm memory 1\n";
 
@@ -46,7 +46,7 @@ static LEDGERS: LazyLock<[Ledger; 2]> = LazyLock::new(|| {
     draft.set_release(patch, entry);
     let (origins, mirrors) = (vec!["a:1".into(); 2], vec!["https://cdn/objects".into()]);
     draft.set_servers(patch, Servers { origins, mirrors, ..Servers::default() });
-    draft.open_push(OpenPush { base: Some(patch), began_ms: 2 });
+    draft.open_push(OpenPush { version: "2".into(), base: Some(patch), began_ms: 2 });
     draft.withdraw(patch, Statement::withdrawal(patch, &identity(OWNER), "bad").unwrap());
     [first, draft.sign(&identity(GRANTED), 2).unwrap()]
 });
