@@ -114,7 +114,12 @@ impl Launch {
             !plan.cuts.is_empty() || first.is_some_and(|host| plan.loses_all_origins(host));
         Ok(Self {
             whole_file: Arc::new(File::new(&patch, &patch)),
-            publisher: Publisher::new(&plan, &manifest, &publisher),
+            publisher: Publisher::new(
+                &plan,
+                &manifest,
+                &publisher,
+                self::rng(plan.seed, "ledgers"),
+            ),
             coven: Arc::default(),
             names: Register::default(),
             culprits: Register::default(),
@@ -132,7 +137,8 @@ impl Launch {
         })
     }
 
-    /// The store lies with the first honest mirror, so the same cuts hide it. With none, nothing does.
+    /// The store lies with the first honest mirror, so the same cuts hide it. With none, nothing does,
+    /// and it has no direct URL.
     pub(crate) fn stores_host(&self) -> Option<PeerIndex> {
         self.plan.mirrors.iter().position(|it| it.honest()).map(|it| self.plan.peers.len() + it)
     }

@@ -3,9 +3,10 @@
 use patchswarm_scenario::{Effect, Plan, PlannedLedger};
 use patchswarm_trust::{
     ChangeId, ChannelState, Digest, Draft, Followed, Identity, Ledger, LedgerMark, Manifest,
-    PatchId, ReleaseEntry, Statement,
+    NamedStore, PatchId, ReleaseEntry, Statement,
 };
 use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 
 use crate::time::{MICROSECOND, Nanos, RELEASE_MS};
 
@@ -28,7 +29,7 @@ pub(crate) struct Publisher {
 }
 
 impl Publisher {
-    pub(crate) fn new(plan: &Plan, manifest: &Manifest, key: &Identity) -> Self {
+    pub(crate) fn new(plan: &Plan, manifest: &Manifest, key: &Identity, rng: ChaCha8Rng) -> Self {
         let stranger = Identity::from_bytes(&Digest::of(b"a stranger").0);
         let withdraw =
             |key| Statement::withdrawal(manifest.id(), key, "as planned").expect("a plain reason");
@@ -40,7 +41,7 @@ impl Publisher {
             stranger,
         };
         if plan.has_ledger() {
-            publisher.sign_ledgers(plan, manifest, key);
+            publisher.sign_ledgers(plan, manifest, key, rng);
         }
         publisher
     }
@@ -70,11 +71,21 @@ impl Publisher {
         self.ledgers.iter().position(|it| it.mark() == mark).map(|number| number as u32)
     }
 
-    fn sign_ledgers(&mut self, plan: &Plan, manifest: &Manifest, key: &Identity) {
-        let (mut rng, patch) = (crate::launch::rng(plan.seed, "ledgers"), manifest.id());
+    fn sign_ledgers(
+        &mut self,
+        plan: &Plan,
+        manifest: &Manifest,
+        key: &Identity,
+        mut rng: ChaCha8Rng,
+    ) {
+        let patch = manifest.id();
         let game = manifest.game().expect("a plain patch is a game").clone();
         let mut first = Draft::new(game, ChangeId(rng.random()));
         first.set_channel(CHANNEL, ChannelState { live: Some(patch), ..ChannelState::default() });
+        let direct = Some("https://store.test/game".to_string());
+        let (address, url) = ("s3://store/game".into(), "https://cache.test/game".into());
+        let store = NamedStore { address, url, direct, is_open: false };
+        first.keys_mut().store = plan.mirrors.iter().any(|it| it.honest()).then_some(store);
         for number in (0..OLDER_RELEASES).filter(|_| plan.seed.is_multiple_of(3)) {
             let (version, signer) = (number.to_string(), key.id());
             let (number, added_ms, left_ms, ways_back) = (number.into(), 0, None, Vec::new());

@@ -7,7 +7,8 @@
 //! | one that speaks for nobody | that origin's say, and no confirmation | | |
 //! | one that names a ledger that we have not seen | no confirmation from anyone, until we have | | |
 //! | an origin's word that it does not serve the patch | that origin's say, and no confirmation | | |
-//! | a ledger, an earlier program's statement, or no such file | nothing | nothing | nothing |
+//! | our ledger, at the store's direct URL and past any cache | | a confirmation, if no origin answers | |
+//! | any other ledger, an earlier program's statement, or no such file | nothing | nothing | nothing |
 //! | another game's ledger, or another patch's statement | nothing, or the link is cut | nothing | nothing |
 //! | a refusal, or a site's page for any missing file | | nothing, and it is asked again | |
 //! | a file that is empty, cut or garbled | | damaged | damaged |
@@ -33,19 +34,30 @@ pub enum Place {
         /// Which of the two.
         is_on_the_web: bool,
     },
+    /// The ledger's URL at the direct address of the game's named store. Only that file is read.
+    Store(String),
 }
 
+/// The name of the ledger's object in a store.
+const STORED_LEDGER: &str = "ledger";
+
 impl Place {
+    /// Where the manifest's ledger says that a read can confirm a release.
+    pub(super) fn store_of(manifest: &Manifest) -> Option<Self> {
+        let direct = manifest.ledger()?.keys().store.as_ref()?.direct.as_deref()?;
+        Some(Self::Store(WebUrl::parse(direct).ok()?.inside(STORED_LEDGER).to_string()))
+    }
+
     /// The file's name, if this is where a manifest lay.
     pub(super) fn manifests_name(&self) -> Option<String> {
         match self {
             Self::File(path) => Some(path.file_name()?.to_str()?.into()),
             Self::Site(url) => Some(WebUrl::parse(url).ok()?.file_name().into()),
-            Self::Mirror(_) | Self::Channel { .. } => None,
+            Self::Mirror(_) | Self::Channel { .. } | Self::Store(_) => None,
         }
     }
 
-    /// Whether the user has named it as the studio's own, so that it may tell of a handover.
+    /// Whether the user or the game's owner has named it as the studio's own, so that it may tell of a handover.
     pub(super) fn is_own_site(&self) -> bool {
         !matches!(self, Self::Mirror(_))
     }
@@ -118,6 +130,7 @@ impl Answer {
             Ok(_) => Reading::of(Meaning::Foreign),
             // A withdrawal lies beside the manifest too, so damage to a channel hides none.
             Err(_) if matches!(place, Place::Channel { .. }) => Reading::of(Meaning::Nothing),
+            Err(_) if matches!(place, Place::Store(_)) => Reading::of(Meaning::Refused),
             Err(_) => read_statements(manifest, bytes, second),
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! The usual question ends with one stamp that speaks for every origin. Otherwise each origin that has
 //! not had its say is called. Without a confirmation, so are the peers that we know of, and the web is asked.
-//! A commit asks the web in any case.
+//! A commit asks the web in any case. If no origin answers, the game's store is read.
 
 mod verdict;
 
@@ -255,11 +255,15 @@ impl Statements {
         // A withdrawal that no origin has been told of may lie anywhere.
         let is_commit = matches!(hearing.purpose, Purpose::Act(Act::Commit));
         let everywhere = is_catching_up || is_commit || (doubts && is_late);
-        let have_answered = self.places.hear_out(cx, hearing.began_at, everywhere);
+        let mut have_answered = self.places.hear_out(cx, hearing.began_at, everywhere);
+        if is_late && !is_catching_up && !self.says.has_any_decided(hearing.since) {
+            have_answered &= self.places.hear_the_store(cx, hearing.began_at);
+        }
         have_called && (have_answered || (is_commit && !doubts && age >= DIAL_TIME))
     }
 
-    /// The same for a player that waits to play: the first confirmation will do, and each origin has one dial.
+    /// The same for a player that waits to play: the first confirmation will do, and each origin and the
+    /// store have one try.
     fn hear_an_origin(&mut self, hearing: &mut Hearing) -> bool {
         if hearing.nonce.is_none() {
             self.draw_nonce(hearing);
@@ -273,10 +277,15 @@ impl Statements {
         let awaited = self.cx.other_origins().filter(is_awaited);
         let wanted = Vec::from_iter(awaited.map(|it| (Target::Named(it.clone()), DIAL_TIME)));
         let has_all = self.says.has_confirmed(&self.cx, since) && !self.is_behind(since);
-        let cx = &mut self.cx;
-        has_all
-            || cx.now - hearing.began_at >= DIAL_TIME
-            || hearing.calls.step(cx, &wanted, dial_gap(cx), is_linked)
+        let (age, cx) = (self.cx.now - hearing.began_at, &mut self.cx);
+        if has_all || age >= DIAL_TIME {
+            return true;
+        }
+        let have_called = hearing.calls.step(cx, &wanted, dial_gap(cx), is_linked);
+        let is_done_with_the_store = self.says.has_any_decided(since)
+            || self.places.has_tried_the_store(cx, since)
+            || ((have_called || age >= HEAD_START) && self.places.hear_the_store(cx, since));
+        have_called && is_done_with_the_store
     }
 
     /// Whether an origin holds what may be a later ledger or renewal than ours.

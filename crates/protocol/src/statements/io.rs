@@ -100,7 +100,7 @@ pub struct Superseded {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Why {
-    /// No origin answers.
+    /// No origin answers, and no store confirms.
     NoAnswer,
     /// No origin answers, and a statement's file is damaged.
     Damaged,
@@ -109,7 +109,7 @@ pub enum Why {
     OriginUnsure,
     /// An origin answers that it does not serve the release, or not yet.
     NotServed,
-    /// An origin holds another ledger than ours, and neither has taken the other's.
+    /// An origin or the store holds another ledger than ours, and neither has taken the other's.
     StaleChannel,
     /// The channel has expired, so no confirmation counts.
     Expired,

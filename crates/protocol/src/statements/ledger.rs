@@ -1,7 +1,7 @@
 //! The ledger that a peer holds: where a later one may come from, and what it says of our release.
 //!
 //! A peer's own memory only goes forward. It crosses a fork, or takes a handover from a stranger, only
-//! to the ledger that a sure origin's stamp names. A server's node holds whatever its keeper gives it.
+//! to a ledger that has just been confirmed. A server's node holds whatever its keeper gives it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -117,7 +117,7 @@ impl Statements {
     }
 
     /// A release from before ledgers may not know its game. The confirmation tells it.
-    fn take_confirmed(&mut self, ledger: &Ledger) {
+    pub(super) fn take_confirmed(&mut self, ledger: &Ledger) {
         let manifest = match self.cx.manifest.memory() {
             Some(_) => self.cx.manifest.with_confirmed_ledger(ledger).0,
             None => self.cx.manifest.with_memory(&Memory::of(ledger)),

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use patchswarm_trust::Ledger;
+
 use super::{Answer, Meaning, Order, Place, Reading, Shared};
 use crate::{Role, Time};
 
@@ -106,6 +108,8 @@ impl Places {
                 (Place::Channel { is_on_the_web: false, .. }, _)
                 | (Place::Channel { .. }, Role::Origin) => cx.interval(),
                 (Place::Channel { .. }, _) => cx.interval() * CHANNELS_ROUND,
+                // No stamp is to come, and all the game's players would keep asking.
+                _ if cx.manifest.terms().origins.is_empty() => cx.interval() * CHANNELS_ROUND,
                 _ if is_cut_off => cx.interval() * 3 / 4,
                 _ => continue,
             };
@@ -137,6 +141,29 @@ impl Places {
         have_all
     }
 
+    /// Reads the store for a question that was put at `since`, and says whether it has had its say. A
+    /// bucket takes one request for each question that no origin answers, and no other.
+    pub(super) fn hear_the_store(&mut self, cx: &mut Shared, since: Time) -> bool {
+        let Some(store) = Place::store_of(&cx.manifest) else { return true };
+        self.spots.entry(store.clone()).or_default().hear_out(cx, &store, since)
+    }
+
+    /// Whether a read of the store that began since then has ended, however that was.
+    pub(super) fn has_tried_the_store(&self, cx: &Shared, since: Time) -> bool {
+        self.last_of_the_store(cx, since).is_some()
+    }
+
+    /// The ledger that such a read has brought, unless a cache may have answered it.
+    pub(super) fn stored_ledger(&self, cx: &Shared, since: Time) -> Option<&Ledger> {
+        let last = self.last_of_the_store(cx, since)?;
+        last.reading.ledger.as_ref().filter(|_| matches!(last.answer, Answer::File { .. }))
+    }
+
+    fn last_of_the_store(&self, cx: &Shared, since: Time) -> Option<&Last> {
+        let spot = self.spots.get(&Place::store_of(&cx.manifest)?)?;
+        spot.last.as_ref().filter(|it| it.asked_at >= since)
+    }
+
     /// What each has said since then. A removed mirror is left out: it is no longer kept up, and may
     /// be a stranger's.
     pub(super) fn meanings(&self, cx: &Shared, since: Time) -> Vec<(Place, Meaning)> {
@@ -158,7 +185,7 @@ impl Places {
                     && !spot.was_clear
                     && self.present(cx).contains(place)
             }
-            (Place::Channel { .. }, _) | (_, None) => false,
+            (Place::Channel { .. } | Place::Store(_), _) | (_, None) => false,
         })
     }
 

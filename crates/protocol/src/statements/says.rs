@@ -93,6 +93,11 @@ impl Says {
         self.confirmed_marks(cx, since).any(|it| it == cx.mark())
     }
 
+    /// Whether an origin has stamped or refused since then. That goes before the store's word.
+    pub(super) fn has_any_decided(&self, since: Time) -> bool {
+        self.last_stamp().max(self.not_served) >= Some(since)
+    }
+
     /// Whether any origin has answered since then, with a confirmation or without.
     pub(super) fn has_any_answered(&self, since: Time) -> bool {
         let announced = self.announced.values().map(|it| it.at).max();

@@ -96,8 +96,8 @@ impl Driver {
             && let Some(place) = self.waiting_looks.pop_front()
         {
             // A release's withdrawal has a second file.
-            let has_two =
-                self.links.manifest().index().is_some() && !matches!(place, Place::Channel { .. });
+            let has_two = self.links.manifest().index().is_some()
+                && matches!(place, Place::Site(_) | Place::Mirror(_));
             (0..=u8::from(has_two))
                 .filter_map(|_| url_of(&place))
                 .for_each(|url| throttle.count_look(url));
@@ -145,7 +145,7 @@ fn serial_of_servers(manifest: &Manifest) -> u64 {
 
 fn url_of(place: &Place) -> Option<&str> {
     match place {
-        Place::Site(url) | Place::Mirror(url) => Some(url),
+        Place::Site(url) | Place::Mirror(url) | Place::Store(url) => Some(url),
         Place::Channel { location, is_on_the_web: true } => location.to_str(),
         Place::Channel { .. } | Place::File(_) => None,
     }

@@ -194,11 +194,11 @@ async fn ask(
     Ok(if is_old { Answer::Cached(Box::new(answer)) } else { answer })
 }
 
-/// The channel at this URL, unchecked.
-pub(crate) async fn fetch_channel(url: &str, client: &Client) -> Answer {
+/// The channel or the bare ledger at this URL.
+pub(crate) async fn fetch_ledger(url: &str, client: &Client) -> Answer {
     let wanted = Wanted {
         len_max: ChannelFile::LEN_MAX,
-        begins_right: ChannelFile::looks_like_file,
+        begins_right: |bytes| ChannelFile::looks_like_file(bytes) || Ledger::looks_like_file(bytes),
         is_whole: |bytes| Ledger::from_copy(bytes).is_ok(),
         is_last: |_| false,
         tries: 1,
@@ -219,6 +219,7 @@ pub(crate) fn damage_at(place: &Place) -> Error {
     damage_to(&match place {
         Place::File(path) => statement_location(path),
         Place::Channel { location, .. } => location.clone(),
+        Place::Store(url) => url.into(),
         Place::Site(url) | Place::Mirror(url) => statement_location(url.as_ref()),
     })
 }

@@ -12,7 +12,7 @@ use patchswarm_trust::{Manifest, Origin};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
-use super::{damage_at, fetch, fetch_channel, read_beside, read_file};
+use super::{damage_at, fetch, fetch_ledger, read_beside, read_file};
 use crate::workers::joined;
 
 /// How long a server, a share that hangs or a name server can hold up a question. The last may lose
@@ -50,8 +50,9 @@ impl Lookups {
                         joined(spawn_blocking(move || read_file(&location)).await).ok()
                     }
                     Place::Channel { location, .. } => {
-                        Some(fetch_channel(location.to_str()?, client.get().await.ok()?).await)
+                        Some(fetch_ledger(location.to_str()?, client.get().await.ok()?).await)
                     }
+                    Place::Store(url) => Some(fetch_ledger(&url, client.get().await.ok()?).await),
                     Place::Site(url) | Place::Mirror(url) => {
                         fetch(&url, &manifest, client.get().await.ok()?, &Throttle::default(), 1)
                             .await

@@ -16,7 +16,7 @@ pub use fetch::{
     withdrawal_location,
 };
 pub(crate) use fetch::{
-    damage_at, damage_to, fetch, fetch_channel, place_of, read_beside, read_file, with_suffix,
+    damage_at, damage_to, fetch, fetch_ledger, place_of, read_beside, read_file, with_suffix,
 };
 pub(crate) use lookups::Lookups;
 

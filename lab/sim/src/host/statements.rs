@@ -7,7 +7,7 @@ use patchswarm_protocol::Input;
 use patchswarm_protocol::statements::{self, Answer, Heard, Order, Place};
 use patchswarm_scenario::AttackKind;
 use patchswarm_scenario::timeline::{Act, Ending, Seen};
-use patchswarm_trust::Statement;
+use patchswarm_trust::{Ledger, Statement};
 use rand::RngExt;
 
 use super::Host;
@@ -86,7 +86,8 @@ impl Host {
                 self.state.manifest = Some(Arc::new(manifest.clone()));
                 Heard::Kept(manifest)
             }
-            Some(Due::Fetched(place, answer, _asked_at)) => {
+            Some(Due::Fetched(place, answer, asked_at)) => {
+                self.watch_the_store(process, &place, &answer, asked_at);
                 if *answer == file_of(&self.launch.publisher.withdrawal) {
                     self.note_heard(process);
                 }
@@ -101,11 +102,31 @@ impl Host {
         process.net.inputs.push_back(Input::Statements(heard));
     }
 
+    fn watch_the_store(
+        &mut self,
+        process: &mut Process,
+        place: &Place,
+        answer: &Answer,
+        asked_at: Nanos,
+    ) {
+        let (Place::Store(_), Answer::File { bytes, .. }) = (place, answer) else { return };
+        let stored = Ledger::from_bytes(bytes).expect("the store has a ledger");
+        let ledger = self.launch.publisher.number_of(stored.mark());
+        let age_us = self.now / MICROSECOND - asked_at / MICROSECOND;
+        self.see(Seen::Confirmation { origin: None, ledger, age_us });
+        if stored.withdrawal(self.launch.manifest.id()).is_some() {
+            self.note_heard(process);
+        }
+    }
+
     /// How long a request takes, and what it brings. A corrupt mirror has a page for every URL.
     fn fetch(&self, place: &Place) -> (Nanos, Answer) {
         let (plan, urls) = (&self.launch.plan, &self.launch.manifest.terms().mirrors);
         let is_it = |url: &String| matches!(place, Place::Mirror(it) if it == url);
-        let index = urls.iter().position(is_it).expect("peers are given no other place");
+        let store = self.launch.stores_host().filter(|_| matches!(place, Place::Store(_)));
+        let index =
+            store.map(|host| host - plan.peers.len()).or_else(|| urls.iter().position(is_it));
+        let index = index.expect("peers are given no other place");
         let mirror = &plan.mirrors[index];
         let rtt_ms = plan.link_between(&self.peer().site, &mirror.site).map_or(0.0, |it| it.rtt_ms);
         let time = (FETCH_ROUND_TRIPS * rtt_ms.max(2.0) * MILLISECOND as f64) as Nanos;
@@ -115,6 +136,12 @@ impl Host {
             _ if !plan.uncut(self.index, plan.peers.len() + index, read_us) => Answer::Silent,
             Some(AttackKind::Withhold) => Answer::Silent,
             Some(_) => Answer::Refused,
+            None if store.is_some() => {
+                let publisher = &self.launch.publisher;
+                let bytes =
+                    publisher.ledgers[publisher.stored_at(self.now + time) as usize].to_bytes();
+                Answer::File { bytes, second: Vec::new() }
+            }
             None if is_withdrawn => file_of(&self.launch.publisher.withdrawal),
             None => Answer::Absent,
         };

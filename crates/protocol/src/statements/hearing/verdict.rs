@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use patchswarm_trust::Manifest;
+use patchswarm_trust::{Ledger, Manifest};
 
 use super::Hearing;
 use crate::statements::{Act, Meaning, Order, Place, SLEEP, Statements, Why};
@@ -28,8 +28,8 @@ pub struct Cleared {
 }
 
 impl Cleared {
-    /// Whether a sure origin has just named the ledger of [`Self::manifest`], and that allows the release.
-    /// A commit is cleared without this only if the launcher has chosen to go on.
+    /// Whether a sure origin has just named the ledger of [`Self::manifest`], or else the store has just
+    /// given it, and that ledger allows the release. A commit is cleared without this only if the launcher has chosen to go on.
     pub fn is_confirmed(&self) -> bool {
         self.why.is_none()
     }
@@ -89,6 +89,10 @@ impl Cleared {
 impl Statements {
     /// Nobody has shown a withdrawal. Says whether that ends the question.
     pub(super) fn judge(&mut self, hearing: &mut Hearing, act: Act) -> bool {
+        // Its stops were taken when it came. This takes its side of a fork.
+        if let Some(stored) = self.stored_ledger(hearing).cloned() {
+            self.take_confirmed(&stored);
+        }
         let meanings = self.places.meanings(&self.cx, hearing.began_at);
         let damaged = meanings.iter().find(|(_, it)| it.is_damaged()).map(|(place, _)| place);
         let forbidden = self.cx.ledger_forbids(self.says.latest_wall_ms(&self.cx));
@@ -140,14 +144,22 @@ impl Statements {
         meanings: &[(Place, Meaning)],
     ) -> Option<Why> {
         let (says, since) = (&self.says, hearing.since);
+        let stored = self.stored_ledger(hearing).map(Ledger::mark);
         match () {
             () if says.has_confirmed(&self.cx, since) => None,
             () if says.confirmed_marks(&self.cx, since).next().is_some() => Some(Why::StaleChannel),
             () if says.unsure >= Some(since) => Some(Why::OriginUnsure),
             () if says.not_served >= Some(since) => Some(Why::NotServed),
             () if meanings.iter().any(|(_, it)| it.is_damaged()) => Some(Why::Damaged),
+            () if stored.is_some() => (stored != self.cx.mark()).then_some(Why::StaleChannel),
             () => Some(Why::NoAnswer),
         }
+    }
+
+    /// What the store has given to a read that began after the question, if no origin has answered.
+    fn stored_ledger(&self, hearing: &Hearing) -> Option<&Ledger> {
+        let stored = self.places.stored_ledger(&self.cx, hearing.began_at);
+        stored.filter(|_| !self.says.has_any_decided(hearing.since))
     }
 
     fn is_alone(&self) -> bool {
