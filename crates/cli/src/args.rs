@@ -365,16 +365,8 @@ pub(crate) fn parse_origin(text: &str) -> Result<String, &'static str> {
 }
 
 pub(crate) fn parse_contact(text: &str) -> Result<Contact, &'static str> {
-    let (peer, address) = parse_key_and_address(text)?;
+    let (peer, address) = patchswarm_studio::parse_key_and_address(text)?;
     Ok(Contact { peer, address: Address::from(address), seeder: false })
-}
-
-pub(crate) fn parse_key_and_address(text: &str) -> Result<(PeerId, SocketAddr), &'static str> {
-    let parse = || {
-        let (key, address) = text.split_once('@')?;
-        key.parse().ok().zip(address.parse().ok())
-    };
-    parse().ok_or("give the peer's key, then @, then its IP address and port")
 }
 
 #[cfg(test)]

@@ -7,11 +7,11 @@ use clap_complete::Shell;
 use patchswarm_trust::PeerId;
 
 use crate::args::{GetArgs, OriginArgs, PeerArgs, SeedArgs};
-use crate::channels::{PromoteArgs, RenewArgs};
 use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
-use crate::seeder_list::ListSeedersArgs;
-use crate::statements::{AmendArgs, UnlockArgs, VouchArgs, WithdrawArgs};
+use crate::studio::{
+    AmendArgs, ListSeedersArgs, PromoteArgs, RenewArgs, UnlockArgs, VouchArgs, WithdrawArgs,
+};
 use crate::update::{InstalledArgs, StatusArgs, UpdateArgs, VerifyArgs};
 
 /// Delivers game updates, or any file or folder, through a swarm that checks every block and expels those who forge them.
@@ -54,7 +54,7 @@ pub(crate) enum Command {
     Amend(AmendArgs),
     /// Stop everyone from fetching or serving a patch, for good; nothing is deleted
     Withdraw(WithdrawArgs),
-    /// Tell origins that are new to a release, and follow no channel, that it is not withdrawn
+    /// Tell origins that have only a copy of a release what is withdrawn, so that they confirm it until they reboot
     Vouch(VouchArgs),
     /// Print the peer key of a state folder, making one if need be
     Identity {

@@ -4,36 +4,22 @@
 
 mod args;
 mod blocking;
-mod channels;
 mod command;
 mod deadline;
-mod earlier_keys;
 mod environment;
 mod failure;
 mod get;
-mod handovers;
 mod http;
-mod in_clear;
 mod log;
 mod offline;
 mod orders;
-mod out_folder;
 mod outlet;
-mod own_out;
-mod payloads;
 mod publish;
 mod release;
-mod retired_keys;
 mod screen;
-mod seeder_list;
 mod serve;
-mod site;
-mod standing;
-mod statement_files;
-mod statements;
 mod studio;
 mod update;
-mod ways;
 
 use std::process::ExitCode;
 
@@ -102,18 +88,18 @@ impl Cli {
             _ => Voice::default(),
         };
         let result = match self.command {
-            Command::Publish(args) => publish::publish(&args),
-            Command::Vouch(args) => statements::vouch(&args),
-            Command::Withdraw(args) => statements::withdraw(&args),
-            Command::Amend(args) => statements::amend(&args),
+            Command::Publish(args) => publish::publish(args),
+            Command::Vouch(args) => studio::vouch(args),
+            Command::Withdraw(args) => studio::withdraw(args),
+            Command::Amend(args) => studio::amend(args),
             Command::Origin(args) => serve::serve(&args.source, Some(&args), voice),
             Command::Seed(args) => serve::serve(&args, None, voice),
             Command::Get(args) => get::get(&args, voice),
-            Command::Release(args) => release::release(&args),
-            Command::Promote(args) => channels::promote(&args),
-            Command::ListSeeders(args) => seeder_list::list_seeders(&args),
-            Command::Unlock(args) => statements::unlock(&args),
-            Command::Renew(args) => channels::renew(&args),
+            Command::Release(args) => release::release(args),
+            Command::Promote(args) => studio::promote(args),
+            Command::ListSeeders(args) => studio::list_seeders(&args),
+            Command::Unlock(args) => studio::unlock(args),
+            Command::Renew(args) => studio::renew(args),
             Command::Update(args) => update::update(&args, voice),
             Command::Status(args) => update::status(&args),
             Command::Verify(args) => update::verify(&args),

@@ -53,7 +53,6 @@ mod host;
 mod keeper;
 pub mod listing;
 mod location;
-mod old_channel;
 mod opened;
 mod options;
 mod patch;
@@ -89,7 +88,6 @@ pub use location::{
     ChannelCopy, Loaded, Loader, Trust, file_name_of, load_manifest, load_manifest_as_published,
     load_manifest_unless_stopped, resolve_hint,
 };
-pub use old_channel::{LoadedChannel, load_channel};
 pub use options::{Limits, Manners, Options, Part, RATES, check_mirror, check_rates};
 pub use patch::{PARTIAL, Selected, cancel_download, ensure_room};
 pub use patchswarm_mirror::{Miss, Reason as MirrorReason, without_password};

@@ -1,9 +1,56 @@
 //! What a game studio does with patchswarm: make releases, and change a game's ledger.
 //!
-//! Each command takes a plain struct of options, and returns what happened. Nothing here prints.
+//! Each command takes plain structs of options, and returns what happened. Nothing here prints, though warnings go
+//! to the `tracing` log. Every command that changes a ledger is the one routine in [`change`].
+//!
+//! | to | call |
+//! | --- | --- |
+//! | sign a game's build, or a plain patch | [`release`](fn@release), [`publish`](fn@publish) |
+//! | put a release on a channel, and keep that from expiring | [`promote`](fn@promote), [`renew`](fn@renew) |
+//! | stop, change or open a release | [`withdraw`](fn@withdraw), [`amend`](fn@amend), [`unlock`](fn@unlock) |
+//! | attest to an origin that has no source | [`vouch`](fn@vouch) |
+//! | sign a list of seeders | [`list_seeders`] |
+//! | ship through a named store | [`named`] |
+//!
+//! A command that has made its change may still have failed to bring it to every origin. It then returns `Ok`, and
+//! the `failure` in its report says why.
 
+mod amend;
 pub mod change;
 mod error;
+mod folders;
+mod given;
+mod import;
+mod in_clear;
+mod launch;
 pub mod named;
+mod origin_keys;
+mod paths;
+mod placing;
+mod promote;
+mod publish;
+mod release;
+mod renew;
+mod roster;
+mod seeder_list;
+mod site;
+mod subject;
+mod telling;
+mod unlock;
+mod vouch;
+mod withdraw;
 
+pub use amend::{Amendment, OriginMove, amend};
 pub use error::Error;
+pub use folders::{OutOfReach, Written};
+pub use launch::LaunchOptions;
+pub use promote::{Advice, PromoteOptions, Promotion, VALID, promote};
+pub use publish::{Published, publish};
+pub use release::{Delta, Dropped, RecipeOptions, ReleaseOptions, Released, Summary, release};
+pub use renew::{RenewOptions, Renewal, renew};
+pub use seeder_list::{ListedSeeders, list_seeders, parse_key_and_address};
+pub use subject::{Chosen, Report, Selection, Upload};
+pub use telling::{Announcement, Told};
+pub use unlock::{UnlockOptions, unlock};
+pub use vouch::{Vouched, vouch};
+pub use withdraw::withdraw;

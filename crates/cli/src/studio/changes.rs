@@ -1,0 +1,187 @@
+//! `patchswarm withdraw`, `amend`, `unlock` and `vouch`.
+
+use std::path::PathBuf;
+
+use clap::Args;
+use patchswarm_studio::change::Outcome;
+use patchswarm_studio::{Amendment, OriginMove, Report, Selection, Told, UnlockOptions};
+use patchswarm_trust::Origin;
+
+use super::{finish, print_written};
+use crate::args::parse_origin;
+use crate::failure::Failure;
+use crate::screen::print;
+
+#[derive(Debug, Args)]
+struct SelectionArgs {
+    /// The patch's manifest, or a channel that lists it
+    manifest: PathBuf,
+    /// The game's publisher.key
+    #[arg(long, value_name = "FILE")]
+    publisher_key: PathBuf,
+    /// The release's --name or id; the command acts on no other [default: a channel's live one]
+    #[arg(long, value_name = "VERSION")]
+    release: Option<String>,
+    /// A seeder or player to tell besides the origins; may be repeated
+    #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse_peer)]
+    peers: Vec<Origin>,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct AmendArgs {
+    #[command(flatten)]
+    common: SelectionArgs,
+    /// Add an origin here; its origin-N.key is written beside the publisher's key
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_origin)]
+    add_origin: Vec<String>,
+    /// Give the origin with this number a new address
+    #[arg(long, value_name = "N=HOST:PORT", value_parser = parse_move)]
+    move_origin: Vec<OriginMove>,
+    /// Add a web mirror
+    #[arg(long, value_name = "URL", value_parser = crate::args::parse_mirror)]
+    add_mirror: Vec<String>,
+    /// Stop using a web mirror
+    #[arg(long, value_name = "URL")]
+    remove_mirror: Vec<String>,
+    /// Replace the deadline that paces the studio's servers, as for `release`, or end it with `none`
+    #[arg(long, value_name = "WHEN", value_parser = crate::deadline::parse_amended)]
+    #[arg(conflicts_with_all = ["add_origin", "move_origin", "add_mirror", "remove_mirror"])]
+    deadline: Option<crate::deadline::Amended>,
+    // Gains an amendment while an origin does not answer; nothing was measured. Off because one that is
+    // built on a stale list undoes a later amendment. Turn it on to move a dead origin, with the latest
+    // statement in hand. See journal/bugs/amend-built-on-a-stale-list.md.
+    /// Go on though an origin does not answer; it must then hold no later ledger than this command finds
+    #[arg(long)]
+    origins_down: bool,
+    // Gains a new origin at an address that a retired one had. Off because a server has only one key. Turn it on once
+    // no channel's release needs that origin. See journal/bugs/a-betas-dead-web-server-blocks-a-new-origin.md.
+    /// Add an origin though the ledger has another key for its address; the origin with that key must no longer run
+    #[arg(long, requires = "add_origin")]
+    address_is_free: bool,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct WithdrawArgs {
+    #[command(flatten)]
+    common: SelectionArgs,
+    /// One line that players are shown
+    #[arg(long, value_name = "TEXT", default_value = "no reason was given")]
+    reason: String,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct UnlockArgs {
+    #[command(flatten)]
+    common: SelectionArgs,
+    /// The unlock.key that `release --sealed` wrote
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    // Gains a launch on time while an origin does not answer. Off because that origin may be alone in
+    // knowing of a withdrawal. Turn it on if nobody else can have withdrawn the release.
+    // See journal/bugs/unlock-gives-out-a-withdrawn-releases-key.md.
+    /// Give out the key though an origin does not answer; nobody must have withdrawn the release elsewhere
+    #[arg(long)]
+    origins_down: bool,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct VouchArgs {
+    /// The release's manifest, or a channel on which it is live
+    manifest: PathBuf,
+    /// The game's publisher.key
+    #[arg(long, value_name = "FILE")]
+    publisher_key: PathBuf,
+}
+
+impl SelectionArgs {
+    fn into_selection(self) -> Selection {
+        crate::log::install_for_warnings();
+        let Self { manifest, publisher_key, release, peers } = self;
+        Selection { manifest, publisher_key, release, peers }
+    }
+}
+
+pub(crate) fn withdraw(args: WithdrawArgs) -> Result<(), Failure> {
+    let report = patchswarm_studio::withdraw(&args.common.into_selection(), &args.reason)?;
+    let is_a_release = report.release.is_some();
+    let outcome = print_report(report);
+    if is_a_release {
+        print(
+            "to promote another release on each channel that lists this one, even after a rollback",
+        );
+    }
+    outcome
+}
+
+pub(crate) fn amend(args: AmendArgs) -> Result<(), Failure> {
+    let amendment = Amendment {
+        add_origins: args.add_origin,
+        move_origins: args.move_origin,
+        add_mirrors: args.add_mirror,
+        remove_mirrors: args.remove_mirror,
+        deadline: args.deadline.map(|it| it.0),
+        origins_down: args.origins_down,
+        address_is_free: args.address_is_free,
+    };
+    print_report(patchswarm_studio::amend(&args.common.into_selection(), &amendment)?)
+}
+
+pub(crate) fn unlock(args: UnlockArgs) -> Result<(), Failure> {
+    let options = UnlockOptions { key: args.key, origins_down: args.origins_down };
+    print_report(patchswarm_studio::unlock(&args.common.into_selection(), &options)?)
+}
+
+pub(crate) fn vouch(args: VouchArgs) -> Result<(), Failure> {
+    crate::log::install_for_warnings();
+    let VouchArgs { manifest, publisher_key } = args;
+    let vouched =
+        patchswarm_studio::vouch(&Selection { manifest, publisher_key, ..Selection::default() })?;
+    print_told(&vouched.told);
+    finish(vouched.failure)
+}
+
+fn print_report(report: Report) -> Result<(), Failure> {
+    if let Some(release) = &report.release {
+        print(format_args!("release    {}", release.location.display()));
+        print(format_args!("version    {}", release.label));
+    }
+    report.secrets.iter().for_each(|it| print(format_args!("secret     {}", it.display())));
+    if report.has_ended_the_deadline {
+        print("deadline   ended, since players can now play; `amend --deadline` sets another");
+    }
+    print_written(&report.written);
+    print_told(&report.announcement.told);
+    for upload in &report.uploads {
+        print(format_args!("to upload  {} as {}", upload.file.display(), upload.url.display()));
+    }
+    finish(report.announcement.failure)
+}
+
+fn print_told(told: &[Told]) {
+    for Told { origin: Origin { address, .. }, outcome, has_moved } in told {
+        print(match outcome {
+            _ if *has_moved && outcome.is_an_answer() => {
+                format!("told       {address}, from which that origin has been moved")
+            }
+            _ if *has_moved => format!("still yes  {address}, if an origin was left running there"),
+            Outcome::Receipt => format!("told       {address}"),
+            Outcome::NotSaved => format!("not saved  {address}"),
+            Outcome::OtherVersion => format!("mismatch   {address}"),
+            Outcome::NoAnswer => format!("no answer  {address}"),
+            _ => format!("pending    {address} {outcome}"),
+        });
+    }
+}
+
+fn parse_peer(text: &str) -> Result<Origin, &'static str> {
+    let (key, address) = patchswarm_studio::parse_key_and_address(text)?;
+    Ok(Origin { key, address: address.to_string() })
+}
+
+fn parse_move(text: &str) -> Result<OriginMove, &'static str> {
+    let parse = || {
+        let (index, address) = text.split_once('=')?;
+        Some(OriginMove { index: index.parse().ok()?, address: parse_origin(address).ok()? })
+    };
+    parse().ok_or("give the N of origin-N.key, then =, then HOST:PORT")
+}

@@ -1,0 +1,158 @@
+//! `patchswarm promote` and `patchswarm renew`.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use clap::Args;
+use patchswarm_runtime::without_password;
+use patchswarm_studio::{PromoteOptions, Promotion, RenewOptions, VALID};
+use patchswarm_trust::{Ledger, UrlError, WebUrl};
+use patchswarm_update::Release;
+
+use super::{finish, print_written};
+use crate::failure::Failure;
+use crate::screen::print;
+
+#[derive(Debug, Args)]
+pub(crate) struct PromoteArgs {
+    /// The manifest of the release that is to be live, or a channel on which it is live
+    manifest: PathBuf,
+    /// The channel's file, such as www/live.channel; it must keep its name on the web server
+    #[arg(long, value_name = "FILE")]
+    channel: PathBuf,
+    /// The publisher.key that signs the channel
+    #[arg(long, value_name = "FILE")]
+    publisher_key: PathBuf,
+    /// Replace the game's renewal key with this one, which is made if need be [default: the same as before or, for a
+    /// new game or publisher's key, renewal.key beside that key]
+    #[arg(long, value_name = "FILE")]
+    renewal_key: Option<PathBuf>,
+    /// The publisher's key until now, which hands over to --publisher-key for good
+    #[arg(long, value_name = "FILE")]
+    previous_key: Option<PathBuf>,
+    /// Also read the ledger, with its changes of key, in this other channel of the game
+    #[arg(long, value_name = "CHANNEL")]
+    handovers_from: Option<PathBuf>,
+    /// The manifest's URL [default: its path from the channel's folder]
+    #[arg(long, value_name = "URL", value_parser = parse_url)]
+    url: Option<String>,
+    // Gains an upload in the right order, with nothing to lay out. Off because a release that lies on the
+    // web server already would take its disk twice. Turn it on when the manifest is still in `release`'s
+    // --out. See journal/a-studios-month.md.
+    /// First copy the release into the channel's folder, where all releases share their objects
+    #[arg(long, conflicts_with = "url")]
+    copy: bool,
+    /// How long the channel holds, from now and from each renewal [default: the same as before, or 7d]
+    #[arg(long, value_name = "TIME", value_parser = parse_valid)]
+    valid: Option<Duration>,
+    /// How many earlier releases the servers that follow the channel keep serving
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    earlier: usize,
+    // Gains a promotion from a fresh checkout, or on a second site. Off because a copy that was meant as a second
+    // channel would give its release to the first one's players. Turn it on in a job that checks the site out anew.
+    // See journal/bugs/an-origin-mixes-up-two-channels-of-one-name.md.
+    /// This is the game's channel of that name, though it was last promoted on another machine or in another folder
+    #[arg(long)]
+    same_channel: bool,
+    // Gains a site that is made again before its origins can start. Off because the lost site may have been alone
+    // in holding a withdrawal. See journal/bugs/promote-trusts-its-own-missing-site.md.
+    /// Make a lost site again though no origin is sure of the ledger; nobody must have withdrawn it elsewhere
+    #[arg(long)]
+    origins_down: bool,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct RenewArgs {
+    /// The channel's file
+    channel: PathBuf,
+    /// The renewal.key that `promote` wrote
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The channel's URL, which is read in case it has a later ledger
+    #[arg(long, value_name = "URL")]
+    live_at: Option<PathBuf>,
+    // Gains a renewal while nothing answers. Off because the upload of an old copy undoes a promotion. Turn it
+    // on for a file that is known to be the latest. See journal/bugs/a-renewal-of-another-copy-undoes-a-promotion.md.
+    /// Renew though no origin shows that this file is the channel's latest copy
+    #[arg(long)]
+    origins_down: bool,
+}
+
+pub(crate) fn promote(args: PromoteArgs) -> Result<(), Failure> {
+    crate::log::install_for_warnings();
+    let promotion = patchswarm_studio::promote(&PromoteOptions {
+        manifest: args.manifest,
+        channel: args.channel,
+        publisher_key: args.publisher_key,
+        renewal_key: args.renewal_key,
+        previous_key: args.previous_key,
+        handovers_from: args.handovers_from,
+        url: args.url,
+        copy: args.copy,
+        valid: args.valid,
+        earlier: args.earlier,
+        same_channel: args.same_channel,
+        origins_down: args.origins_down,
+    })?;
+    let Promotion { release, ledger, channel, hints, .. } = &promotion;
+    promotion.secret.iter().for_each(|it| print(format_args!("secret     {}", it.display())));
+    print_written(&promotion.written);
+    print_expiry(ledger, channel);
+    print(format_args!("live       {} ({})", release.manifest().id(), release.index().version));
+    if release.manifest().unlocking().is_some() {
+        print("unlocked   everyone can read it");
+    } else if release.is_sealed() {
+        print("sealed     until `unlock`");
+    }
+    for (place, hint) in hints.iter().enumerate() {
+        let label = match ledger.channel(channel).is_some_and(|it| it.serves(hint.patch)) {
+            true if place == 0 => "at",
+            true => "earlier",
+            false => "base",
+        };
+        print(format_args!("{label:10} {}", without_password(&hint.location)));
+    }
+    print(format_args!("publisher  {}", ledger.game().pin()));
+    print(format_args!("key        {}", ledger.game().owner()));
+    for waiting in &promotion.pending {
+        print(format_args!("pending    {} {}", waiting.origin.address, waiting.outcome));
+    }
+    promotion.advice.iter().for_each(print);
+    finish(promotion.failure)
+}
+
+pub(crate) fn renew(args: RenewArgs) -> Result<(), Failure> {
+    crate::log::install_for_warnings();
+    let RenewArgs { channel, key, live_at, origins_down } = args;
+    let renewal = patchswarm_studio::renew(&RenewOptions { channel, key, live_at, origins_down })?;
+    if !renewal.is_checked {
+        print("unchecked  no origin is sure of the ledger");
+    }
+    match &renewal.written {
+        Some(written) => print_written(written),
+        None => {
+            print("unchanged  over half of the channel's time is left, so a later run may renew it")
+        }
+    }
+    print_expiry(&renewal.ledger, &renewal.channel);
+    finish(renewal.failure)
+}
+
+fn print_expiry(ledger: &Ledger, channel: &str) {
+    print(format_args!("serial     {}", ledger.channel(channel).map_or(0, |it| it.promoted_ms)));
+    if let Some(expires_ms) = ledger.expires_ms(channel) {
+        let expiry = SystemTime::UNIX_EPOCH + Duration::from_millis(expires_ms);
+        print(format_args!("expires    {}", humantime::format_rfc3339_seconds(expiry)));
+    }
+}
+
+/// A URL that ends in a slash is the public folder's.
+fn parse_url(text: &str) -> Result<String, UrlError> {
+    let url = WebUrl::parse(text.trim())?;
+    Ok(if url.file_name().is_empty() { url.inside(Release::MANIFEST) } else { url }.to_string())
+}
+
+fn parse_valid(text: &str) -> Result<Duration, &'static str> {
+    let time = humantime::parse_duration(text).ok().filter(|it| VALID.contains(it));
+    time.ok_or("give a time from 1s to 366d, such as 7d")
+}

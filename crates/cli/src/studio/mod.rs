@@ -1,0 +1,65 @@
+//! The arguments of the studio's commands, and the lines that they print. `patchswarm-studio` does the work.
+
+mod changes;
+mod channels;
+
+use std::path::PathBuf;
+
+use patchswarm_studio::{ListedSeeders, Written};
+
+pub(crate) use self::changes::{
+    AmendArgs, UnlockArgs, VouchArgs, WithdrawArgs, amend, unlock, vouch, withdraw,
+};
+pub(crate) use self::channels::{PromoteArgs, RenewArgs, promote, renew};
+use crate::failure::Failure;
+use crate::screen::{answer, print};
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct ListSeedersArgs {
+    /// The file of the channel or manifest that players are given; the list becomes MANIFEST.seeders
+    manifest: PathBuf,
+    /// A text file with a line for each seeder: REGION KEY@ADDR
+    seeders: PathBuf,
+    /// The publisher.key that signed the channel or the manifest
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+}
+
+pub(crate) fn list_seeders(args: &ListSeedersArgs) -> Result<(), Failure> {
+    let ListedSeeders { path, regions } =
+        patchswarm_studio::list_seeders(&args.manifest, &args.seeders, &args.key)?;
+    let counts =
+        String::from_iter(regions.iter().map(|(name, count)| format!("\n  {name}: {count}")));
+    answer(format_args!(
+        "listed {} seeders in {}{counts}",
+        regions.values().sum::<usize>(),
+        path.display()
+    ))
+}
+
+pub(crate) fn print_written(written: &Written) {
+    let lines = |label: &str, paths: &[PathBuf], after: &str| {
+        paths.iter().for_each(|it| print(format_args!("{label:10} {}{after}", it.display())));
+    };
+    lines("public", &written.files, "");
+    lines("read-only", &written.read_only, ", taken for a backup");
+    written.unwritten.iter().for_each(|it| print(format_args!("unwritten  {it}")));
+    for gone in &written.out_of_reach {
+        print(format_args!(
+            "not found  {}, which {} lists",
+            gone.folder.display(),
+            gone.note.display()
+        ));
+    }
+    lines("left alone", &written.left_alone, "; run `repair` on it, or promote a manifest there");
+    lines(
+        "to copy",
+        &written.lacking,
+        " lacks its new live release; promote it there too, with --copy",
+    );
+}
+
+/// A command that has printed what it did may have failed all the same.
+fn finish(failure: Option<patchswarm_studio::Error>) -> Result<(), Failure> {
+    failure.map_or(Ok(()), |it| Err(it.into()))
+}

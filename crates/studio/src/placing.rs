@@ -1,0 +1,100 @@
+//! The one rule for putting a release on a channel, which `promote`, `push` and `rollback` share.
+
+use std::path::Path;
+use std::time::Duration;
+
+use patchswarm_runtime::files::FileContext;
+use patchswarm_trust::{ChannelFile, ChannelState, Digest, Draft, PatchId, ReleaseEntry};
+use patchswarm_update::Release;
+
+use crate::Error;
+
+/// The name under which a renewal key is granted.
+pub(crate) const RENEWER: &str = "renewal";
+
+/// How many of the releases that were live before a channel remembers, for `--release` and for rollbacks.
+const FORMER_MAX: usize = 32;
+
+/// How a release goes on a channel.
+pub(crate) struct Placing<'a> {
+    /// How many earlier releases the servers go on serving.
+    pub(crate) earlier: usize,
+    /// For how long the channel holds. `None` is for ever.
+    pub(crate) valid: Option<Duration>,
+    /// See [`site_of`]. A named store has none.
+    pub(crate) site: Option<[u8; 8]>,
+    /// Whether one server can serve an earlier release beside the new one.
+    pub(crate) can_serve_too: &'a dyn Fn(PatchId) -> bool,
+}
+
+/// Keeps a release in the ledger, unless that has it already.
+pub(crate) fn enter(draft: &mut Draft, release: &Release, now_ms: u64) {
+    let (manifest, index) = (release.manifest(), release.index());
+    if draft.release(manifest.id()).is_none() {
+        let entry = ReleaseEntry {
+            version: index.version.chars().filter(|it| !it.is_control()).take(400).collect(),
+            number: index.number,
+            signer: manifest.publisher(),
+            added_ms: now_ms,
+            left_ms: None,
+            ways_back: Vec::new(),
+        };
+        draft.set_release(manifest.id(), entry);
+    }
+}
+
+/// Makes a release that has been [entered](enter) the live one of a channel, which may be new. Any rollout ends.
+pub(crate) fn put(
+    draft: &mut Draft,
+    channel: &str,
+    patch: PatchId,
+    placing: &Placing,
+    now_ms: u64,
+) -> Result<(), Error> {
+    ChannelFile::check_name(channel)?;
+    ensure_stands(draft, patch)?;
+    let old = draft.channel(channel).cloned().unwrap_or_default();
+    let stands = |it: &PatchId| *it != patch && draft.withdrawal(*it).is_none();
+    let earlier = old.served().filter(stands).filter(|it| (placing.can_serve_too)(*it));
+    let mut former = Vec::new();
+    for before in old.named().chain(old.former.iter().copied()) {
+        if before != patch && !former.contains(&before) && former.len() < FORMER_MAX {
+            former.push(before);
+        }
+    }
+    let ranks = old.named().chain([patch]).map(|it| rank(draft, it));
+    let state = ChannelState {
+        live: Some(patch),
+        earlier: earlier.take(placing.earlier).collect(),
+        former,
+        highest_rank: ranks.fold(old.highest_rank, u64::max),
+        promoted_ms: now_ms,
+        valid_ms: placing.valid.map(|it| it.as_millis() as u64),
+        site: placing.site,
+        ..ChannelState::default()
+    };
+    draft.set_channel(channel, state);
+    Ok(())
+}
+
+/// Fails if the release is withdrawn.
+pub(crate) fn ensure_stands(draft: &Draft, patch: PatchId) -> Result<(), Error> {
+    match draft.withdrawal(patch).and_then(|it| it.reason_for(patch)) {
+        Some(reason) => Err(patchswarm_runtime::Error::Withdrawn(reason.into()).into()),
+        None => Ok(()),
+    }
+}
+
+/// A release's number, or the time of its unlock if that is higher.
+fn rank(draft: &Draft, patch: PatchId) -> u64 {
+    let number = draft.release(patch).map_or(0, |it| it.number);
+    number.max(draft.unlock(patch).map_or(0, |it| it.at_ms))
+}
+
+/// A hash of this machine's name and of a channel's folder, by which a copy of the channel shows.
+pub(crate) fn site_of(folder: &Path) -> Result<[u8; 8], Error> {
+    let real = folder.canonicalize().or_else(|_| std::path::absolute(folder)).to("read", folder)?;
+    let host = gethostname::gethostname();
+    let named = [host.as_encoded_bytes(), b"\0", real.as_os_str().as_encoded_bytes()].concat();
+    Ok(*Digest::of(&named).0.first_chunk().expect("a hash has 32 bytes"))
+}

@@ -1,0 +1,344 @@
+//! `promote`: making a release the live one of a channel in a folder.
+
+mod advice;
+mod hints;
+mod keys;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use patchswarm_runtime::{file_name_of, files, is_url, unix_ms};
+use patchswarm_trust::{ChannelFile, Draft, Hint, Identity, Ledger, PatchId};
+use patchswarm_update::Release;
+
+pub use self::advice::Advice;
+use self::hints::Past;
+use self::keys::Renewer;
+use crate::change::{self, Changed, Delivery, Heard, OriginOutcome, Request};
+use crate::folders::{FolderList, Folders, LOCK_WAIT, Target, Wanted, Written};
+use crate::given::{Channel, Given, Located, is_a_channels_name, shown};
+use crate::paths::{ensure_local, folder_of};
+use crate::placing::{self, Placing};
+use crate::subject::ensure_may_sign;
+use crate::{Error, roster, site};
+
+/// The shortest and the longest validity of a channel. An expiry bounds a withdrawal only if it comes.
+pub const VALID: std::ops::RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(366 * 86_400);
+const VALID_AT_FIRST: Duration = Duration::from_secs(7 * 86_400);
+
+/// What [`promote`] takes.
+#[derive(Clone, Debug, Default)]
+pub struct PromoteOptions {
+    /// The path or URL of the release's manifest, or of a channel on which it is live.
+    pub manifest: PathBuf,
+    /// The file of the channel to change or begin.
+    pub channel: PathBuf,
+    /// The file of the key that signs.
+    pub publisher_key: PathBuf,
+    /// Replaces the game's renewal keys with this one, which is made if need be.
+    pub renewal_key: Option<PathBuf>,
+    /// The game's key until now, which hands over to `publisher_key` for good.
+    pub previous_key: Option<PathBuf>,
+    /// Another channel of the game, whose ledger is folded in.
+    pub handovers_from: Option<PathBuf>,
+    /// The manifest's URL. By default the channel has its path from the channel's folder.
+    pub url: Option<String>,
+    /// First copies the release into the channel's folder.
+    pub copy: bool,
+    /// For how long the channel holds. By default that stays as it was, or is seven days.
+    pub valid: Option<Duration>,
+    /// How many earlier releases the servers go on serving.
+    pub earlier: usize,
+    /// Says that the channel is the one of its name, though that was last promoted on another machine or in
+    /// another folder.
+    pub same_channel: bool,
+    /// Makes a lost site again though no origin is sure of the ledger.
+    pub origins_down: bool,
+}
+
+/// What [`promote`] has done.
+#[derive(Debug)]
+pub struct Promotion {
+    /// The release, under the new ledger.
+    pub release: Release,
+    /// The new ledger.
+    pub ledger: Ledger,
+    /// The channel's name in it.
+    pub channel: String,
+    /// Where the channel's releases lie, the live one first, and then the other served ones and their bases.
+    pub hints: Vec<Hint>,
+    /// The renewal key's file, if that has been made.
+    pub secret: Option<PathBuf>,
+    /// The files that have been written.
+    pub written: Written,
+    /// The origins that do not go by the new ledger yet. Until none is left, the promotion is pending.
+    pub pending: Vec<OriginOutcome>,
+    /// What is left for the studio to do.
+    pub advice: Vec<Advice>,
+    /// Why some other copy of the ledger could not be written.
+    pub failure: Option<Error>,
+}
+
+/// What a promotion has read, once it has the lock.
+struct Promoter<'a> {
+    options: &'a PromoteOptions,
+    key: Identity,
+    name: String,
+    /// The channel from which the release comes.
+    source: Option<Channel>,
+    release: Release,
+    /// The path or URL of the release's manifest.
+    location: PathBuf,
+    /// The folders that may hold the release's notes.
+    outs: Vec<PathBuf>,
+    /// Whether the channel's folder was noted, and had to be made again.
+    was_site_lost: bool,
+    target: Target,
+}
+
+/// What one attempt at the change has come to.
+struct Placed {
+    past: Past,
+    renewer: Renewer,
+}
+
+/// Makes a release the live one of a channel. Players and servers follow once they can read the channel's file.
+pub fn promote(options: &PromoteOptions) -> Result<Promotion, Error> {
+    let (promoter, mut folders) = Promoter::open(options)?;
+    let manifest = promoter.release.manifest();
+    let request = Request {
+        origins: &manifest.terms().origins,
+        ..Request::new(&promoter.key, Delivery::OnceUploaded)
+    };
+    let changed =
+        change::change(&mut folders, &request, |draft, heard| promoter.edit(draft, heard))?;
+    let pending = changed
+        .unconfirmed()
+        .filter_map(|origin| changed.receipts.iter().find(|it| it.origin == *origin));
+    let pending = pending.cloned().collect();
+    let Changed { value: Placed { past, renewer }, ledger, unpublished, .. } = changed;
+    let release = Release::maybe_sealed(manifest.with_confirmed_ledger(&ledger).0, None)?;
+    let channels = Vec::from_iter(folders.copies().filter_map(|it| it.channel().cloned()));
+    let mut advice = advice::about_origins(&release, &past, &channels, &promoter.name);
+    advice.extend(renewer.advice());
+    if options.previous_key.is_some()
+        && patchswarm_runtime::seeder_list_location(&options.channel).exists()
+    {
+        advice.push(Advice::SignSeedersAgain);
+    }
+    advice::warn_of_a_key_on_the_site(&options.publisher_key, &folder_of(&options.channel));
+    Ok(Promotion {
+        release,
+        ledger,
+        channel: promoter.name,
+        hints: promoter.target.hints.take(),
+        secret: renewer.made,
+        written: folders.into_written(),
+        pending,
+        advice,
+        failure: unpublished,
+    })
+}
+
+impl<'a> Promoter<'a> {
+    fn open(options: &'a PromoteOptions) -> Result<(Self, Folders), Error> {
+        options.check_paths()?;
+        let key = files::read_key(&options.publisher_key)?;
+        let previous = options.previous_key.as_deref().map(files::read_key).transpose()?;
+        let (list, was_site_lost) = options.lock_the_folders()?;
+        // Nothing is read before this, since the release may be named by a channel that another command was writing.
+        let given = Given::read(&options.manifest)?;
+        let Located { manifest, location } = given.live()?;
+        let release = Release::maybe_sealed(manifest.clone(), None)?;
+        let old = read_target(&options.channel)?;
+        let other = options.handovers_from.as_deref().map(Channel::read).transpose()?;
+        let wanted = Wanted {
+            keys: [&key].into_iter().chain(&previous).map(Identity::id).collect(),
+            product: release.index().product.clone(),
+            channels: old.iter().chain(given.channel()).chain(&other).cloned().collect(),
+            releases: vec![Located { manifest, location: location.clone() }],
+            at_any_cost: false,
+        };
+        if let Some(held) =
+            wanted.channels.iter().map(|it| it.game().product()).find(|it| *it != wanted.product)
+        {
+            return Err(Error::OtherProduct { held: held.into(), offered: wanted.product });
+        }
+        let mut folders = Folders::open(list, wanted)?;
+        if let Some(previous) = &previous {
+            keys::hand_over(&mut folders, previous, &key, &given, options)?;
+        }
+        if let Some(old) = old.filter(|it| {
+            !it.game().is_related_to(folders.game()) && it.game().id() != folders.game().id()
+        }) {
+            return Err(match &options.previous_key {
+                Some(path) => Error::NoHandover(path.clone()),
+                None => Error::NotTheOwner {
+                    path: options.publisher_key.clone(),
+                    key: old.game().owner(),
+                },
+            });
+        }
+        ensure_may_sign(&folders.draft()?, &key, &options.publisher_key)?;
+        let target = Target { path: options.channel.clone(), hints: Default::default() };
+        folders.set_target(target.clone());
+        let (name, source, outs) =
+            (file_name_of(&options.channel), given.channel().cloned(), folders.list().paths());
+        Ok((
+            Self { options, key, name, source, release, location, outs, was_site_lost, target },
+            folders,
+        ))
+    }
+
+    fn edit(&self, draft: &mut Draft, heard: &Heard) -> Result<Placed, Error> {
+        let (options, manifest, now_ms) = (self.options, self.release.manifest(), unix_ms());
+        let site = placing::site_of(&folder_of(&options.channel))?;
+        self.ensure_chosen_by_the_studio(draft)?;
+        placing::ensure_stands(draft, manifest.id())?;
+        let before = draft.channel(&self.name).cloned();
+        if before.as_ref().and_then(|it| it.site).is_some_and(|it| it != site)
+            && !options.same_channel
+        {
+            return Err(Error::CopiedChannel(options.channel.clone()));
+        }
+        let is_known = draft.release(manifest.id()).is_some();
+        if self.was_site_lost && is_known && !heard.has_sure_origin() && !options.origins_down {
+            return Err(Error::SiteLost(folder_of(&options.channel)));
+        }
+        let old = read_target(&options.channel)?;
+        let past = Past::read(old.as_ref(), before.as_ref(), draft, manifest.id());
+        let inherited = before.and_then(|it| it.valid_ms).map(Duration::from_millis);
+        let valid = options
+            .valid
+            .or(inherited)
+            .unwrap_or(VALID_AT_FIRST)
+            .clamp(*VALID.start(), *VALID.end());
+        let placing = Placing {
+            earlier: options.earlier,
+            valid: Some(valid),
+            site: Some(site),
+            can_serve_too: &|patch| past.can_be_served_with(patch, manifest),
+        };
+        placing::enter(draft, &self.release, now_ms);
+        placing::put(draft, &self.name, manifest.id(), &placing, now_ms)?;
+        if self.key.id() == draft.game().owner() {
+            roster::take(draft, manifest);
+        }
+        let mut renewer = Renewer::choose(draft, options)?;
+        // Whatever would keep the ledger from being signed must show before the release is published.
+        draft.clone().sign(&self.key, now_ms)?;
+        self.lay_out(draft, &past, old.as_ref())?;
+        renewer.write_secret()?;
+        Ok(Placed { past, renewer })
+    }
+
+    /// A release that comes from another channel must still be live there. One that a retired key has signed, or that
+    /// such a key has put on that channel, may be a thief's.
+    fn ensure_chosen_by_the_studio(&self, draft: &Draft) -> Result<(), Error> {
+        let manifest = self.release.manifest();
+        let is_kept = draft.release(manifest.id()).is_some();
+        if !draft.game().has_owner(manifest.publisher()) && !is_kept {
+            return Err(Error::NotThePublisher(self.options.publisher_key.clone()));
+        }
+        let Some(source) = &self.source else {
+            let is_unproven =
+                is_url(&self.location) && draft.is_stopped(manifest.publisher()) && !is_kept;
+            return if is_unproven {
+                Err(Error::RetiredSource(shown(&self.location)))
+            } else {
+                Ok(())
+            };
+        };
+        match draft.channel(&source.name).and_then(|it| it.live) {
+            Some(live) if live == manifest.id() => Ok(()),
+            live if live.is_none() && draft.is_stopped(source.game().owner()) => {
+                Err(Error::RetiredSource(shown(&source.location)))
+            }
+            _ if !draft.game().is_related_to(source.game()) => {
+                Err(Error::NotThePublisher(self.options.publisher_key.clone()))
+            }
+            _ => Err(Error::OldCopy(shown(&source.location))),
+        }
+    }
+
+    /// Copies the release or checks that it is in its place, and sets the hints that lead to it.
+    fn lay_out(&self, draft: &Draft, past: &Past, old: Option<&Channel>) -> Result<(), Error> {
+        let (options, manifest) = (self.options, self.release.manifest());
+        let location = match &options.url {
+            _ if options.copy => {
+                let is_sealed = self.release.is_sealed() && draft.unlock(manifest.id()).is_none();
+                let from = site::Source {
+                    manifest,
+                    location: &self.location,
+                    given: &options.manifest,
+                    outs: &self.outs,
+                };
+                site::copy(&from, &folder_of(&options.channel), is_sealed)?;
+                Hint::default_location(manifest.id())
+            }
+            Some(url) => url.clone(),
+            None => hints::hint_for(&self.location, &options.channel, old)?,
+        };
+        let state = draft.channel(&self.name).expect("the release has been put on it");
+        let mut hints = vec![Hint { patch: manifest.id(), location }];
+        hints.extend(past.still_listed(&self.release, state, &options.channel));
+        // The release's bases may have been only on the channel from which it comes.
+        let from = self
+            .source
+            .as_ref()
+            .map(|it| (it, Past::read(Some(it), it.state().ok().as_ref(), draft, manifest.id())));
+        if let Some((source, theirs)) = &from {
+            theirs.add_bases(&mut hints, &self.release, source, &options.channel)?;
+        }
+        hints.truncate(ChannelFile::LISTED_MAX);
+        if !options.copy {
+            let pasts = || [past].into_iter().chain(from.iter().map(|it| &it.1));
+            let manifest_of = |patch: PatchId| pasts().find_map(|it| it.manifest(patch).cloned());
+            site::check_objects(&options.channel, &hints, manifest, &manifest_of, &self.location)?;
+        }
+        if hints.iter().any(|it| hints::may_hold_a_secret(&it.location)) {
+            tracing::warn!(
+                "whoever can read this channel can read the login or the query in its URLs"
+            );
+        }
+        self.target.hints.replace(hints);
+        Ok(())
+    }
+}
+
+impl PromoteOptions {
+    fn check_paths(&self) -> Result<(), Error> {
+        let keys = [&self.renewal_key, &self.previous_key].into_iter().flatten();
+        [&self.channel, &self.publisher_key]
+            .into_iter()
+            .chain(keys)
+            .try_for_each(|it| ensure_local(it))?;
+        // A channel that exists cannot change the name that launchers have.
+        if !is_a_channels_name(&self.channel) {
+            let failure = Error::NoSuffix(self.channel.clone());
+            if !files::exists(&self.channel)? {
+                return Err(failure);
+            }
+            tracing::warn!("{failure}");
+        }
+        Ok(ChannelFile::check_name(&file_name_of(&self.channel))?)
+    }
+
+    /// Also returns whether the channel's folder was noted, and is gone.
+    fn lock_the_folders(&self) -> Result<(FolderList, bool), Error> {
+        let keys = Vec::from_iter(
+            [&self.publisher_key].into_iter().chain(&self.previous_key).map(PathBuf::as_path),
+        );
+        let named = [&self.channel, &self.manifest].into_iter().chain(&self.handovers_from);
+        let mut list = FolderList::find(&keys, &Vec::from_iter(named.map(PathBuf::as_path)))?;
+        let site = folder_of(&self.channel);
+        let was_lost = list.has_lost(&site);
+        list.add_site(&site)?;
+        list.lock(LOCK_WAIT).map_or(Ok((list, was_lost)), |it| Err(Error::FolderInUse(it)))
+    }
+}
+
+fn read_target(channel: &Path) -> Result<Option<Channel>, Error> {
+    files::exists(channel)?.then(|| Channel::read(channel)).transpose()
+}

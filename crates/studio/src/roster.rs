@@ -1,0 +1,100 @@
+//! The ledger's roster, which binds each origin's address to its key.
+
+use patchswarm_trust::{
+    Draft, Ledger, Manifest, ORIGINS_MAX, Origin, PeerId, RosterOrigin, Servers, Terms,
+};
+
+/// The release's terms under the servers that the draft has for it.
+pub(crate) fn terms_of(draft: &Draft, manifest: &Manifest) -> Terms {
+    let listed = draft.servers(manifest.id());
+    let amended = listed.and_then(|it| manifest.terms_with(&it.origins, &it.mirrors).ok());
+    amended.unwrap_or_else(|| manifest.terms().clone())
+}
+
+/// Gives a game that has no roster the origins of this release.
+pub(crate) fn begin(draft: &mut Draft, manifest: &Manifest) {
+    if draft.keys().origins.is_empty() {
+        replace(draft, manifest);
+    }
+}
+
+/// Has the roster follow a release that is going live, unless a later one has been live.
+pub(crate) fn take(draft: &mut Draft, manifest: &Manifest) {
+    let own = draft.release(manifest.id()).map_or(0, |it| it.number);
+    let is_the_latest = draft.releases().all(|(_, it)| it.number <= own);
+    match is_the_latest {
+        true => replace(draft, manifest),
+        false => begin(draft, manifest),
+    }
+}
+
+fn replace(draft: &mut Draft, manifest: &Manifest) {
+    let before = Vec::from_iter(draft.keys().running_origins());
+    let lives = Vec::from_iter(draft.channels().filter_map(|(_, it)| it.live));
+    let amendments = Vec::from_iter(lives.iter().filter_map(|it| draft.servers(*it)));
+    let was_left = |address: &String| {
+        amendments.iter().flat_map(|it| &it.former_origins).any(|it| it.1 == *address)
+    };
+    // The release may have been made before its origin was moved.
+    let current = |listed: Origin| match before.iter().find(|it| it.key == listed.key) {
+        Some(moved) if was_left(&listed.address) => moved.clone(),
+        _ => listed,
+    };
+    let mut running = Vec::from_iter(terms_of(draft, manifest).origins.into_iter().map(current));
+    // An origin is retired only once no channel's live release can still list it.
+    let is_live_everywhere = lives.iter().all(|it| *it == manifest.id());
+    for old in before {
+        let is_replaced = running.iter().any(|it| it.key == old.key || it.address == old.address);
+        if !is_replaced && (!is_live_everywhere || manifest.origin_index(&old.key).is_some()) {
+            running.push(old);
+        }
+    }
+    draft.keys_mut().admission = Some(manifest.terms().admission);
+    set(draft, running, manifest.terms().spare_origins.clone());
+}
+
+/// Notes that an origin has been added or moved.
+pub(crate) fn bind(draft: &mut Draft, origin: &Origin) {
+    let mut running = Vec::from_iter(draft.keys().running_origins());
+    running.retain(|it| it.key == origin.key || it.address != origin.address);
+    match running.iter_mut().find(|it| it.key == origin.key) {
+        Some(known) => known.clone_from(origin),
+        None => running.push(origin.clone()),
+    }
+    set(draft, running, draft.keys().spare_origins().collect());
+}
+
+fn set(draft: &mut Draft, running: Vec<Origin>, mut spare: Vec<PeerId>) {
+    spare.retain(|key| running.iter().all(|it| it.key != *key));
+    let running =
+        running.into_iter().map(|it| RosterOrigin { key: it.key, address: Some(it.address) });
+    let spare = spare.into_iter().map(|key| RosterOrigin { key, address: None });
+    draft.keys_mut().origins = running.chain(spare).take(ORIGINS_MAX).collect();
+}
+
+/// The origins that could confirm a release: those that it lists, and any of its spare ones that runs.
+pub(crate) fn origins_of(manifest: &Manifest, ledger: &Ledger) -> Vec<Origin> {
+    let listed = ledger.servers(manifest.id());
+    let amended = listed.and_then(|it| manifest.terms_with(&it.origins, &it.mirrors).ok());
+    let mut origins = amended.as_ref().unwrap_or(manifest.terms()).origins.clone();
+    for running in ledger.keys().running_origins() {
+        let is_listed = origins.iter().any(|it| it.key == running.key);
+        if !is_listed && manifest.origin_index(&running.key).is_some() {
+            origins.push(running);
+        }
+    }
+    origins
+}
+
+/// The addresses that a release's origins have left. A machine may still run there.
+pub(crate) fn former_origins(manifest: &Manifest, servers: Option<&Servers>) -> Vec<Origin> {
+    let Some(servers) = servers else { return Vec::new() };
+    let published = manifest.published_origins().iter().map(|it| it.address.clone());
+    let mut former = Vec::new();
+    for (index, address) in servers.former_origins.iter().cloned().chain((0..).zip(published)) {
+        let is_current = servers.origins.get(usize::from(index)) == Some(&address);
+        let origin = manifest.origin_keys().nth(index.into()).map(|key| Origin { key, address });
+        former.extend(origin.filter(|it| !is_current && !former.contains(it)));
+    }
+    former
+}

@@ -1,0 +1,89 @@
+//! `vouch`: the owner's attestation to origins that have no source to read.
+
+use std::time::Duration;
+
+use patchswarm_runtime::{Answer, Lack, OriginCalls};
+use patchswarm_trust::{Ledger, Origin};
+
+use crate::change::{Home, Outcome};
+use crate::subject::{Selection, Subject};
+use crate::telling::Told;
+use crate::{Error, roster};
+
+/// A deployment script may have started an origin a moment ago.
+const START_WAIT: Duration = Duration::from_secs(5);
+
+/// What the origins have answered to an attestation.
+#[derive(Debug)]
+pub struct Vouched {
+    /// One for each origin of the release.
+    pub told: Vec<Told>,
+    /// Why the command has failed: the release is withdrawn, or an origin is still unsure.
+    pub failure: Option<Error>,
+}
+
+/// Tells the origins of a release what the studio's folders hold, so that one with no source confirms releases
+/// until its machine reboots.
+pub fn vouch(selection: &Selection) -> Result<Vouched, Error> {
+    let mut subject = Subject::open(selection, &[], false)?;
+    let patch = subject.manifest.id();
+    let origins = subject.manifest.terms().origins.clone();
+    let mut calls = OriginCalls::open(subject.folders.game(), &origins, Some(&subject.key))?;
+    calls.wait_for_all(START_WAIT);
+    let reports = calls.reports(&Vec::from_iter(subject.folders.latest().cloned()));
+
+    // The folders are read after the links were opened, so no origin can have lost a later change.
+    let mut copies = subject.folders.read_afresh()?;
+    let reports = Vec::from_iter(reports.iter().filter_map(|(_, answer)| answer.given()));
+    copies.extend(reports.iter().flat_map(|it| it.ledgers.iter().cloned()));
+    let latest = subject.folders.latest().cloned();
+    let has_all = |ledger: &Ledger| {
+        copies.iter().all(|it| ledger.follows(it))
+            && reports
+                .iter()
+                .flat_map(|it| &it.withdrawals)
+                .all(|it| ledger.withdrawal(it.0).is_some())
+    };
+    let is_settled = !subject.folders.has_loose_statements()
+        && latest.as_ref().map_or(
+            copies.is_empty() && reports.iter().all(|it| it.withdrawals.is_empty()),
+            has_all,
+        );
+    let ledger = match is_settled {
+        true => latest,
+        false => {
+            let (act, home) = subject.act();
+            Some(act.change(home as &mut dyn Home, |_, _| Ok(()))?.ledger)
+        }
+    };
+    let withdrawal = ledger.as_ref().and_then(|it| it.withdrawal(patch)?.reason_for(patch));
+    if withdrawal.is_none() {
+        subject.folders.ensure_all_read()?;
+    }
+    let required = ledger.as_ref().map_or(origins, |it| roster::origins_of(&subject.manifest, it));
+    let answers = calls.attest(ledger.as_ref());
+    let told = Vec::from_iter(required.into_iter().map(|origin| answer_of(origin, &answers)));
+    let unsure = told.iter().filter(|it| it.outcome != Outcome::Receipt);
+    let unsure = Vec::from_iter(unsure.map(|it| format!("{} {}", it.origin.address, it.outcome)));
+    let failure = match withdrawal {
+        Some(reason) => Some(patchswarm_runtime::Error::Withdrawn(reason.into()).into()),
+        None => (!unsure.is_empty()).then(|| Error::NotVouched(unsure.join(", "))),
+    };
+    Ok(Vouched { told, failure })
+}
+
+/// An origin with a source of its own needs no attestation, and counts once it is sure.
+fn answer_of(origin: Origin, answers: &[(Origin, Answer<patchswarm_runtime::Receipt>)]) -> Told {
+    let outcome = match answers.iter().find(|it| it.0 == origin).map(|it| &it.1) {
+        Some(Answer::Given(receipt)) => match &receipt.lack {
+            Some(Lack::NotSaved) => Outcome::NotSaved,
+            Some(Lack::Forked) => Outcome::Forked,
+            _ if receipt.is_sure => Outcome::Receipt,
+            _ => Outcome::Unsure,
+        },
+        Some(Answer::OtherVersion) => Outcome::OtherVersion,
+        Some(Answer::OtherGame) => Outcome::OtherGame,
+        Some(Answer::Silent) | None => Outcome::NoAnswer,
+    };
+    Told { origin, outcome, has_moved: false }
+}
