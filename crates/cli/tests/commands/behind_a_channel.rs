@@ -37,40 +37,6 @@ fn verify_refuses_a_key_that_the_install_knows_to_be_handed_over() {
     launch.fail(&format!("verify {LIVE} --install game {}", pin(&launch)), 3, "handed over");
 }
 
-fn note_in_the_first_format(launch: &crate::harness::Launch, seen: &[u8]) {
-    let len = [seen.len() as u8 | 0x80, (seen.len() >> 7) as u8];
-    let note = [&[1, 1], &len, seen, &[0]].concat();
-    for name in ["channels", "channels.copy"] {
-        let hash = patchswarm_trust::Digest::of(&note).0;
-        launch.write(&format!("game/.patchswarm/{name}"), [&hash[..], &note].concat());
-    }
-}
-
-#[test]
-fn a_rollback_reaches_a_game_whose_note_of_the_first_format_has_only_a_later_download() {
-    let (launch, _) = mirrored_studio();
-    promote(&launch, 2, "");
-    assert_gives(&launch, LIVE, "v2");
-    note_in_the_first_format(&launch, &promote(&launch, 3, ""));
-    promote(&launch, 1, "");
-    update(&launch, LIVE, "--fetch-only").expect_success();
-    assert_gives(&launch, LIVE, "v1");
-}
-
-#[test]
-fn an_installs_note_of_its_channels_is_read_in_its_first_format() {
-    let (launch, _) = mirrored_studio();
-    let [stale, seen] = [1, 2].map(|it| promote(&launch, it, ""));
-    assert_gives(&launch, LIVE, "v2");
-    note_in_the_first_format(&launch, &seen);
-    promote(&launch, 1, "");
-    let rollback = launch.read(LIVE);
-    launch.write(LIVE, stale);
-    update(&launch, LIVE, "--allow-older").expect_failure(3, "a cache may be behind");
-    launch.write(LIVE, rollback);
-    assert_gives(&launch, LIVE, "v1");
-}
-
 #[test]
 fn a_clock_that_is_to_be_corrected_ends_no_channel() {
     const A_MONTH_FAST: &str = "#include <time.h>
@@ -129,35 +95,6 @@ fn a_stale_copy_is_refused_though_the_live_release_has_been_fetched_past_it() {
     update(&launch, "cache/live.channel", "--fetch-only").expect_success();
     let (code, _) = update(&launch, "cache/live.channel", "").end();
     assert_eq!(code, Some(3), "known issue: the update goes on by the origin's copy");
-}
-
-/// An earlier program has installed the second release. This one reads that copy again at one place, and then
-/// a later channel of its name with this release at another.
-fn after_a_look_at_the_same_copy(number: u8) -> Option<i32> {
-    let (launch, _) = mirrored_studio();
-    let (first, second) = ("first/live.channel", "second/live.channel");
-    crate::namesakes::promote_with_no_id(&launch, 2, first);
-    assert_gives(&launch, first, "v2");
-    note_in_the_first_format(&launch, &launch.read(first));
-    assert_gives(&launch, first, "v2");
-    crate::namesakes::promote_with_no_id(&launch, number, second);
-    update(&launch, second, "").end().0
-}
-
-#[test]
-fn no_namesake_takes_back_a_game_of_the_first_format() {
-    assert_eq!(after_a_look_at_the_same_copy(1), Some(3));
-}
-
-/// See journal/bugs/a-stale-server-takes-an-upgraded-games-home.md.
-#[test]
-#[should_panic(expected = "known issue: its own channel is taken for a namesake")]
-fn a_look_at_a_stale_server_leaves_a_game_of_the_first_format_its_channel() {
-    assert_eq!(
-        after_a_look_at_the_same_copy(3),
-        Some(0),
-        "known issue: its own channel is taken for a namesake"
-    );
 }
 
 #[test]

@@ -6,7 +6,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use patchswarm_runtime::files::read_key;
-use patchswarm_trust::{Channel, ChannelGrant};
+use patchswarm_runtime::unix_ms;
+use patchswarm_trust::{ChangeId, ChannelFile, Draft, Ledger};
 
 use crate::harness::{Launch, Process};
 use crate::orders::Steered;
@@ -15,6 +16,9 @@ use crate::updates::{MANIFEST, assert_holds, release};
 use crate::uploads::site;
 
 pub(crate) const LIVE: &str = "live.channel";
+
+/// A launch that has this file gives every update `--unconfirmed`.
+pub(crate) const UNCONFIRMED: &str = "unconfirmed";
 
 /// Three builds, `v1` to `v3`, released into `r1` to `r3` with the same keys.
 pub(crate) fn studio(options: &str) -> Launch {
@@ -34,17 +38,15 @@ pub(crate) fn add_release(launch: &Launch, number: u8, options: &str) {
     release(launch, &format!("v{number}"), &format!("--out r{number} --number {number} {options}"));
 }
 
-/// The same, with the launch's folder on the web as every release's mirror. Returns that site too.
+/// The same, with the launch's folder on the web as every release's mirror. Returns that site too. No origin
+/// need run, since [`update`] then goes on unconfirmed, and only the install's own rules judge a release.
 pub(crate) fn mirrored_studio() -> (Launch, String) {
     let launch = Launch::new(300_000, "");
+    launch.write(UNCONFIRMED, "");
     let site = site(&launch);
     for number in 1..=3 {
         let keys = if number > 1 { "--keys r1" } else { "" };
-        add_release(
-            &launch,
-            number,
-            &format!("{keys} --open --web-confirms --mirror {site}/rNUMBER/public"),
-        );
+        add_release(&launch, number, &format!("{keys} --open --mirror {site}/rNUMBER/public"));
     }
     (launch, site)
 }
@@ -66,7 +68,13 @@ pub(crate) fn pin(launch: &Launch) -> String {
 }
 
 pub(crate) fn update(launch: &Launch, channel: &str, options: &str) -> Process {
-    launch.start(&format!("update {channel} --install game {} {options}", pin(launch)))
+    let is_implied = launch.has(UNCONFIRMED) && !options.contains("--unconfirmed");
+    let risk = if is_implied { "--unconfirmed" } else { "" };
+    launch.start(&format!("update {channel} --install game {} {risk} {options}", pin(launch)))
+}
+
+pub(crate) fn ledger_in(file: &[u8]) -> Ledger {
+    Ledger::from_copy(file).unwrap()
 }
 
 #[track_caller]
@@ -153,16 +161,17 @@ fn an_older_channel_is_refused_whichever_of_the_installs_notes_are_lost() {
     let rollback = promote(&launch, 2, "");
     assert_gives(&launch, LIVE, "v2");
     launch.write(LIVE, bad);
-    for lost in ["installed", "installed.copy", "channels"] {
+    for lost in ["installed", "installed.copy", "profile"] {
         launch.write(&format!("game/.patchswarm/{lost}"), "rot");
         update(&launch, LIVE, "--allow-older").expect_failure(3, "older than the one");
     }
-    launch.write("game/.patchswarm/channels.copy", "rot");
+    launch.write(LIVE, &rollback);
+    assert_gives(&launch, LIVE, "v2");
     launch.write(LIVE, first);
+    let profile = ["profile", "profile.copy"].map(|it| format!("game/.patchswarm/{it}"));
+    profile.iter().for_each(|it| launch.write(it, "rot"));
     update(&launch, LIVE, "--allow-older").expect_failure(5, "are damaged");
-    for note in ["channels", "channels.copy"] {
-        fs::remove_file(launch.path("game/.patchswarm").join(note)).unwrap();
-    }
+    profile.iter().for_each(|it| fs::remove_file(launch.path(it)).unwrap());
     (0..2).for_each(|_| update(&launch, LIVE, "").expect_failure(3, "older than the installed"));
     launch.write(LIVE, rollback);
     assert_gives(&launch, LIVE, "v2");
@@ -185,7 +194,7 @@ fn nothing_else_of_the_publishers_passes_for_the_channel() {
     let url = format!("{site}/{LIVE}");
     launch.succeed(&promotion(3, "beta.channel"));
     for (other, said) in [
-        ("beta.channel", "in the place of another"),
+        ("beta.channel", "has no channel"),
         ("r3/public/release.manifest", "in the place of a channel"),
     ] {
         launch.write(LIVE, launch.read(other));
@@ -197,16 +206,16 @@ fn nothing_else_of_the_publishers_passes_for_the_channel() {
 
     add_release(&launch, 4, "--keys r1 --open --product other --force");
     launch.fail(&promotion(4, LIVE), 2, "channels of its own");
-    fs::remove_file(launch.path(LIVE)).unwrap();
-    promote(&launch, 4, "");
-    update(&launch, &url, "").expect_failure(3, "\"other\"");
+    launch.succeed(&format!("{} --copy", promotion(4, "other/live.channel")));
+    update(&launch, "other/live.channel", "").expect_failure(3, "\"other\"");
 
     // An earlier version would begin a channel of any name.
-    let beta = Channel::from_bytes(&launch.read("beta.channel")).unwrap();
-    let grant = ChannelGrant { name: "latest".into(), ..beta.grant().clone() };
+    let mut file = ChannelFile::from_bytes(&launch.read(LIVE)).unwrap();
+    let mut draft = Draft::after(&file.ledger, ChangeId([7; 16]));
+    draft.set_channel("latest", file.ledger.channel(LIVE).unwrap().clone());
     let key = read_key(&launch.path("r1/publisher.key")).unwrap();
-    launch
-        .write("latest", Channel::sign(beta.lineage().clone(), grant, &key, 0).unwrap().to_bytes());
+    file.ledger = draft.sign(&key, unix_ms()).unwrap();
+    launch.write("latest", file.to_bytes().unwrap());
     launch.succeed(&promotion(2, "latest"));
     update(&launch, "latest", "--allow-older").expect_success();
     assert_gives(&launch, "latest", "v2");
@@ -220,14 +229,18 @@ fn nothing_else_of_the_publishers_passes_for_the_channel() {
 #[test]
 fn an_expired_channel_is_refused_until_the_renewal_key_alone_has_renewed_it() {
     let (launch, _) = mirrored_studio();
-    let channel = Channel::from_bytes(&promote(&launch, 1, "")).unwrap();
+    let mut file = ChannelFile::from_bytes(&promote(&launch, 1, "")).unwrap();
     assert_gives(&launch, LIVE, "v1");
-    let renewer = read_key(&launch.path("r1/renewal.key")).unwrap();
-    launch.write(LIVE, channel.renewed(&renewer, 0).unwrap().to_bytes());
+    // The next change was signed eight days ago.
+    let key = read_key(&launch.path("r1/publisher.key")).unwrap();
+    let draft = Draft::after(&file.ledger, ChangeId([7; 16]));
+    file.ledger = draft.sign(&key, unix_ms() - 8 * 86_400_000).unwrap();
+    launch.write(LIVE, file.to_bytes().unwrap());
     update(&launch, LIVE, "--unconfirmed").expect_failure(13, "has expired");
 
     launch.fail("renew live.channel --key r1/admission.key", 4, "cannot renew");
     launch.fail(&promotion(2, LIVE).replace("publisher.key", "renewal.key"), 4, "--previous-key");
+    let _origin = origin(&launch, "r1/public", "");
     launch.succeed("renew live.channel --key r1/renewal.key");
     assert_gives(&launch, LIVE, "v1");
 }
@@ -237,7 +250,7 @@ fn a_launcher_that_pins_the_first_key_follows_a_handover_and_then_refuses_that_k
     let (launch, site) = mirrored_studio();
     let before = promote(&launch, 1, "");
     assert_gives(&launch, LIVE, "v1");
-    add_release(&launch, 4, &format!("--open --web-confirms --mirror {site}/r4/public"));
+    add_release(&launch, 4, &format!("--open --mirror {site}/r4/public"));
     let by = |number, key: &str| {
         promotion(number, LIVE).replace("r1/publisher", &format!("{key}/publisher"))
     };
@@ -289,7 +302,8 @@ fn a_launcher_that_pins_the_new_key_undoes_a_thiefs_handover() {
 fn a_promotion_keeps_the_channels_lifetime() {
     let launch = studio("--open");
     promote(&launch, 1, "--valid 1h");
-    assert_eq!(Channel::from_bytes(&promote(&launch, 2, "")).unwrap().grant().valid_ms, 3_600_000);
+    let ledger = ledger_in(&promote(&launch, 2, ""));
+    assert_eq!(ledger.channel(LIVE).unwrap().valid_ms, Some(3_600_000));
 }
 
 #[test]
@@ -306,28 +320,29 @@ fn a_rollback_stops_serving_a_hotfix_whose_withdrawal_is_yet_to_be_uploaded() {
     launch.succeed(&by_r2("uploaded"));
     withdraw(&launch, 2);
     launch.succeed(&by_r2("r1/public"));
-    let channel = Channel::from_bytes(&launch.read(LIVE)).unwrap();
-    assert_eq!(channel.grant().releases.iter().filter(|it| it.is_served).count(), 1);
+    assert_eq!(ledger_in(&launch.read(LIVE)).channel(LIVE).unwrap().served().count(), 1);
     launch.fail(&by_r2("uploaded"), 11, "withdrawn");
 }
 
 #[test]
 fn promotions_and_renewals_at_once_lose_no_release_and_a_crashs_draft_is_in_nobodys_way() {
     let launch = studio("--open");
-    let first = Channel::from_bytes(&promote(&launch, 1, "")).unwrap();
-    launch.write("live.channel.new", &first.to_bytes()[..40]);
+    let first = promote(&launch, 1, "");
+    let _origin = origin(&launch, "r1/public", "--also r2/public --also r3/public");
+    launch.write("live.channel.new", &first[..40]);
     let renewal = || "renew live.channel --key r1/renewal.key".to_string();
     let lines = [renewal(), promotion(2, LIVE), renewal(), promotion(3, LIVE), renewal()];
     lines
         .map(|it| Process::spawn(launch.command(&it)))
         .iter_mut()
         .for_each(Process::expect_success);
-    let last = Channel::from_bytes(&launch.read(LIVE)).unwrap();
-    assert!(last.outranks(&first) && last.grant().releases.len() == 3);
+    let last = launch.read(LIVE);
+    assert!(ledger_in(&last).follows(&ledger_in(&first)));
+    assert_eq!(ledger_in(&last).channel(LIVE).unwrap().served().count(), 3);
 
-    launch.write(LIVE, &last.to_bytes()[..100]);
-    launch.fail(&promotion(1, LIVE), 3, "not a whole patchswarm channel");
-    launch.fail(&promotion(1, "patch"), 3, "not a whole patchswarm channel");
+    launch.write(LIVE, &last[..100]);
+    launch.fail(&promotion(1, LIVE), 3, "not a whole patchswarm ledger or channel");
+    launch.fail(&promotion(1, "patch"), 3, "not a whole patchswarm ledger or channel");
     launch.assert_is_the_patch("patch");
 }
 
@@ -345,8 +360,8 @@ fn a_known_withdrawal_wins_over_a_channel_that_still_names_the_release() {
     launch.fail("renew live.channel --key r1/renewal.key", 11, "promote another");
     launch.fail(&promotion(2, "beta.channel"), 11, "crashes");
 
-    let withdrawn = Channel::from_bytes(&launch.read(LIVE)).unwrap().live().patch;
-    assert!(!Channel::from_bytes(&promote(&launch, 1, "")).unwrap().serves(withdrawn));
+    let withdrawn = ledger_in(&launch.read(LIVE)).channel(LIVE).unwrap().live.unwrap();
+    assert!(!ledger_in(&promote(&launch, 1, "")).channel(LIVE).unwrap().serves(withdrawn));
     assert_gives(&launch, LIVE, "v1");
 }
 

@@ -6,7 +6,9 @@ use std::time::Duration;
 use patchswarm_runtime::{Code, files};
 use patchswarm_update::{Options, Updater, load_manifest};
 
-use crate::channels::{assert_gives, mirrored_studio, origin, studio, update, withdraw};
+use crate::channels::{
+    add_release, assert_gives, mirrored_studio, origin, studio, update, withdraw,
+};
 use crate::harness::Launch;
 use crate::updates::assert_holds;
 use crate::uploads::site;
@@ -34,15 +36,39 @@ fn behind_a_redirect(launch: &Launch) -> Options {
 }
 
 #[test]
-fn a_rust_launcher_takes_a_yes_from_behind_a_redirect() {
-    let launch = studio("--open --web-confirms");
-    Updater::start(behind_a_redirect(&launch)).unwrap().wait().unwrap();
+fn a_rust_launcher_installs_from_behind_a_redirect() {
+    let launch = studio("--open");
+    let options = behind_a_redirect(&launch);
+    let _origin = origin(&launch, "r1/public", "");
+    Updater::start(options).unwrap().wait().unwrap();
     assert_holds(&launch, "game", "v1");
 }
 
 #[test]
+fn every_url_needs_a_pin_or_a_trusted_source_and_an_installs_pin_counts() {
+    let (launch, site) = mirrored_studio();
+    let url = format!("{site}/{FIRST}");
+    for url in [&url, &url.replace("http:", "https:")] {
+        for line in ["update", "status", "verify"].map(|it| format!("{it} {url} --install game")) {
+            launch.fail(&line, 3, "--trust-source");
+        }
+        launch.fail(&format!("get {url} --output objects"), 3, "--trust-source");
+        launch.fail(&format!("evidence verify {url} proof"), 3, "--trust-source");
+    }
+    let by_url = |options| launch.start(&format!("update {url} --install game {options}"));
+    by_url("--unconfirmed --trust-source").expect_success();
+    by_url("").expect_failure(3, "--trust-source");
+    assert_gives(&launch, &url, "v1");
+    by_url("").expect_success();
+
+    add_release(&launch, 4, "--open");
+    launch.copy("r4/public/release.manifest", FIRST);
+    by_url("--unconfirmed --trust-source").expect_failure(3, "is pinned");
+}
+
+#[test]
 fn a_rust_launcher_finds_a_later_withdrawal_behind_a_redirect() {
-    let launch = studio("--open --web-confirms");
+    let launch = studio("--open");
     let options = behind_a_redirect(&launch);
     withdraw(&launch, 1);
     let ended = Updater::start(options).unwrap().wait();

@@ -2,20 +2,24 @@
 
 use std::fs;
 
+use patchswarm_runtime::files::read_manifest;
+
 use crate::channels::{
-    LIVE, add_release, assert_gives, mirrored_studio, origin, promote, promotion, studio, update,
+    LIVE, UNCONFIRMED, add_release, assert_gives, mirrored_studio, origin, pin, promote, promotion,
+    studio, update,
 };
 use crate::harness::Launch;
 use crate::updates::{assert_holds, release};
 use crate::uploads::site;
 
-/// Releases `v{number}`, whose files are filled with one byte each, on a mirror that confirms it.
+/// Releases `v{number}`, whose files are filled with one byte each, on a mirror. No origin runs.
 pub(crate) fn publish(launch: &Launch, number: u8, files: &[(&str, u8)], options: &str) -> String {
+    launch.write(UNCONFIRMED, "");
     fs::create_dir(launch.path(&format!("v{number}"))).unwrap();
     for (name, byte) in files {
         launch.write(&format!("v{number}/{name}"), [*byte; 5_000]);
     }
-    let web = format!("--open --web-confirms --mirror {}/r{number}/public", site(launch));
+    let web = format!("--open --mirror {}/r{number}/public", site(launch));
     let options = format!("--out r{number} --number {number} {web} --drop * {options}");
     release(launch, &format!("v{number}"), &options);
     format!("r{number}/public/release.manifest")
@@ -26,15 +30,17 @@ fn another_studios_game_on_the_same_engine_needs_replace() {
     let launch = Launch::new(1_000, "");
     let ours = publish(&launch, 1, &[("game.exe", 1), ("engine.dll", 2), ("data.pak", 3)], "");
     let theirs = publish(&launch, 2, &[("game.exe", 1), ("engine.dll", 2), ("data.pak", 4)], "");
-    launch.start(&format!("update {ours} --install game")).expect_success();
-    launch.start(&format!("update {theirs} --install game")).expect_failure(3, "--replace");
+    launch.start(&format!("update {ours} --install game --unconfirmed")).expect_success();
+    launch
+        .start(&format!("update {theirs} --install game --unconfirmed"))
+        .expect_failure(3, "--replace");
     launch.fail(&format!("status {theirs} --install game"), 3, "--replace");
     assert_holds(&launch, "game", "v1");
 
     // A studio need not keep its keys.
     let files = [("game.exe", 5), ("engine.dll", 6), ("data.pak", 7)];
     let next = publish(&launch, 3, &files, "--from v1");
-    launch.start(&format!("update {next} --install game")).expect_success();
+    launch.start(&format!("update {next} --install game --unconfirmed")).expect_success();
     assert_holds(&launch, "game", "v3");
 }
 
@@ -76,7 +82,7 @@ fn by_the_heir(launch: &Launch, number: u8, channel: &str) -> String {
 #[test]
 fn nor_does_it_take_the_game_that_was_handed_to_another_key() {
     let (launch, site) = mirrored_studio();
-    let web = format!("--open --web-confirms --mirror {site}/rNUMBER/public --product puzzle");
+    let web = format!("--open --mirror {site}/rNUMBER/public --product puzzle");
     add_release(&launch, 4, &format!("{web} --publisher-key r1/publisher.key"));
     launch.succeed(&promotion(4, "puzzle.channel"));
     let line = by_the_heir(&launch, 4, "puzzle.channel");
@@ -115,8 +121,10 @@ fn a_base_that_shares_only_libraries_and_a_licence_makes_nothing_the_games_kin()
         publish(&launch, 2, &other(9), "--publisher-key copied.key --force");
         let theirs =
             publish(&launch, 3, &other(10), "--keys r2 --publisher-key copied.key --from v2");
-        launch.start(&format!("update {ours} --install game")).expect_success();
-        launch.start(&format!("update {theirs} --install game")).expect_failure(3, "--replace");
+        launch.start(&format!("update {ours} --install game --unconfirmed")).expect_success();
+        launch
+            .start(&format!("update {theirs} --install game --unconfirmed"))
+            .expect_failure(3, "--replace");
         assert_holds(&launch, "game", "v1");
     }
 }
@@ -132,10 +140,12 @@ fn an_editor_that_shares_a_small_program_with_the_game_needs_replace() {
     launch.write("v2/editor.exe", &launch.bytes);
     launch.copy("v2", "v3");
     launch.write("v3/editor.exe", &launch.bytes[1..]);
-    let web = format!("--open --web-confirms --mirror {}/r3/public", site(&launch));
+    let web = format!("--open --mirror {}/r3/public", site(&launch));
     release(&launch, "v3", &format!("--from v2 --publisher-key copied.key --out r3 {web}"));
-    launch.start(&format!("update {ours} --install game")).expect_success();
-    launch.start("update r3/public/release.manifest --install game").expect_failure(3, "--replace");
+    launch.start(&format!("update {ours} --install game --unconfirmed")).expect_success();
+    launch
+        .start("update r3/public/release.manifest --install game --unconfirmed")
+        .expect_failure(3, "--replace");
     assert_holds(&launch, "game", "v1");
 }
 
@@ -166,8 +176,10 @@ fn a_tool_that_is_mostly_the_games_engine_needs_replace() {
     launch.write("copied.key", launch.read("r1/publisher.key"));
     publish(&launch, 2, &tool(10), "--publisher-key copied.key");
     let theirs = publish(&launch, 3, &tool(11), "--publisher-key copied.key --keys r2 --from v2");
-    launch.start(&format!("update {ours} --install game")).expect_success();
-    launch.start(&format!("update {theirs} --install game")).expect_failure(3, "--replace");
+    launch.start(&format!("update {ours} --install game --unconfirmed")).expect_success();
+    launch
+        .start(&format!("update {theirs} --install game --unconfirmed"))
+        .expect_failure(3, "--replace");
     assert_holds(&launch, "game", "v1");
 }
 
@@ -177,7 +189,7 @@ fn a_tool_that_was_forced_onto_the_games_keys_is_not_replaced_by_the_game() {
     publish(&launch, 1, &[("sky.exe", 1), ("a.pak", 2)], "");
     let tool = publish(&launch, 2, &[("editor.exe", 3), ("icons.pak", 4)], "--keys r1 --force");
     publish(&launch, 3, &[("sky.exe", 5), ("a.pak", 2)], "--keys r1");
-    launch.start(&format!("update {tool} --install game")).expect_success();
+    launch.start(&format!("update {tool} --install game --unconfirmed")).expect_success();
     promote(&launch, 3, "");
     update(&launch, LIVE, "").expect_failure(3, "--replace");
 }
@@ -191,10 +203,10 @@ fn a_player_leaves_a_large_beta_for_a_live_game_that_has_moved_on() {
     let beta = publish(&launch, 2, &Vec::from_iter(maps.chain(first)), "--keys r1");
     publish(&launch, 3, &[("sky.exe", 3), ("core.pak", 2)], "--keys r1");
     let live = publish(&launch, 4, &[("sky.exe", 4), ("core.pak", 5)], "--keys r3");
-    launch.start(&format!("update {beta} --install game")).expect_success();
+    launch.start(&format!("update {beta} --install game --unconfirmed")).expect_success();
     launch.write("game/.patchswarm/ancestry", "rot");
-    launch.start(&format!("update {beta} --install game")).expect_success();
-    launch.start(&format!("update {live} --install game")).expect_success();
+    launch.start(&format!("update {beta} --install game --unconfirmed")).expect_success();
+    launch.start(&format!("update {live} --install game --unconfirmed")).expect_success();
     assert_holds(&launch, "game", "v4");
 }
 
@@ -204,12 +216,14 @@ fn a_part_that_was_fetched_of_a_beta_does_not_keep_the_live_game_out() {
     let files = [("sky.exe", 1), ("en.pak", 2), ("de.pak", 3)];
     let live = publish(&launch, 1, &files[..2], "--part en=en.pak");
     let beta = publish(&launch, 2, &files, "--keys r1 --part en=en.pak --part de=de.pak");
-    launch.start(&format!("update {beta} --install game --fetch-only --parts de")).expect_success();
-    launch.start(&format!("update {live} --install game")).expect_success();
+    launch
+        .start(&format!("update {beta} --install game --unconfirmed --fetch-only --parts de"))
+        .expect_success();
+    launch.start(&format!("update {live} --install game --unconfirmed")).expect_success();
     assert_holds(&launch, "game", "v1");
     let hotfix =
         publish(&launch, 3, &[("sky.exe", 4), ("en.pak", 2)], "--keys r1 --part en=en.pak");
-    launch.start(&format!("update {hotfix} --install game")).expect_success();
+    launch.start(&format!("update {hotfix} --install game --unconfirmed")).expect_success();
     assert_holds(&launch, "game", "v3");
 }
 
@@ -222,13 +236,15 @@ fn a_game_that_was_released_on_its_editors_keys_is_not_replaced_by_the_editor() 
     publish(&launch, 1, &tool(10), "");
     let ours = publish(&launch, 2, &[shared, game].concat(), "--keys r1");
     let theirs = publish(&launch, 3, &tool(11), "--keys r1 --from v1");
-    launch.start(&format!("update {ours} --install game")).expect_success();
-    launch.start(&format!("update {theirs} --install game")).expect_failure(3, "--replace");
+    launch.start(&format!("update {ours} --install game --unconfirmed")).expect_success();
+    launch
+        .start(&format!("update {theirs} --install game --unconfirmed"))
+        .expect_failure(3, "--replace");
     assert_holds(&launch, "game", "v2");
 }
 
 #[test]
-fn a_channel_goes_back_to_what_it_has_had_but_not_to_an_older_tool() {
+fn a_channel_goes_back_to_what_it_has_had_but_a_tools_own_channel_needs_replace() {
     let launch = Launch::new(1_000, "");
     let first = [("sky.exe", 1), ("main.pak", 2)];
     let maps = ["a.pak", "b.pak", "c.pak", "d.pak"].into_iter().zip(10..);
@@ -240,23 +256,49 @@ fn a_channel_goes_back_to_what_it_has_had_but_not_to_an_older_tool() {
     promote(&launch, 1, "");
     promote(&launch, 3, "");
     assert_gives(&launch, LIVE, "v3");
-    promote(&launch, 2, "");
-    update(&launch, LIVE, "").expect_failure(3, "--replace");
+    launch.succeed(&promotion(2, "editor.channel"));
+    update(&launch, "editor.channel", "--allow-older").expect_failure(3, "--replace");
     promote(&launch, 1, "");
     assert_gives(&launch, LIVE, "v1");
 }
 
-/// See journal/bugs/a-first-install-takes-another-games-channel.md.
 #[test]
-#[should_panic(expected = "known issue: the other game is installed")]
+fn any_channel_of_a_game_with_a_product_names_that_game() {
+    let launch = Launch::new(1_000, "");
+    let maps = ["a.pak", "b.pak", "c.pak", "d.pak"].into_iter().zip(10..);
+    publish(&launch, 1, &Vec::from_iter(maps.chain([("beta.exe", 1)])), "--product sky");
+    launch.write("copied.key", launch.read("r1/publisher.key"));
+    let files = [("sky.exe", 2), ("main.pak", 3)];
+    let live = publish(&launch, 2, &files, "--product sky --publisher-key copied.key");
+    launch.succeed(&promotion(1, "beta.channel"));
+    update(&launch, "beta.channel", "--product sky").expect_success();
+    update(&launch, &live, "").expect_failure(3, "--replace");
+    promote(&launch, 2, "");
+    assert_gives(&launch, LIVE, "v2");
+}
+
+#[test]
 fn a_first_install_that_names_no_product_takes_no_other_games_channel() {
     let launch = Launch::new(1_000, "");
     publish(&launch, 1, &[("racer.exe", 1)], "--product racer");
     publish(&launch, 2, &[("puzzle.exe", 2)], "--keys r1 --product puzzle");
+    let id_of = |number| {
+        let manifest = read_manifest(&launch.path(&format!("r{number}/public/release.manifest")));
+        format!("--publisher {} --unconfirmed", manifest.unwrap().game().unwrap().pin())
+    };
     // As a web server would that gives the puzzle's folder for the racer's URL.
     promote(&launch, 2, "");
-    update(&launch, LIVE, "").end();
-    assert!(!launch.has("game/puzzle.exe"), "known issue: the other game is installed");
+    for source in [LIVE, "r2/public/release.manifest"] {
+        update(&launch, source, "").expect_failure(3, "--product");
+        launch.fail(&format!("status {source} --install game {}", pin(&launch)), 3, "--product");
+        // The first run's key has stayed, and is no more than a key.
+        launch.start(&format!("update {source} --install game")).expect_failure(3, "--product");
+        let by_id = format!("update {source} --install game {}", id_of(1));
+        launch.start(&by_id).expect_failure(3, "pinned publisher");
+    }
+    assert!(!launch.has("game/puzzle.exe"));
+    launch.start(&format!("update {LIVE} --install game {}", id_of(2))).expect_success();
+    assert_gives(&launch, LIVE, "v2");
 }
 
 /// The exit code for a player who leaves a large beta that was made with these options, and has exchanged a small

@@ -54,7 +54,7 @@ impl History {
                 self.log.push(format!("withdraw {release}"));
             }
             7 => {
-                let note = ["channels", "installed", "pin"][self.draw(3)];
+                let note = ["profile", "installed", "profile"][self.draw(3)];
                 fs::remove_file(self.launch.path("game/.patchswarm").join(note)).ok();
                 self.log.push(format!("lose {note}"));
             }
@@ -98,11 +98,7 @@ impl History {
 fn no_game_is_replaced_unless_its_channel_has_gone_on_or_the_launcher_has_said_so() {
     let run = |seed| {
         let (launch, site) = mirrored_studio();
-        add_release(
-            &launch,
-            4,
-            &format!("--keys r1 --open --web-confirms --mirror {site}/r4/public"),
-        );
+        add_release(&launch, 4, &format!("--keys r1 --open --mirror {site}/r4/public"));
         let (copies, withdrawn, log) = Default::default();
         let mut history = History { launch, seed, draws: 0, copies, withdrawn, log };
         history.publish(0, 1, promotion(1, CHANNELS[0]));

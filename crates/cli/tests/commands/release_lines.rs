@@ -22,11 +22,15 @@ fn small_with(program: &str) -> Vec<(&str, u8)> {
 }
 
 fn install(launch: &Launch, manifest: &str) {
-    launch.start(&format!("update {manifest} --install game --allow-older")).expect_success();
+    launch
+        .start(&format!("update {manifest} --install game --unconfirmed --allow-older"))
+        .expect_success();
 }
 
 fn assert_refused(launch: &Launch, manifest: &str) {
-    launch.start(&format!("update {manifest} --install game")).expect_failure(3, "--replace");
+    launch
+        .start(&format!("update {manifest} --install game --unconfirmed"))
+        .expect_failure(3, "--replace");
 }
 
 #[test]

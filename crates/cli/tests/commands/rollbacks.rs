@@ -80,18 +80,6 @@ fn a_withdrawal_fails_while_any_of_its_files_cannot_be_written_but_reaches_the_o
 }
 
 #[test]
-fn a_withdrawal_fails_while_a_mirror_still_confirms_the_release() {
-    let launch = Launch::new(1000, "");
-    add_release(&launch, 1, &format!("--open --web-confirms --mirror {}/mirror/", site(&launch)));
-    launch.copy("r1/public", "mirror");
-    let _origin = crate::channels::origin(&launch, "r1/public", "");
-    let line = "withdraw r1/public/release.manifest --publisher-key r1/publisher.key";
-    launch.fail(line, 7, "/mirror/objects.statement");
-    launch.copy("r1/public", "mirror");
-    launch.succeed(line);
-}
-
-#[test]
 fn an_amendment_writes_over_nothing_that_may_be_a_withdrawal() {
     let launch = promoted(&[1], "");
     launch.copy("r1/public", "served");

@@ -26,7 +26,7 @@ fn studio() -> Launch {
     }
     launch.write("v2/dragon", &launch.bytes[MIB..][..100_000]);
     release(&launch, "v1", "--open --out r1");
-    release(&launch, "v2", "--open --out r2 --keys r1 --base r1/public --sealed --web-confirms");
+    release(&launch, "v2", "--open --out r2 --keys r1 --base r1/public --sealed");
     install(&launch, "r1", "game");
     launch
 }
@@ -342,7 +342,7 @@ fn nor_does_one_that_names_a_hotfix_made_after_the_preload() {
     promote(&launch, 3, "");
     launch.succeed(&format!("unlock next.channel {UNLOCK}"));
     assert_gives(&launch, "next.channel", "v2");
-    launch.write("game/.patchswarm/channels", "rot");
+    launch.write("game/.patchswarm/profile", "rot");
     update(&launch, LIVE, "").expect_failure(3, "did not come by this channel");
     assert_holds(&launch, "game", "v2");
 

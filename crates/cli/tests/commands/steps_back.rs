@@ -41,7 +41,7 @@ fn neither_a_renewal_nor_lost_notes_let_another_channel_take_a_game_back() {
     install_the_beta(&launch, 2);
     launch.succeed("renew live.channel --key r1/renewal.key");
     assert_live_is_refused(&launch, "v2");
-    for note in ["installed", "installed.copy", "channels", "channels.copy"] {
+    for note in ["installed", "installed.copy", "profile"] {
         fs::remove_file(launch.path("game/.patchswarm").join(note)).unwrap();
         assert_live_is_refused(&launch, "v2");
     }

@@ -304,7 +304,8 @@ fn a_cancel_of_a_half_updated_game_says_that_the_download_is_kept() {
     let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("https://{}/release.manifest", mute.local_addr().unwrap());
     let (input, mut orders) = std::io::pipe().unwrap();
-    let mut command = launch.command(&format!("update {url} --install game --json --commands"));
+    let mut command =
+        launch.command(&format!("update {url} --install game --trust-source --json --commands"));
     command.stdin(input);
     let mut player = Process::spawn(command);
     writeln!(orders, r#"{{"command":"cancel"}}"#).unwrap();

@@ -49,7 +49,7 @@ fn a_withdrawn_download_makes_way_for_the_rollback_on_a_short_disk() {
     for (number, pak) in [(4, &noise.bytes[..6 * MIB]), (5, &noise.bytes[6 * MIB..])] {
         fs::create_dir(launch.path(&format!("v{number}"))).unwrap();
         launch.write(&format!("v{number}/pak"), pak);
-        let web = format!("--open --web-confirms --mirror {site}/r{number}/public");
+        let web = format!("--open --mirror {site}/r{number}/public");
         let options = format!("--out r{number} --number {number} --keys r1 --force {web}");
         updates::release(&launch, &format!("v{number}"), &options);
         promote(&launch, number, "");
@@ -62,7 +62,8 @@ fn a_withdrawn_download_makes_way_for_the_rollback_on_a_short_disk() {
     fs::create_dir(launch.path("game")).unwrap();
     let script = "mount -t tmpfs -o size=22m,mode=755 none game && cp -a left/. game && \"$@\" && cp -a game copy";
     let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"];
-    let line = format!("update {LIVE} --install game --listen 127.0.0.1:0 {}", pin(&launch));
+    let line =
+        format!("update {LIVE} --install game --unconfirmed --listen 127.0.0.1:0 {}", pin(&launch));
     under(&unshare, &launch.command(&line)).expect_success();
     assert_holds(&launch, "copy", "v4");
 }

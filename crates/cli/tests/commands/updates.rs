@@ -261,8 +261,7 @@ fn a_withdrawn_release_is_not_installed_nor_called_ready_and_an_install_of_it_is
 fn a_static_web_server_alone_brings_the_manifest_and_only_the_delta() {
     let launch = released("--open");
     let Some(nginx) = Nginx::start(&launch) else { return };
-    let options =
-        format!("--from v1 --out web --open --web-confirms --mirror {}", nginx.http("web/public"));
+    let options = format!("--from v1 --out web --open --mirror {}", nginx.http("web/public"));
     let key = publisher(&release(&launch, "v2", &options));
     let line = format!("update {} --install game", nginx.http("web/public/release.manifest"));
     launch.fail(&line, 3, "--publisher");

@@ -25,12 +25,8 @@ fn a_release_comes_from_a_folder_whose_url_has_a_token() {
     });
     fs::create_dir(launch.path("small")).unwrap();
     launch.write("small/game", "the game");
-    release(
-        &launch,
-        "small",
-        &format!("--open --web-confirms --out r --mirror {url}/r/public/?token=a/b"),
-    );
-    launch.start("update r/public/release.manifest --install fresh").expect_success();
+    release(&launch, "small", &format!("--open --out r --mirror {url}/r/public/?token=a/b"));
+    launch.start("update r/public/release.manifest --install fresh --unconfirmed").expect_success();
     assert_eq!(launch.read("fresh/game"), b"the game");
 }
 
