@@ -1,6 +1,6 @@
 # A hotfix with one file of a pre-load made that older
 
-Found as new. Severity S3. Partly mended.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent test of installs and pre-loads.
 
@@ -14,11 +14,12 @@ Found as new. Severity S3. Partly mended.
 
 The signed ancestry cannot decide either. It joins releases of one game, and a day-one patch on the old base has no sealed release in it.
 
-**Fix.** [The time of the unlock](a-hotfix-makes-a-pre-load-older.md) decides, and not the files.
+**First fix.** [The time of the unlock](a-hotfix-makes-a-pre-load-older.md) decides, and not the files.
 
-**Test.** `a_preload_is_installed_after_any_hotfix_that_came_before_the_unlock_and_stays`. `a_stale_manifest_does_not_undo_the_fix_of_a_preload` guards what the first attempt broke.
+**Its cost.** As on that page.
 
-**Cost.** As on that page.
+**Fix.** Under [the ledger](../an-install-follows-the-ledger.md) no file decides. A pre-load is later than any release that the install had before the unlock.
 
-**Still open.** If no origin confirmed a hotfix to an install before the unlock, no channel brought it, and it has one of a pre-load's new files, that pre-load is refused as older. Those files are also a later fix's, so the refusal must stand.
-The expected failure is `a_preload_is_installed_after_a_hotfix_that_has_one_of_its_files`.
+**Test.** `a_preload_is_installed_after_a_hotfix_that_has_one_of_its_files`. `a_stale_manifest_does_not_undo_the_fix_of_a_preload` guards what the first attempt broke.
+
+**Cost.** None.

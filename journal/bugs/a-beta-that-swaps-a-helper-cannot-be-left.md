@@ -16,4 +16,6 @@ Found as new. Severity S2. Open.
 
 **Cost.** None.
 
-**Still open.** A player of a large beta needs `--replace` to go to a later fix of the live game that was made with neither `--base` nor `--from`. Such a fix looks like a build that has lost most of the game, and was compared only with an old release. In a game without `--product`, a player who began with a large beta that exchanged a program needs `--replace` to go to the live game, if the beta was made with neither `--base` nor `--from`. Its files and signatures are those of a game that was released on its editor's keys, which must not be replaced. The expected failures are `such_a_beta_is_left_for_a_later_fix_that_has_no_delta` and `so_does_a_new_player_of_such_a_beta_that_has_no_delta`.
+A game with a `--product` is no longer affected, if it goes by channels: any channel in its ledger names that game.
+
+**Still open.** In a game without `--product`, or by a bare manifest, a player of a large beta needs `--replace` to go to a later fix of the live game that was made with neither `--base` nor `--from`. Such a fix looks like a build that has lost most of the game, and was compared only with an old release. In a game without `--product`, a player who began with a large beta that exchanged a program needs `--replace` to go to the live game, if the beta was made with neither `--base` nor `--from`. Its files and signatures are those of a game that was released on its editor's keys, which must not be replaced. The expected failures are `such_a_beta_is_left_for_a_later_fix_that_has_no_delta` and `so_does_a_new_player_of_such_a_beta_that_has_no_delta`.

@@ -1,6 +1,6 @@
 # After a hotfix, a pre-load with the default number was refused as older
 
-Found as B113. Severity S3. Partly mended.
+Found as B113. Severity S3. Mended.
 
 **Found by.** A review of the project's own caveats.
 
@@ -10,12 +10,14 @@ Found as B113. Severity S3. Partly mended.
 
 **Cause.** The default number is the time at which a release is made, so the hotfix has the higher one.
 
-**Fix.** `unlock` signs its time, and a second run keeps the first one's. An install notes when an origin first confirmed each release that it has had, and a channel's serial is the time of its promotion. A pre-load is later than a release that either shows to have been out before the unlock. That holds by its own channel too, which had exited with 3 after any hotfix. The hotfix's manifest is then the older one.
+**First fix.** `unlock` signs its time, and a second run keeps the first one's. An install notes when an origin first confirmed each release that it has had, and a channel's serial is the time of its promotion. A pre-load is later than a release that either shows to have been out before the unlock. That holds by its own channel too, which had exited with 3 after any hotfix. The hotfix's manifest is then the older one.
 
 Where no time decides, a manifest's pre-load is admitted if the game has none of its new files, and most of their paths are as in a build that it has a delta from. A game with a small hotfix may also begin a pre-load.
 
+**Its cost.** Six bytes in the statement, and a note in each install. A hotfix that is made after the unlock counts as a fix of the sealed release. A beta from before the unlock counts as a hotfix, for a player who fetches the sealed release.
+
+**Fix.** Under [the ledger](../an-install-follows-the-ledger.md) a sealed release ranks by the time of its unlock, whether the install has fetched it or not.
+
 **Test.** Those in `preloads_and_hotfixes.rs`, and `a_preload_is_installed_after_a_hotfix_with_a_higher_number_but_not_after_a_later_game`.
 
-**Cost.** Six bytes in the statement, and a note in each install. A hotfix that is made after the unlock counts as a fix of the sealed release. A beta from before the unlock counts as a hotfix, for a player who fetches the sealed release.
-
-**Still open.** If no origin confirmed a hotfix to an install before the unlock, no channel brought it, and it changes most of the files that a pre-load changes, that pre-load is refused as older. A day-one patch has the same bytes, and must not be undone. A game that has a hotfix and has not fetched the sealed release refuses it too, since a beta looks the same. Install it by the live channel. The expected failures are `a_preload_is_installed_after_a_hotfix_of_the_same_files` and `a_game_with_a_hotfix_takes_a_sealed_release_that_it_has_not_fetched`.
+**Cost.** An install that first gets the hotfix after the unlock takes the sealed release by a channel, but by its manifest only with `--allow-older`.

@@ -1,6 +1,6 @@
 # A stale channel is passed over, and not refused
 
-Found as new. Severity S3. No fix is possible.
+Found as new. Severity S3. Mended.
 
 **Found by.** A comparison of the list of promises with that of fea3be8c.
 
@@ -10,7 +10,10 @@ Found as new. Severity S3. No fix is possible.
 
 **Cause.** That run has seen a higher serial, so H3 has it refused. But H2 has it install the live release, H8 says that after a fetch it needs only a yes, and X3 that after a kill it resumes.
 
-**Why no fix is possible.** One run cannot exit with both. To forget the origin's copy would keep all four to the letter, but would let the stale release in once that origin is out of reach. So the update goes on, and never installs the stale copy's release.
+**Why no fix seemed possible.** One run cannot exit with both. To forget the origin's copy would keep all four to the letter, but would let the stale release in once that origin is out of reach. So the update goes on, and never installs the stale copy's release.
 
-**Still open.** `update` does not exit with 3 for a stale copy of a channel, if an origin gives the later one that the install has seen, and its release is yet to be installed. It installs that release.
-The expected failure is `a_stale_copy_is_refused_though_the_live_release_has_been_fetched_past_it`.
+**Fix.** The promise was the fault. Under [the ledger](../an-install-follows-the-ledger.md) an update always goes on by the later ledger, and a stale copy is refused only if it cannot say where the live manifest lies.
+
+**Test.** `a_stale_copy_is_passed_over_once_the_live_release_has_been_fetched_past_it`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # After the upgrade, one look at a stale server makes a game refuse its own channel
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent test of the operator's tools.
 
@@ -12,5 +12,8 @@ Found as new. Severity S3. Open.
 
 **What was tried.** Leaving such a copy without a place. Every channel of its name then counted as the game's own, and one took it back with exit 0. The install cannot tell which of two URLs it came by, so that was undone. `no_namesake_takes_back_a_game_of_the_first_format` guards it.
 
-**Still open.** If a game's first update after the upgrade from fea3be8c goes to a stale second web server, and its own channel no longer lists its release, that channel needs `--allow-older` once.
-The expected failure is `a_look_at_a_stale_server_leaves_a_game_of_the_first_format_its_channel`.
+**Fix.** Under [the ledger](../an-install-follows-the-ledger.md) a name is one channel in a game, so an install keeps no URL for it.
+
+**Test.** `an_install_follows_its_channel_to_another_site_and_not_back_to_an_earlier_ledger`.
+
+**Cost.** None.

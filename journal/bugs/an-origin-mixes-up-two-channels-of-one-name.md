@@ -1,6 +1,6 @@
 # An origin mixes up two channels of one name
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent test of the origins' word on channels.
 
@@ -10,7 +10,7 @@ Found as new. Severity S1. Partly mended.
 
 **Cause.** A channel was known by its product and its file's name, so the origin's higher serial passed for a later state of the player's channel.
 
-**Fix.** Version 2 of the file has a signed id, and an origin gives a player only the channel with that id.
+**First fix.** Version 2 of the file has a signed id, and an origin gives a player only the channel with that id.
 If two places that an origin follows still give one id with different live releases, it gives that channel to nobody, confirms only the later, and reports `channel_failed`.
 [Installs](an-install-mixes-up-two-channels-of-one-name.md) had the same fault.
 
@@ -18,10 +18,12 @@ A new id for each promotion from another folder was tried, and undone. A fresh c
 
 So `promote` asks. It notes beside the key at which files a channel lies. It refuses to change the live release on a copy elsewhere while one of those is still there, unless it is given `--same-channel`.
 
-**Test.** `an_origin_keeps_two_channels_of_one_name_apart`, `an_origin_gives_nobody_a_channel_on_which_its_places_disagree` and `no_other_release_is_promoted_on_a_copy_until_the_studio_has_said_what_that_is`.
+**Its cost.** 32 bytes in the file. A job that checks the site out anew, and leaves the last checkout, needs that option, for a rollback too.
 
-**Cost.** 32 bytes in the file. A job that checks the site out anew, and leaves the last checkout, needs that option, for a rollback too.
+**Why it stayed.** A promotion on such a copy reads the very files that one in a fresh checkout does, so no check can tell.
 
-**Still open.** A channel that is begun by copying another's file to a machine that lacks the original, or the note of it, passes for that channel. If an origin follows only the copy, the other's players can be given its release. Begin each channel with `promote` alone. The expected failure is `a_promotion_on_another_machines_copy_begins_a_channel_of_its_own`.
+**Fix.** A name is one channel in a game's ledger, which notes the host and the folder of its last promotion. `promote` from anywhere else needs `--same-channel`, on any machine.
 
-**Why it stays.** A promotion on such a copy reads the very files that one in a fresh checkout does, so no check can tell.
+**Test.** `a_promotion_on_another_machines_copy_does_not_reach_the_first_sites_players` and `a_second_site_of_one_name_takes_no_other_release_until_the_studio_has_said_what_it_is`.
+
+**Cost.** A staging channel needs a name of its own.

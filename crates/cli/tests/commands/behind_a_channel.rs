@@ -1,18 +1,34 @@
 //! Players whose channel, ticket or key is behind the studio's.
 
+use serde_json::{Value, json};
+
 use crate::channels::{
     LIVE, assert_gives, mirrored_studio, pin, promote, promotion, studio, update,
 };
-use crate::following::{expect, origin};
-use crate::harness::Process;
+use crate::following::{expect, id, origin};
+use crate::harness::{Launch, Process};
 use crate::updates::assert_holds;
+
+const WWW: &str = "www/live.channel";
+const CACHE: &str = "cache/live.channel";
+
+/// A cache keeps the first channel that it has been asked for, and fetches any file that it lacks.
+fn promote_behind_the_cache(launch: &Launch, number: u8) {
+    launch.succeed(&format!("{} --copy", promotion(number, WWW)));
+    let kept = launch.has(CACHE).then(|| launch.read(CACHE));
+    let release = format!("releases/{}", &id(launch, number)[..16]);
+    std::fs::create_dir_all(launch.path(&format!("cache/{release}"))).unwrap();
+    launch.copy(
+        &format!("www/{release}/release.manifest"),
+        &format!("cache/{release}/release.manifest"),
+    );
+    launch.write(CACHE, kept.unwrap_or_else(|| launch.read(WWW)));
+}
 
 #[test]
 fn the_live_releases_ticket_is_enough_behind_a_stale_cache() {
     let launch = studio("");
-    launch.succeed(&promotion(1, "www/live.channel"));
-    launch.copy("www", "cache");
-    launch.succeed(&promotion(2, "www/live.channel"));
+    (1..=2).for_each(|it| promote_behind_the_cache(&launch, it));
     let mut origin = origin(&launch, "www/live.channel", "");
     expect(&mut origin, "started", &launch, 1);
     let player = launch.succeed("identity --state game/.patchswarm/state");
@@ -67,34 +83,98 @@ fn a_clock_that_is_to_be_corrected_ends_no_channel() {
 fn a_fetch_with_nothing_to_fetch_hears_of_the_live_release() {
     for has_fetched in [false, true] {
         let launch = studio("--open");
-        launch.succeed(&promotion(1, "www/live.channel"));
-        launch.copy("www", "cache");
+        promote_behind_the_cache(&launch, 1);
         let mut origin = origin(&launch, "www/live.channel", "");
         let options = if has_fetched { "--fetch-only" } else { "" };
         update(&launch, "cache/live.channel", options).expect_success();
-        launch.succeed(&promotion(2, "www/live.channel"));
+        promote_behind_the_cache(&launch, 2);
         expect(&mut origin, "progress", &launch, 2);
         let mut fetch = update(&launch, "cache/live.channel", "--fetch-only");
         assert_eq!(fetch.expect("fetched")["version"], "v2");
         fetch.expect_success();
         assert_gives(&launch, "cache/live.channel", "v2");
-        update(&launch, "cache/live.channel", "").expect_failure(3, "a cache may be behind");
+        assert_gives(&launch, "cache/live.channel", "v2");
     }
 }
 
-/// See journal/bugs/a-stale-channel-is-passed-over-and-not-refused.md.
 #[test]
-#[should_panic(expected = "known issue: the update goes on by the origin's copy")]
-fn a_stale_copy_is_refused_though_the_live_release_has_been_fetched_past_it() {
+fn a_stale_copy_is_passed_over_once_the_live_release_has_been_fetched_past_it() {
     let launch = studio("--open");
-    launch.succeed(&promotion(1, "www/live.channel"));
-    launch.copy("www", "cache");
-    launch.succeed(&promotion(2, "www/live.channel"));
-    let mut origin = origin(&launch, "www/live.channel", "");
+    promote_behind_the_cache(&launch, 1);
+    promote_behind_the_cache(&launch, 2);
+    let mut origin = origin(&launch, WWW, "");
     (1..=2).for_each(|it| expect(&mut origin, "progress", &launch, it));
-    update(&launch, "cache/live.channel", "--fetch-only").expect_success();
-    let (code, _) = update(&launch, "cache/live.channel", "").end();
-    assert_eq!(code, Some(3), "known issue: the update goes on by the origin's copy");
+    update(&launch, CACHE, "--fetch-only").expect_success();
+    assert_gives(&launch, CACHE, "v2");
+}
+
+#[test]
+fn a_stale_copy_that_cannot_say_where_the_live_release_lies_installs_nothing() {
+    let launch = studio("--open");
+    launch.succeed(&promotion(1, WWW));
+    launch.copy("www", "cache");
+    launch.succeed(&promotion(2, WWW));
+    let mut origin = origin(&launch, WWW, "");
+    (1..=2).for_each(|it| expect(&mut origin, "progress", &launch, it));
+    for _ in 0..2 {
+        update(&launch, CACHE, "--ask-for 1s").expect_failure(3, "a cache may be behind");
+    }
+    launch.fail(&format!("status {CACHE} --install game"), 3, "a cache may be behind");
+    assert!(!launch.has("game/version"));
+}
+
+#[test]
+fn status_behind_a_stale_cache_tells_of_the_withdrawal_and_then_of_the_live_release() {
+    let launch = studio("--open");
+    promote_behind_the_cache(&launch, 1);
+    let mut origin = origin(&launch, WWW, "");
+    assert_gives(&launch, CACHE, "v1");
+    let status = || {
+        let said = launch.succeed(&format!("status {CACHE} --install game --json"));
+        let it: Value = serde_json::from_str(&said).unwrap();
+        json!([it["latest"]["version"], it["up_to_date"], it["withdrawn"], it["confirmed"]])
+    };
+    assert_eq!(status(), json!(["v1", true, null, true]));
+    launch.succeed(&format!("withdraw {WWW} --publisher-key r1/publisher.key --reason crashes"));
+    assert_eq!(status(), json!(["v1", true, "crashes", false]));
+    promote_behind_the_cache(&launch, 2);
+    expect(&mut origin, "progress", &launch, 2);
+    assert_eq!(status(), json!(["v2", false, null, true]));
+}
+
+#[test]
+fn status_says_so_if_no_origin_has_confirmed_its_answer() {
+    let (launch, _) = mirrored_studio();
+    promote(&launch, 1, "");
+    assert_gives(&launch, LIVE, "v1");
+    let line = format!("status {LIVE} --install game");
+    let status: Value = serde_json::from_str(&launch.succeed(&format!("{line} --json"))).unwrap();
+    assert_eq!((&status["up_to_date"], &status["confirmed"]), (&json!(true), &json!(false)));
+    assert!(launch.succeed(&line).contains("no origin has confirmed"));
+}
+
+/// A second studio machine knows nothing of the first one's promotions, and its site and its origin take over.
+#[test]
+fn an_install_crosses_to_a_forked_ledger_only_once_an_origin_confirms_that() {
+    let (launch, other) = (studio("--open"), Launch::new(1, ""));
+    ["r1", "r2"].iter().for_each(|it| launch.copy(it, other.path(it).to_str().unwrap()));
+    other.succeed(&format!("{} --copy", promotion(1, WWW)));
+    launch.succeed(&format!("{} --copy", promotion(2, WWW)));
+    let first = origin(&launch, WWW, "");
+    assert_gives(&launch, WWW, "v2");
+    drop(first);
+
+    other.copy("www", launch.path("forked").to_str().unwrap());
+    let forked = "forked/live.channel";
+    update(&launch, forked, "--unconfirmed --ask-for 1s").end();
+    assert_holds(&launch, "game", "v2");
+    let line =
+        format!("origin --follow {WWW} --store store --key r1/origin-0.key --no-http --json");
+    let listen = format!("--listen 127.0.0.1:{} {}", launch.port, pin(&launch));
+    let mut second = Process::spawn(other.command(&format!("{line} {listen}")));
+    expect(&mut second, "progress", &launch, 1);
+    (0..2).for_each(|_| assert_gives(&launch, forked, "v1"));
+    assert_gives(&launch, WWW, "v1");
 }
 
 #[test]

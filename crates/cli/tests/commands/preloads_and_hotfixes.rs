@@ -128,21 +128,6 @@ fn a_preload_does_not_replace_its_sealed_fix_whichever_is_unlocked_first() {
 }
 
 #[test]
-fn a_hotfix_does_not_bar_a_preload_whose_channel_has_the_same_name() {
-    let (launch, live, next) = (studio(&[], &["game"]), "live/game.channel", "next/game.channel");
-    release_the_other(&launch);
-    std::fs::remove_dir_all(launch.path("r2")).unwrap();
-    release(&launch, "v2", "--open --sealed --keys r1 --from v1 --out r2");
-    launch.succeed(&promotion(2, next));
-    launch.succeed(&promotion(3, live));
-    let _origin = following::origin(&launch, &format!("{live} {next}"), "");
-    assert_gives(&launch, live, "v3");
-    update(&launch, next, "--fetch-only").expect_success();
-    unlock(&launch);
-    assert_gives(&launch, next, "v2");
-}
-
-#[test]
 fn a_fetch_does_not_let_the_preloads_channel_undo_a_rollback() {
     for has_had_it in [true, false] {
         let launch = studio(&[], &["game"]);
@@ -162,14 +147,11 @@ fn a_fetch_does_not_let_the_preloads_channel_undo_a_rollback() {
     }
 }
 
-/// See journal/bugs/a-hotfix-makes-a-pre-load-older.md.
 #[test]
-#[should_panic(expected = "known issue: only a pre-load is ordered by its unlock")]
 fn a_game_with_a_hotfix_takes_a_sealed_release_that_it_has_not_fetched() {
     let launch = studio(&[], &["game"]);
     release_the_other(&launch);
     let _origin = updated_to_the_other(&launch);
     unlock(&launch);
-    let (code, _) = update(&launch, SEALED, "").end();
-    assert_eq!(code, Some(0), "known issue: only a pre-load is ordered by its unlock");
+    assert_gives(&launch, SEALED, "v2");
 }

@@ -1,5 +1,5 @@
-//! No game goes back unless the publisher or the launcher has said so. Few tests here have an origin that
-//! follows a channel, and no other can tell a player that its copy is stale.
+//! No game goes back unless the publisher or the launcher has said so. Few tests here have an origin, so the
+//! install's own memory of the ledger must tell it that a copy is stale.
 
 use std::fs;
 
@@ -24,11 +24,10 @@ fn assert_live_is_refused(launch: &Launch, installed: &str) {
     assert_holds(launch, "game", installed);
 }
 
-/// For a step that only an origin could show to be meant. None runs.
+/// The install has seen a later ledger than the file's, in which the channel names the installed release.
 #[track_caller]
 fn assert_live_is_not_taken(launch: &Launch, installed: &str) {
-    update(launch, LIVE, "--ask-for 0s").expect_failure(13, "");
-    update(launch, LIVE, "--unconfirmed").expect_failure(3, "--allow-older");
+    ["", "--allow-older"].iter().for_each(|it| update(launch, LIVE, it).expect_success());
     assert_holds(launch, "game", installed);
 }
 
@@ -39,7 +38,9 @@ fn neither_a_renewal_nor_lost_notes_let_another_channel_take_a_game_back() {
     assert_gives(&launch, LIVE, "v1");
     launch.succeed(&promotion(2, BETA));
     install_the_beta(&launch, 2);
+    let origin = origin(&launch, "r1/public", "");
     launch.succeed("renew live.channel --key r1/renewal.key");
+    drop(origin);
     assert_live_is_refused(&launch, "v2");
     for note in ["installed", "installed.copy", "profile"] {
         fs::remove_file(launch.path("game/.patchswarm").join(note)).unwrap();
@@ -48,19 +49,19 @@ fn neither_a_renewal_nor_lost_notes_let_another_channel_take_a_game_back() {
 }
 
 #[test]
-fn another_channels_later_hotfix_of_the_old_game_is_a_step_back() {
-    for had_the_hotfix in [true, false] {
-        let (launch, _) = mirrored_studio();
-        launch.succeed(&promotion(2, BETA));
-        promote(&launch, 3, "");
-        had_the_hotfix.then(|| assert_gives(&launch, LIVE, "v3"));
-        install_the_beta(&launch, 2);
-        assert_live_is_refused(&launch, "v2");
-    }
+fn another_channels_release_is_taken_only_if_it_ranks_higher() {
+    let (launch, _) = mirrored_studio();
+    launch.succeed(&promotion(2, BETA));
+    promote(&launch, 1, "");
+    install_the_beta(&launch, 2);
+    assert_live_is_refused(&launch, "v2");
+    promote(&launch, 3, "");
+    assert_gives(&launch, LIVE, "v3");
+    update(&launch, BETA, "").expect_failure(3, "--allow-older");
 }
 
 #[test]
-fn a_copy_from_between_a_rollback_and_a_second_promotion_is_refused() {
+fn a_copy_from_between_a_rollback_and_a_second_promotion_is_not_taken() {
     let (launch, _) = mirrored_studio();
     launch.succeed(&promotion(2, BETA));
     let [_, rollback, _] = [2, 1, 2].map(|it| promote(&launch, it, ""));
@@ -167,7 +168,8 @@ fn an_origin_that_knows_of_a_second_promotion_leaves_that_game_up_to_date() {
     launch.succeed(&promotion(2, "www/live.channel"));
     let _origin = following::origin(&launch, "www/live.channel", "");
     assert_gives(&launch, "r2/public/release.manifest", "v2");
-    launch.fail("status cache/live.channel --install game", 3, "older");
+    let said = launch.succeed("status cache/live.channel --install game");
+    assert!(said.contains("no update"), "{said}");
     assert_gives(&launch, "cache/live.channel", "v2");
 }
 
@@ -177,26 +179,30 @@ fn a_stale_copy_that_names_a_later_hotfix_leaves_a_game_that_came_by_a_manifest(
     let [hotfix, _] = [3, 2].map(|it| promote(&launch, it, ""));
     assert_gives(&launch, "r2/public/release.manifest", "v2");
     launch.write(LIVE, hotfix);
-    update(&launch, LIVE, "--ask-for 0s").expect_failure(13, "");
+    update(&launch, LIVE, "--ask-for 0s").expect_failure(3, "a cache may be behind");
     assert_holds(&launch, "game", "v2");
 }
 
-/// How an update to a release with these options ends, for a game that has the second by its manifest.
+/// How an update to a release with these options ends, for a game that has the second by a copy of its manifest.
 fn beside_an_origin_that_follows_nothing(options: &str, is_stale: bool) -> Option<i32> {
     let launch = studio("--open");
     add_release(&launch, 4, &format!("--open {options}"));
+    launch.copy("r2/public/release.manifest", "copy.manifest");
     let _origin = origin(&launch, "r2/public", "--also r4/public --also r1/public");
+    assert_gives(&launch, "copy.manifest", "v2");
+    is_stale.then(|| promote(&launch, 2, ""));
     let copy = promote(&launch, 4, "");
     is_stale.then(|| promote(&launch, 2, ""));
-    assert_gives(&launch, "r2/public/release.manifest", "v2");
     launch.write(LIVE, copy);
-    update(&launch, LIVE, "").end().0
+    let code = update(&launch, LIVE, "").end().0;
+    assert_holds(&launch, "game", if is_stale { "v2" } else { "v4" });
+    code
 }
 
 #[test]
-fn so_it_does_beside_an_origin_that_follows_nothing() {
-    for hotfix in ["--keys r1 --base r1", "--keys r2 --from v1"] {
-        assert_eq!(beside_an_origin_that_follows_nothing(hotfix, true), Some(3));
+fn a_stale_copy_leaves_a_game_that_came_by_a_manifest_beside_an_origin_that_follows_nothing() {
+    for hotfix in ["--keys r1 --base r1", "--keys r2 --from v1", "--keys r1"] {
+        assert_eq!(beside_an_origin_that_follows_nothing(hotfix, true), Some(0));
     }
 }
 
@@ -209,37 +215,22 @@ fn a_studios_first_channel_updates_a_game_that_came_by_a_manifest() {
     }
 }
 
-/// See journal/bugs/a-stale-channel-takes-back-what-a-manifest-installed.md.
-#[test]
-#[should_panic(expected = "known issue: a stale hotfix replaces what a manifest installed")]
-fn a_stale_hotfix_with_no_delta_leaves_such_a_game_too() {
-    let code = beside_an_origin_that_follows_nothing("--keys r1", true);
-    assert_eq!(code, Some(3), "known issue: a stale hotfix replaces what a manifest installed");
-}
-
 /// The game came by a manifest, and no origin runs when its update begins.
-fn assert_a_rollback_waits_for_an_origin(launch: &Launch) {
+#[test]
+fn a_rollback_that_needs_an_origins_word_waits_for_one() {
+    let launch = &studio("--open");
     promote(launch, 2, "");
     let mut first = following::origin(launch, LIVE, "");
     following::expect(&mut first, "progress", launch, 2);
     assert_gives(launch, "r2/public/release.manifest", "v2");
     first.terminate().expect_success();
     promote(launch, 1, "");
-    let mut player = update(launch, LIVE, "");
+    let mirror = format!("--mirror {}/r1/public/", crate::uploads::site(launch));
+    let mut player = update(launch, LIVE, &mirror);
     player.expect("unconfirmed");
     let _origin = following::origin(launch, LIVE, "");
     player.expect_success();
     assert_holds(launch, "game", "v1");
-}
-
-#[test]
-fn a_rollback_that_needs_an_origins_word_waits_for_one() {
-    assert_a_rollback_waits_for_an_origin(&studio("--open"));
-}
-
-#[test]
-fn a_rollback_waits_for_an_origin_where_the_web_confirms() {
-    assert_a_rollback_waits_for_an_origin(&mirrored_studio().0);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use patchswarm_runtime::{self as runtime, file_name_of};
-use patchswarm_trust::{Game, Manifest, Memory, PeerId, Relation};
+use patchswarm_trust::{Game, Ledger, Manifest, Memory, PeerId, Relation};
 
 use super::disk::Disk;
 use super::profile::{Arrival, Profile};
@@ -141,12 +141,18 @@ impl Profile {
         let (id, channel) = (manifest.id(), manifest.followed().map(|it| it.name.clone()));
         self.serials.retain(|seen| Some(&seen.channel) != channel.as_ref());
         let earlier = self.arrival_of(id).cloned();
+        let on_record = [state.version(), state.reached()].map(|it| it.map(|it| it.release));
+        // This computer's clock may be behind.
+        let now_ms = runtime::unix_ms().max(manifest.ledger().map_or(0, Ledger::renewed_ms));
         let arrival = Arrival {
             release: id,
             channel: channel.or_else(|| earlier.as_ref()?.channel.clone()),
+            out_by_ms: match &earlier {
+                Some(earlier) => earlier.out_by_ms,
+                None => Some(now_ms).filter(|_| !on_record.contains(&Some(id))),
+            },
             unlocked_ms: release.unlocked_ms.or_else(|| earlier?.unlocked_ms),
         };
-        let on_record = [state.version(), state.reached()].map(|it| it.map(|it| it.release));
         self.arrivals.retain(|it| it.release != id && on_record.contains(&Some(it.release)));
         self.arrivals.push(arrival);
         self.arrivals.sort_by_key(|it| it.release);

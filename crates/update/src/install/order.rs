@@ -18,7 +18,7 @@ const TIMES_FROM: u64 = 1_000_000_000_000;
 #[derive(Clone, Copy, Debug)]
 struct Rank {
     number: u64,
-    /// By when it had been made, if that is known.
+    /// By when it had been made or given out, if that is known.
     made_ms: Option<u64>,
     /// `None` if it was never sealed, and `u64::MAX` while it still is.
     unlocked_ms: Option<u64>,
@@ -64,7 +64,11 @@ impl Job<'_> {
         let unlocked_ms = (ledger.and_then(|it| it.unlock(installed.release)).map(|it| it.at_ms))
             .or(arrival.and_then(|it| it.unlocked_ms))
             .or(profile.choice.was_sealed(installed.release).then_some(0));
-        let held = Rank::new(installed.release, installed.number, unlocked_ms, ledger);
+        let mut held = Rank::new(installed.release, installed.number, unlocked_ms, ledger);
+        // A fix may be made ahead, and given out only after the unlock. No channel then shows that a manifest is stale.
+        if manifest.followed().is_none() || held.made_ms.is_none() {
+            held.made_ms = arrival.and_then(|it| it.out_by_ms).or(held.made_ms);
+        }
         let is_meant = |channel| has_had(channel, installed.release) || held.is_covered_by(channel);
         if manifest.followed().is_some_and(|it| Some(&*it.name) == own_channel)
             || manifest.channel_state().is_some_and(is_meant)
@@ -79,13 +83,9 @@ impl Job<'_> {
                 || self.record.state.builds().iter().any(|it| index.has_a_delta_from(it));
             return Ok(held.came_out_after(offered) && !builds_on_it);
         }
-        let is_awaited = held.made_ms.is_none()
-            && held.unlocked_ms.is_none()
-            && offered.unlocked_ms.is_some()
-            && (self.release.is_sealed() || profile.fetched.lists(manifest.id()));
         let was_rolled_back = (ledger.zip(own_channel).and_then(|(it, name)| it.channel(name)))
             .is_some_and(|it| it.names(installed.release) && it.former.contains(&manifest.id()));
-        Ok(!(offered.came_out_after(held) || is_awaited)
+        Ok(!offered.came_out_after(held)
             || was_rolled_back
             || self.descends_from(installed, [&index.build])?)
     }

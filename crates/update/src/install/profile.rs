@@ -56,6 +56,8 @@ pub(super) struct Arrival {
     pub(super) release: PatchId,
     /// The last channel that named it. `None` if only its manifest was ever given.
     pub(super) channel: Option<String>,
+    /// The Unix time, in milliseconds, by which it was out: that of its first admission here.
+    pub(super) out_by_ms: Option<u64>,
     /// The Unix time at which it was unlocked, if it was sealed.
     pub(super) unlocked_ms: Option<u64>,
 }

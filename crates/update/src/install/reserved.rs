@@ -48,10 +48,6 @@ impl Reserved {
         self.objects().is_some_and(|mut it| it.next().is_none())
     }
 
-    pub(super) fn lists(&self, release: PatchId) -> bool {
-        self.all.iter().any(|it| it.release == Some(release))
-    }
-
     /// Whether anything may be reserved for such a release.
     pub(super) fn keeps(&self, is_it: impl Fn(PatchId) -> bool) -> bool {
         self.unknown_since_ms.is_some()

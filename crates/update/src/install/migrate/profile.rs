@@ -28,7 +28,7 @@ pub(in crate::install) fn profile(disk: &Disk) -> Result<Profile, Error> {
     let mut profile = Profile::default();
     read_pin(disk, &mut profile)?;
     read_channels(disk, &mut profile)?;
-    read_unlocks(disk, &mut profile)?;
+    read_times(disk, &mut profile)?;
     (profile.choice, profile.fetched) = (choice(disk)?, fetched(disk)?);
     Ok(profile)
 }
@@ -72,16 +72,13 @@ fn read_channels(disk: &Disk, profile: &mut Profile) -> Result<(), Error> {
     profile.handovers = handovers;
     for file in files.iter().flat_map(|file| EarlierChannel::from_bytes(file)) {
         let (name, release) = (file.name(), file.live());
+        let Some(Imported { id, serial }) = file.state().imported else { continue };
         if profile.arrival_of(release).is_none() {
-            profile.arrivals.push(Arrival {
-                release,
-                channel: Some(name.into()),
-                unlocked_ms: None,
-            });
+            // A serial was the time of its promotion.
+            let (channel, out_by_ms) = (Some(name.into()), Some(serial));
+            profile.arrivals.push(Arrival { release, channel, out_by_ms, unlocked_ms: None });
         }
-        if let Some(Imported { id, serial }) = file.state().imported
-            && profile.serials.iter().all(|it| it.channel != name)
-        {
+        if profile.serials.iter().all(|it| it.channel != name) {
             let owner = file.game().owner();
             profile.serials.push(SeenSerial { channel: name.into(), id, owner, serial });
         }
@@ -90,12 +87,15 @@ fn read_channels(disk: &Disk, profile: &mut Profile) -> Result<(), Error> {
 }
 
 /// Each entry has a release, the time at which an origin first confirmed it, and that of its unlock.
-fn read_unlocks(disk: &Disk, profile: &mut Profile) -> Result<(), Error> {
+fn read_times(disk: &Disk, profile: &mut Profile) -> Result<(), Error> {
     let noted = disk.recall::<Vec<(PatchId, u64, Option<u64>)>>(CAME_OUT)?.unwrap_or_default();
-    for (release, _, unlocked_ms) in noted.into_iter().filter(|it| it.2.is_some()) {
+    for (release, by_ms, unlocked_ms) in noted {
+        let out_by_ms = Some(by_ms);
         match profile.arrivals.iter_mut().find(|it| it.release == release) {
             Some(arrival) => arrival.unlocked_ms = unlocked_ms,
-            None => profile.arrivals.push(Arrival { release, channel: None, unlocked_ms }),
+            None => {
+                profile.arrivals.push(Arrival { release, channel: None, out_by_ms, unlocked_ms })
+            }
         }
     }
     Ok(())

@@ -158,15 +158,18 @@ fn so_does_one_whose_saves_are_older_than_the_game() {
     );
 }
 
-/// Pre-loads version 2 of both files, and installs a release with a higher number and these versions of them.
-fn is_installed_after(program: u64, pak: u64) -> bool {
+/// Pre-loads version 2 of both files, and installs a release with a higher number and these versions of them,
+/// before the unlock or after it.
+fn is_installed_after(program: u64, pak: u64, is_unlocked_first: bool) -> bool {
     let with = |program, pak| tree([("game", file(program, 9)), ("pak", file(pak, PIECE))]);
     let (first, mut player) = (release(&with(1, 1), &[]), Player::with(&Tree::new()));
     let next = adjusted_on(&first, &with(2, 2), |_| true, seal);
     player.update(&first).unwrap();
     player.fetch(None, &next.locked()).unwrap();
+    let before_ms = patchswarm_runtime::unix_ms();
     player.update(&release_as(&with(program, pak), &[], 1, |it| it.number = 99)).unwrap();
-    match player.update(&next) {
+    let at_ms = if is_unlocked_first { before_ms } else { patchswarm_runtime::unix_ms() + 1 };
+    match player.update(&next.unlocked_at(at_ms)) {
         Err(Error::Older { .. }) => false,
         ended => ended.map(|_| true).unwrap(),
     }
@@ -174,15 +177,8 @@ fn is_installed_after(program: u64, pak: u64) -> bool {
 
 #[test]
 fn a_preload_is_installed_after_a_hotfix_with_a_higher_number_but_not_after_a_later_game() {
-    assert_eq!(
-        [(3, 1), (3, 2), (2, 1)].map(|(program, pak)| is_installed_after(program, pak)),
-        [true, false, false]
-    );
-}
-
-/// See journal/bugs/a-hotfix-makes-a-pre-load-older.md.
-#[test]
-#[should_panic(expected = "known issue: the pre-load is refused as older")]
-fn a_preload_is_installed_after_a_hotfix_of_the_same_files() {
-    assert!(is_installed_after(3, 3), "known issue: the pre-load is refused as older");
+    for (program, pak) in [(3, 1), (3, 2), (2, 1), (3, 3)] {
+        assert!(is_installed_after(program, pak, false));
+        assert!(!is_installed_after(program, pak, true));
+    }
 }

@@ -91,7 +91,6 @@ fn a_preload_fetches_no_new_part_for_one_that_is_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it is taken for older")]
 fn a_preload_is_installed_after_a_hotfix_that_has_one_of_its_files() {
     let with = |fix, rest| {
         tree([("fix", file(fix, 9)), ("game", file(rest, 20)), ("pak", file(rest, PIECE))])
@@ -101,7 +100,7 @@ fn a_preload_is_installed_after_a_hotfix_that_has_one_of_its_files() {
     player.update(&first).unwrap();
     player.fetch(None, &next.locked()).unwrap();
     player.update(&release_as(&with(2, 1), &[], 1, |it| it.number = 99)).unwrap();
-    player.update(&next).expect("known issue: it is taken for older");
+    player.update(&next.unlocked_at(patchswarm_runtime::unix_ms() + 1)).unwrap();
     player.assert_holds(&[&with(2, 2)]);
 }
 

@@ -1,6 +1,6 @@
 //! Sealed releases: what they show, and what a pre-load fetches.
 
-use patchswarm_trust::{Change, Digest, Statement, UnlockKey};
+use patchswarm_trust::{Change, ChangeId, Digest, Draft, Statement, UnlockKey, Unlocking};
 
 use super::bases::{adjusted_on, on};
 use super::parts::{game, in_parts, only};
@@ -16,6 +16,15 @@ impl Made {
     pub(super) fn locked(&self) -> Self {
         let release = Release::maybe_sealed(self.release.manifest().clone(), None).unwrap();
         Self { release, ..self.clone() }
+    }
+
+    /// As they see it once the game's ledger says that the key came out at this Unix time.
+    pub(super) fn unlocked_at(&self, at_ms: u64) -> Self {
+        let (manifest, key) = (self.release.manifest(), self.release.key().unwrap());
+        let mut draft = Draft::new(manifest.game().unwrap().clone(), ChangeId([1; 16]));
+        draft.set_unlock(manifest.id(), Unlocking { key, at_ms });
+        let (manifest, _) = manifest.with_ledger(&draft.sign(&identity(1), at_ms).unwrap());
+        Self { release: Release::new(manifest).unwrap(), ..self.clone() }
     }
 
     fn unlocked(&self) -> Self {
