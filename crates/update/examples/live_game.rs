@@ -18,7 +18,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let [verb, channel, publisher, game] = &args[..] else {
         return Err("give status, fetch or update, then CHANNEL PUBLISHER GAME".into());
     };
-    // A real launcher has this key built in. It stays the same when the studio changes its own.
+    // A real launcher has this pin built in: what `release` prints as `publisher`. It stays the same when the
+    // studio changes its key.
     let publisher = Some(publisher.parse()?);
     let (location, controls) = (channel.as_ref(), Controls::default());
     let manifest = match verb.as_str() {
@@ -27,6 +28,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let mut options = Options::new(manifest, game.into());
     (options.peer.publisher, options.peer.location) = (publisher, Some(channel.into()));
+    options.product = env::var("LAUNCHER_PRODUCT").ok();
     options.fetch_only = verb == "fetch";
     options.parts = env::var("LAUNCHER_PARTS").ok().as_deref().map(Parts::from);
 
@@ -39,6 +41,9 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let status = status(&options, &controls)?;
     println!("version {} needs {} more bytes", status.latest.version, status.download_bytes);
+    if !status.confirmed {
+        println!("no origin has confirmed that this is the latest version");
+    }
     if verb == "status" || status.up_to_date {
         return Ok(());
     }

@@ -13,7 +13,7 @@ fn a_site_that_redirects_missing_files_to_plain_http_has_no_statement() {
     let Some(nginx) = Nginx::start(&launch) else { return };
     let get = |site: &str| {
         let url = nginx.https(&format!("{site}/pub/patch.manifest"));
-        let mut get = launch.command(&format!("get {url} --output patch"));
+        let mut get = launch.command(&format!("get {url} --output patch --trust-source"));
         get.env("SSL_CERT_FILE", "ca.pem");
         Process::spawn(get)
     };

@@ -265,7 +265,7 @@ fn a_static_web_server_alone_brings_the_manifest_and_only_the_delta() {
     let key = publisher(&release(&launch, "v2", &options));
     let line = format!("update {} --install game", nginx.http("web/public/release.manifest"));
     launch.fail(&line, 3, "--publisher");
-    let mut update = launch.start(&format!("{line} --publisher {key}"));
+    let mut update = launch.start(&format!("{line} --publisher {key} --unconfirmed"));
     assert!((1..200_000).contains(&update.expect("saved")["mirror_bytes"].as_u64().unwrap()));
     update.expect_success();
     assert_holds(&launch, "game", "v2");
@@ -285,8 +285,8 @@ fn a_cancel_while_the_manifest_is_being_fetched_deletes_what_earlier_runs_left()
     let url = format!("https://{}/release.manifest", mute.local_addr().unwrap());
     for install in ["game", "absent"] {
         let (input, mut orders) = std::io::pipe().unwrap();
-        let mut command =
-            launch.command(&format!("update {url} --install {install} --json --commands"));
+        let mut command = launch
+            .command(&format!("update {url} --install {install} --trust-source --json --commands"));
         command.stdin(input);
         let mut player = Process::spawn(command);
         writeln!(orders, r#"{{"command":"cancel"}}"#).unwrap();

@@ -33,7 +33,7 @@ pub(crate) struct Profile {
     /// The channels that the install followed before games had ledgers.
     pub(super) serials: Vec<SeenSerial>,
     /// Will decide the install's place in a rollout. It is drawn when the profile is first written.
-    cohort_seed: Option<[u8; 16]>,
+    pub(super) cohort_seed: Option<[u8; 16]>,
     pub(super) choice: Choice,
     pub(super) fetched: Reserved,
 }
