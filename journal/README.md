@@ -51,6 +51,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Judging clocks by true time](clocks-by-true-time.md), which replaces [Judging clocks by round trips](clocks-by-round-trip.md) and [Noticing a wrong clock](noticing-a-wrong-clock.md)
 - [What a free key buys](what-a-free-key-buys.md)
 - [What a ticket buys](what-a-ticket-buys.md)
+- [Tickets for a game](tickets-for-a-game.md)
 - [What thousands of tickets can do](many-tickets.md)
 - [Saving the output](saving-the-output.md)
 - [When a peer may overwrite a file](whose-file-is-it.md)

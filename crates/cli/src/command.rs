@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use clap::{Parser, Subcommand};
 use clap_complete::Shell;
-use patchswarm_trust::PeerId;
 
 use crate::args::{GetArgs, OriginArgs, PeerArgs, SeedArgs};
 use crate::publish::PublishArgs;
@@ -62,20 +61,8 @@ pub(crate) enum Command {
         #[arg(long, value_name = "DIR")]
         state: PathBuf,
     },
-    /// Print a ticket that admits one peer to a patch's swarm
-    Ticket {
-        /// The patch's manifest
-        manifest: PathBuf,
-        /// What `patchswarm identity` printed on the peer
-        peer_key: PeerId,
-        /// The admission.key that `release` or `publish` wrote
-        #[arg(long, value_name = "FILE")]
-        key: PathBuf,
-        #[command(flatten)]
-        grant: crate::offline::GrantArgs,
-        #[command(flatten)]
-        trust: crate::args::TrustArgs,
-    },
+    /// Print a ticket that admits one peer to a channel's releases, or to one patch
+    Ticket(crate::ticket::TicketArgs),
     /// Work with the proofs on which peers are expelled
     #[command(subcommand)]
     Evidence(EvidenceCommand),

@@ -24,6 +24,8 @@ pub(crate) enum Failure {
          its manifest"
     )]
     NotAnIssuer(PathBuf),
+    #[error("{0}")]
+    UnfitTicket(&'static str),
     #[error("{path} convicts nobody: {reason}")]
     Proof { path: PathBuf, reason: ProofError },
     #[error(transparent)]
@@ -58,7 +60,7 @@ impl Failure {
             Self::Differs { .. } | Self::NotReady { .. } => Code::Conflict,
             Self::NotAnIssuer(_) => Code::Credentials,
             Self::Unfinished | Self::Cancelled => Code::Stopped,
-            Self::WebConfirms => Code::Usage,
+            Self::WebConfirms | Self::UnfitTicket(_) => Code::Usage,
             Self::Proof { .. } => Code::BadProof,
         }
     }

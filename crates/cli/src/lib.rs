@@ -19,6 +19,7 @@ mod release;
 mod screen;
 mod serve;
 mod studio;
+mod ticket;
 mod update;
 
 use std::process::ExitCode;
@@ -105,9 +106,7 @@ impl Cli {
             Command::Verify(args) => update::verify(&args),
             Command::Installed(args) => update::installed(&args),
             Command::Identity { state } => offline::identity(&state),
-            Command::Ticket { manifest, peer_key, key, grant, trust } => {
-                offline::ticket(&manifest, peer_key, &key, grant.into(), trust.into())
-            }
+            Command::Ticket(args) => ticket::ticket(&args),
             Command::Evidence(EvidenceCommand::Verify { manifest, proof, trust }) => {
                 offline::verify(&manifest, &proof, trust.into())
             }

@@ -286,11 +286,13 @@ fn credentials(options: &Options, state: &State) -> Result<(Identity, Option<Tic
     }
     let identity = state.identity()?;
     let peer: PeerId = identity.id();
-    let fitting = options.ticket.clone().filter(|it| it.verify(manifest, &peer).is_ok());
+    let fitting = options.ticket.clone().filter(|it| it.may_admit(manifest, &peer).is_ok());
     let ticket = fitting.or_else(|| state.ticket(&peer)).or_else(|| options.ticket.clone());
     match &ticket {
         Some(ticket) => {
-            ticket.verify(manifest, &peer).map_err(|reason| Error::BadTicket { peer, reason })?;
+            ticket
+                .may_admit(manifest, &peer)
+                .map_err(|reason| Error::BadTicket { peer, reason })?;
         }
         None if !manifest.terms().open => return Err(Error::NoTicket(peer)),
         None => {}

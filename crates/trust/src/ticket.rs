@@ -61,6 +61,13 @@ impl GameGrant {
         *Derive::ChannelName.hash(&[name.as_bytes()]).first_chunk().expect("a hash has 32 bytes")
     }
 
+    /// A week after the next midnight in UTC. Sources rank a ticket by its signature, so asking for one again
+    /// on the same day must give the same.
+    pub fn usual_expiry_ms(now_ms: u64) -> u64 {
+        const DAY_MS: u64 = 24 * 3_600_000;
+        (now_ms / DAY_MS + 8) * DAY_MS
+    }
+
     /// Whether a ticket can hold this grant.
     pub fn is_within_limits(&self) -> bool {
         self.channels.len() <= Self::CHANNELS_MAX && self.account.len() <= Self::ACCOUNT_LEN_MAX
@@ -153,11 +160,21 @@ impl Ticket {
     }
 
     /// Checks a game's ticket against the manifest's ledger: its game, its channels and its expiry.
-    /// No proof depends on this.
+    /// No proof depends on this. An open patch admits anyone.
     pub fn covers(&self, manifest: &Manifest) -> Result<(), VerifyError> {
         match &self.grant {
-            Grant::Game(grant) => grant.admits(manifest),
+            Grant::Game(grant) if !manifest.terms().open => grant.admits(manifest),
             _ => Ok(()),
+        }
+    }
+
+    /// [`admits`](Self::admits), as far as the ticket's own holder can tell. Only a manifest that came by a
+    /// channel is sure to have a ledger that says where its release is served.
+    pub fn may_admit(&self, manifest: &Manifest, peer: &PeerId) -> Result<(), VerifyError> {
+        match self.admits(manifest, peer) {
+            Err(VerifyError::TicketGame) if manifest.game().is_none() => Ok(()),
+            Err(VerifyError::TicketChannel) if manifest.followed().is_none() => Ok(()),
+            verdict => verdict,
         }
     }
 

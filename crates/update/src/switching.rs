@@ -56,7 +56,7 @@ pub(crate) fn await_release(
     }
 }
 
-/// The peer's options for that release. A player's ticket holds for one release, so this may wait up
+/// The peer's options for that release. A player's ticket may not cover it, so this may wait up
 /// to `patience` for the owner to give another. If the channel goes on meanwhile, so does this.
 pub(crate) fn options_for(
     mut manifest: Manifest,
@@ -67,7 +67,7 @@ pub(crate) fn options_for(
     let (since, mut asked_for) = (Instant::now(), None);
     while !manifest.terms().open {
         let (key, release) = (runtime::peer_key(&peer.state)?, manifest.id());
-        let fits = |ticket: &Ticket| ticket.verify(&manifest, &key).is_ok();
+        let fits = |ticket: &Ticket| ticket.may_admit(&manifest, &key).is_ok();
         let given = || pace.controls.tickets().into_iter().chain(peer.ticket.clone()).find(fits);
         if given().is_none() && asked_for.replace(release) != Some(release) {
             (pace.tell)(Report::NeedsTicket { release, peer: key });

@@ -1,4 +1,4 @@
-//! An account service that gives each account one ticket to a patch. See `docs/launcher.md`.
+//! An account service that admits one key for each account to a game or a patch. See `docs/launcher.md`.
 //!
 //! An expulsion shuts out a key. It shuts out a cheat only if the cheat cannot have a second key
 //! admitted, and that is all that this service is for.
@@ -13,15 +13,15 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-/// Gives each account one ticket to a patch
+/// Admits one key for each account to a game or a patch
 #[derive(Parser)]
 struct Args {
-    /// The patch's manifest
+    /// The game's public channel, or the manifest of one patch
     manifest: PathBuf,
     /// The admission.key that `release` or `publish` wrote
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// Stands in for a studio's sign-in: one `ACCOUNT TOKEN` to a line
+    /// Stands in for a studio's sign-in: one `ACCOUNT TOKEN [PRIVATE_CHANNEL]...` to a line
     #[arg(long, value_name = "FILE")]
     accounts: PathBuf,
     /// Where to note which key each account has had admitted

@@ -16,9 +16,14 @@ use crate::harness::{Launch, MIB};
 
 /// Each one shares nothing with the last but the ledger on disk, as after a restart.
 fn service(launch: &Launch) -> SocketAddr {
-    launch.write("accounts", "alice open-sesame\nmallory hunter2\n");
+    service_for(launch, "pub/patch.manifest", "pub/admission.key")
+}
+
+/// Alice is a tester.
+pub(crate) fn service_for(launch: &Launch, source: &str, key: &str) -> SocketAddr {
+    launch.write("accounts", "alice open-sesame beta.channel\nmallory hunter2\n");
     let [manifest, key, accounts, ledger] =
-        ["pub/patch.manifest", "pub/admission.key", "accounts", "ledger"].map(|n| launch.path(n));
+        [source, key, "accounts", "ledger"].map(|n| launch.path(n));
     let desk = desk::Desk::open(&manifest, &key, &accounts, &ledger).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
@@ -27,7 +32,7 @@ fn service(launch: &Launch) -> SocketAddr {
 }
 
 /// The ticket, or the status of a refusal.
-fn ask(service: SocketAddr, token: &str, key: &str) -> Result<String, u16> {
+pub(crate) fn ask(service: SocketAddr, token: &str, key: &str) -> Result<String, u16> {
     let (mut stream, mut reply) = (TcpStream::connect(service).unwrap(), String::new());
     let head = format!("POST /ticket HTTP/1.0\r\nAuthorization: Bearer {token}");
     let request = format!("{head}\r\nContent-Length: {}\r\n\r\n{key}", key.len());

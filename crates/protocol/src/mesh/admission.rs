@@ -120,18 +120,23 @@ impl Mesh {
         want == Some(Want::Near) || (want != Some(Want::Seeder) && self.book.is_only_near(peer))
     }
 
-    /// Returns the neighbour if it is let in.
+    /// Returns the neighbour if it is let in. It `has_news` if it has announced a ledger that we lack.
     pub(crate) fn hello(
         &mut self,
         cx: &mut Context,
         id: LinkId,
         hello: &Hello,
+        has_news: bool,
     ) -> Option<Neighbour> {
-        let peer = self.links.get(&id)?.peer;
+        let peer = self.links.get(&id).filter(|link| !link.awaits_ledger)?.peer;
         let Some((role, ticket)) = credentials(cx, id, &peer, hello) else {
             self.cut(cx, id, Fault::NoTicket);
             return None;
         };
+        if ticket.as_ref().is_some_and(|it| it.covers(&cx.manifest).is_err()) {
+            self.keep_out(cx, id, has_news);
+            return None;
+        }
         // Or attackers who introduce each other as seeders would get those dials as well.
         let misnamed = role == Role::Player && self.book.get(&peer).is_some_and(|it| it.seeder);
         let is_stranded = self.calls_as_stranded(&peer);
@@ -194,6 +199,23 @@ impl Mesh {
         self.tell_public_address(cx, id);
         cx.report(Event::Linked { peer });
         self.neighbour(id)
+    }
+
+    /// For a true ticket that does not cover the release by our ledger. That is no fault, since ledgers change. A
+    /// peer that may know better stays a stranger while we fetch its ledger, for as long as any stranger may wait.
+    fn keep_out(&mut self, cx: &mut Context, id: LinkId, has_news: bool) {
+        match has_news {
+            true => self.update(id, |link| link.awaits_ledger = true),
+            false => self.close(cx, id, CloseReason::NoTicket),
+        }
+    }
+
+    /// Those who waited for this have had their messages dropped meanwhile, so they must link again.
+    pub(crate) fn ledger_changed(&mut self, cx: &mut Context) {
+        let waiting = self.strangers.iter().copied().filter(|id| self.links[id].awaits_ledger);
+        for id in Vec::from_iter(waiting) {
+            self.close(cx, id, CloseReason::Rewiring);
+        }
     }
 
     pub(crate) fn ticket(&mut self, cx: &mut Context, ticket: Ticket) {

@@ -36,6 +36,8 @@ pub(super) struct Link {
     pub(super) isolated: bool,
     /// Goes with each of its blocks, since a proof needs it. Origins have none.
     pub(super) ticket: Option<Arc<Ticket>>,
+    /// Its ticket does not cover the release by our ledger, and we are fetching its own.
+    pub(super) awaits_ledger: bool,
     /// Known once its ticket has been accepted.
     pub(super) role: Option<Role>,
     pub(super) payload: u8,
@@ -92,6 +94,7 @@ impl Link {
             is_far: false,
             isolated: false,
             ticket: None,
+            awaits_ledger: false,
             role: None,
             payload: 0,
             whole: false,

@@ -141,7 +141,8 @@ impl Node {
 
     fn on_hello(&mut self, link: LinkId, hello: &Hello) {
         self.on_caller(link);
-        let Some(neighbour) = self.mesh.hello(&mut self.cx, link, hello) else { return };
+        let has_news = self.statements.awaits_ledger_from(link);
+        let Some(neighbour) = self.mesh.hello(&mut self.cx, link, hello, has_news) else { return };
         // Hundreds of players have their tag pages through one source, and evidence goes up through it.
         if neighbour.role != Role::Player {
             self.cx.outputs.push_back(Output::Favour(link));

@@ -22,6 +22,7 @@ impl Node {
         while let Some(output) = self.statements.poll() {
             if let Output::Statements(Order::Changed(manifest)) = &output {
                 self.cx.manifest = Arc::new(manifest.clone());
+                self.mesh.ledger_changed(&mut self.cx);
             }
             self.cx.outputs.push_back(output);
         }

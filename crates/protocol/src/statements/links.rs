@@ -211,6 +211,11 @@ impl Statements {
         }
     }
 
+    /// Whether this link has announced a ledger that we have yet to fetch.
+    pub(crate) fn awaits_ledger_from(&self, id: LinkId) -> bool {
+        self.links.spread.wants_from(id)
+    }
+
     /// Whether to answer a seal from one who has shown no ticket.
     pub(crate) fn lets_stranger_ask(&mut self, id: LinkId) -> bool {
         let now = self.cx.now;

@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use patchswarm_trust::SignedHeader;
 
-use super::leftovers::{LABEL_LEN, label_offset, signed_label};
+use super::leftovers::{LABEL_LEN, signed_label};
 use super::{Held, Place, Scratch, Store, sized};
 use crate::Arrival;
 
@@ -86,7 +86,7 @@ impl Store {
     fn place_offset(&self, place: u32) -> u64 {
         let layout = self.manifest.layout();
         let place_len = (HEAD_LEN + layout.block_len()) as u64;
-        label_offset(layout.generations(), 0) + u64::from(place) * place_len
+        self.end_of_labels() + u64::from(place) * place_len
     }
 }
 

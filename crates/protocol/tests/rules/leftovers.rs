@@ -5,6 +5,7 @@ use patchswarm_protocol::{Event, Kept};
 use crate::rig::{Flaw, INTERVAL, ORIGIN, Rig};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
+/// Of a label's head, which is all that it has unless its ticket is for a game.
 pub(crate) const LABEL_LEN: usize = 304;
 
 /// A player that was killed with ten blocks of the only generation, the last of them with `flaw`.

@@ -2,6 +2,7 @@
 
 use patchswarm_coding::Coefficients;
 use patchswarm_protocol::store::Disk;
+use patchswarm_protocol::store::LABEL_LEN as WHOLE_LABEL_LEN;
 use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Event, Kept, Role, Stored, Verdict};
 use patchswarm_trust::Digest;
@@ -199,13 +200,13 @@ fn a_spare_that_was_judged_or_whose_copy_is_damaged_is_not_found_again() {
     rig.restart();
     assert_eq!(found(&rig), 0);
 
-    for at in (0..4 + LABEL_LEN + BLOCK_LEN).step_by(3) {
+    for at in (0..4 + WHOLE_LABEL_LEN + BLOCK_LEN).step_by(3) {
         let mut rig = keyed_player(1);
         upload_spare(&mut rig, HONEST, Flaw::None);
-        rig.labels.rot(32 * LABEL_LEN + at);
+        rig.labels.rot(32 * WHOLE_LABEL_LEN + at);
         restart_and_check(&mut rig);
         assert_eq!(rig.mac_verdicts(Verdict::Redundant), found(&rig));
-        assert!(found(&rig) == 0 || (36..4 + LABEL_LEN).contains(&at));
+        assert!(found(&rig) == 0 || (36..4 + WHOLE_LABEL_LEN).contains(&at));
     }
 }
 

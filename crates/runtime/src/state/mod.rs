@@ -211,7 +211,7 @@ impl State {
         [TICKET, &for_patch(TICKET, self.manifest.id())].into_iter().find_map(|name| {
             let bytes = files::persistently(|| files::read_own(self.folder.join(name))).ok()??;
             let ticket: Ticket = files::text(&bytes).parse().ok()?;
-            ticket.verify(&self.manifest, peer).is_ok().then_some(ticket)
+            ticket.may_admit(&self.manifest, peer).is_ok().then_some(ticket)
         })
     }
 

@@ -90,7 +90,7 @@ fn load(
             share_identity(&first.state, &other.state, &first.manifest)?;
             let peer = peer_key(&other.state)?;
             other.ticket =
-                tickets.iter().find(|it| it.verify(&other.manifest, &peer).is_ok()).cloned();
+                tickets.iter().find(|it| it.may_admit(&other.manifest, &peer).is_ok()).cloned();
         }
         all.push(other);
     }

@@ -21,7 +21,7 @@ pub(crate) const ORIGIN: Name = 0;
 pub(crate) const OWN_ORIGIN: Name = 1;
 pub(crate) const OWN_PEER: Name = Name::MAX;
 pub(crate) const PUBLISHER: Name = Name::MAX - 1;
-const ADMISSION: Name = Name::MAX - 2;
+pub(crate) const ADMISSION: Name = Name::MAX - 2;
 
 pub(crate) const INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const BLOCK_LEN: usize = 64;
