@@ -33,7 +33,7 @@ const UPLINKS: (u64, u64) = (256_000, 1_000_000_000);
 const BURST: Duration = Duration::from_millis(500);
 
 /// A link gets each part of a ledger so many times on average: enough for every turn that it may give us.
-const COPIES_MAX: usize = WASTED_TURNS_MAX as usize + 1;
+const COPIES_MAX: usize = 5;
 
 #[derive(Default)]
 pub(super) struct Spread {

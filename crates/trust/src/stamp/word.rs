@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use serde::de::{Error, SeqAccess, Visitor};
+use serde::de::{DeserializeSeed, Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -87,8 +87,31 @@ impl<'de> Visitor<'de> for WordVisitor {
             return Err(A::Error::custom("a release's status has unknown flags"));
         }
         let [is_replaced, has_ledger] = [REPLACED_BIT, LEDGER_BIT].map(|bit| head >> bit & 1 == 1);
-        let ledger = has_ledger.then(|| next(&mut fields)).transpose()?;
+        let ledger = fields.next_element_seed(MarkIf(has_ledger))?.flatten();
         Ok(Word { speaks_for: head as u16, is_replaced, is_synchronised, ledger })
+    }
+}
+
+/// Reads a mark that has no tag of its own, if the flag has announced one.
+struct MarkIf(bool);
+
+impl<'de> DeserializeSeed<'de> for MarkIf {
+    type Value = Option<LedgerMark>;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Self::Value, D::Error> {
+        deserializer.deserialize_tuple(self.0.into(), self)
+    }
+}
+
+impl<'de> Visitor<'de> for MarkIf {
+    type Value = Option<LedgerMark>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a ledger's mark")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut mark: A) -> Result<Self::Value, A::Error> {
+        self.0.then(|| next(&mut mark)).transpose()
     }
 }
 
