@@ -36,7 +36,7 @@ pub(crate) struct OriginArgs {
     #[arg(long)]
     trust_disk: bool,
     /// A time server for the stamps to quote, as nts://HOST[:PORT] or ntp://HOST[:PORT]; best given three
-    /// times [default: this machine's clock]
+    /// times [default: those in --config, or this machine's clock]
     #[arg(long = "time-server", value_name = "URL")]
     pub(crate) time_servers: Vec<String>,
 }
@@ -219,7 +219,15 @@ impl OriginArgs {
     /// Adds what only an origin's peer has.
     pub(crate) fn complete(&self, options: Options) -> Options {
         let relay_limit = self.relay_mbit.unwrap_or(Options::RELAY_LIMIT);
-        Options { relay_limit, time_servers: self.time_servers.clone(), ..options }
+        Options { relay_limit, ..options }
+    }
+
+    /// Those on the command line, or else those in the game's settings.
+    pub(crate) fn time_servers(&self) -> Result<Vec<String>, patchswarm_studio::Error> {
+        Ok(match self.config.as_ref().filter(|_| self.time_servers.is_empty()) {
+            Some(path) => patchswarm_store::Settings::read(path)?.time_servers,
+            None => self.time_servers.clone(),
+        })
     }
 }
 

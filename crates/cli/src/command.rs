@@ -6,6 +6,7 @@ use clap::{Parser, Subcommand};
 use clap_complete::Shell;
 
 use crate::args::{GetArgs, OriginArgs, PeerArgs, SeedArgs};
+use crate::named::{InitArgs, ListArgs, PushArgs, RepairArgs};
 use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
 use crate::studio::{
@@ -23,6 +24,12 @@ pub struct Cli {
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum Command {
+    /// Begin a game in a store, which is a folder or an S3 bucket, and write its settings and keys
+    Init(InitArgs),
+    /// Upload what is new in a build to the game's store, and make it live on a channel
+    Push(PushArgs),
+    /// Show the channels and releases in the game's store
+    List(ListArgs),
     /// Compress a game's build, make deltas from older ones, and sign it all with new keys
     Release(ReleaseArgs),
     /// Make a release the live one of a channel, which players and servers follow
@@ -55,6 +62,8 @@ pub(crate) enum Command {
     Withdraw(WithdrawArgs),
     /// Tell origins that have only a copy of a release what is withdrawn, so that they confirm it until they reboot
     Vouch(VouchArgs),
+    /// Mend a restored store or forked copies from the origins, or import an earlier patchswarm's channels
+    Repair(RepairArgs),
     /// Print the peer key of a state folder, making one if need be
     Identity {
         /// The state folder

@@ -11,6 +11,7 @@ mod failure;
 mod get;
 mod http;
 mod log;
+mod named;
 mod offline;
 mod orders;
 mod outlet;
@@ -86,9 +87,18 @@ impl Cli {
             Command::Status(args) => Voice::with_json(args.common.json),
             Command::Release(args) => Voice::with_json(args.json),
             Command::Installed(args) => Voice::with_json(args.json),
+            Command::Init(args) => Voice::with_json(args.common.json),
+            Command::Push(args) => Voice::with_json(args.common.json),
+            Command::List(args) => Voice::with_json(args.common.json),
+            Command::Repair(args) => Voice::with_json(args.json),
+            Command::Promote(args) => Voice::with_json(args.json),
             _ => Voice::default(),
         };
         let result = match self.command {
+            Command::Init(args) => named::init(&args),
+            Command::Push(args) => named::push(args),
+            Command::List(args) => named::list(&args),
+            Command::Repair(args) => named::repair(args),
             Command::Publish(args) => publish::publish(args),
             Command::Vouch(args) => studio::vouch(args),
             Command::Withdraw(args) => studio::withdraw(args),

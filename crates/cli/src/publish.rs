@@ -39,22 +39,8 @@ pub(crate) struct LaunchArgs {
     /// Let origins hand out tickets to anyone; an expelled peer can then return under a new key
     #[arg(long)]
     open: bool,
-    /// The time between key disclosures; a forger is expelled within two of these
-    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = humantime::parse_duration)]
-    key_interval: Duration,
-    /// How wrong a peer's clock may be before it is refused
-    #[arg(long, value_name = "TIME", default_value = "500ms")]
-    #[arg(value_parser = humantime::parse_duration)]
-    max_skew: Duration,
-    // Gains a smaller bill: see docs/bill.md. Off because most players then wait until near the deadline.
-    // Set one for a pre-load, or where only the hour matters. See journal/the-bill.md.
-    /// When every player should have it, in UTC (2030-06-01T17:00:00Z) or from now (48h); until then the
-    /// studio's servers send only what other players fall short of that
-    #[arg(long, value_name = "WHEN", value_parser = crate::deadline::parse)]
-    deadline: Option<Deadline>,
-    /// A power of two, such as 64KiB [default: 16KiB to 256KiB, by the patch's size]
-    #[arg(long, value_name = "BYTES", value_parser = |text: &str| parse_size::parse_size(text))]
-    block_size: Option<u64>,
+    #[command(flatten)]
+    swarm: SwarmArgs,
     /// Sign with the publisher.key of an earlier patch, instead of a new one
     #[arg(long, value_name = "FILE")]
     publisher_key: Option<PathBuf>,
@@ -64,6 +50,27 @@ pub(crate) struct LaunchArgs {
     /// Make a new origin-N.key, in place of the one in --keys; may be repeated
     #[arg(long, value_name = "N", requires = "keys")]
     new_origin_key: Vec<usize>,
+}
+
+/// The swarm's terms, which `push` takes too.
+#[derive(Debug, Args)]
+pub(crate) struct SwarmArgs {
+    /// The time between key disclosures; a forger is expelled within two of these
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = humantime::parse_duration)]
+    pub(crate) key_interval: Duration,
+    /// How wrong a peer's clock may be before it is refused
+    #[arg(long, value_name = "TIME", default_value = "500ms")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub(crate) max_skew: Duration,
+    // Gains a smaller bill: see docs/bill.md. Off because most players then wait until near the deadline.
+    // Set one for a pre-load, or where only the hour matters. See journal/the-bill.md.
+    /// When every player should have it, in UTC (2030-06-01T17:00:00Z) or from now (48h); until then the
+    /// studio's servers send only what other players fall short of that
+    #[arg(long, value_name = "WHEN", value_parser = crate::deadline::parse)]
+    pub(crate) deadline: Option<Deadline>,
+    /// A power of two, such as 64KiB [default: 16KiB to 256KiB, by the patch's size]
+    #[arg(long, value_name = "BYTES", value_parser = |text: &str| parse_size::parse_size(text))]
+    block_size: Option<u64>,
 }
 
 pub(crate) fn publish(args: PublishArgs) -> Result<(), Failure> {
@@ -99,13 +106,19 @@ impl LaunchArgs {
             mirrors: self.mirrors,
             out: self.out,
             open: self.open,
-            key_interval: self.key_interval,
-            max_skew: self.max_skew,
-            deadline: self.deadline,
-            block_len: self.block_size.map(|bytes| bytes.try_into().unwrap_or(usize::MAX)),
+            key_interval: self.swarm.key_interval,
+            max_skew: self.swarm.max_skew,
+            deadline: self.swarm.deadline,
+            block_len: self.swarm.block_len(),
             publisher_key: self.publisher_key,
             keys: self.keys,
             new_origin_keys: self.new_origin_key,
         }
+    }
+}
+
+impl SwarmArgs {
+    pub(crate) fn block_len(&self) -> Option<usize> {
+        self.block_size.map(|bytes| bytes.try_into().unwrap_or(usize::MAX))
     }
 }

@@ -67,7 +67,7 @@ pub(crate) struct RecipeArgs {
     parts: Vec<(String, String)>,
     // Gains a launch at which players have the release already. Off because nobody can install it until
     // `unlock` is run. Turn it on for a pre-load. See journal/sealed-releases-and-parts.md.
-    /// Let players fetch the release, but see none of its files until `unlock`; writes unlock.key
+    /// Let players fetch the release, but see none of its files until `unlock`; `release` writes unlock.key
     #[arg(long)]
     sealed: bool,
     // `Recipe::force` says why this is off.
@@ -95,7 +95,10 @@ pub(crate) fn release(args: ReleaseArgs) -> Result<(), Failure> {
     if args.json {
         return answer(format_args!("{}", serde_json::json!(summary)));
     }
-    print_summary(&summary)?;
+    print_summary(
+        &summary,
+        ", so copy this public folder over the base's, or use `promote --copy`",
+    )?;
     answer(format_args!("publisher  {}", summary.publisher))?;
     answer(format_args!("key        {}", summary.key))?;
     answer(format_args!("public     {}", summary.manifest))?;
@@ -121,7 +124,8 @@ impl RecipeArgs {
     }
 }
 
-pub(crate) fn print_summary(summary: &Summary) -> Result<(), Failure> {
+/// The `advice` follows the size of the base's objects.
+pub(crate) fn print_summary(summary: &Summary, advice: &str) -> Result<(), Failure> {
     let Summary { patch, version, .. } = summary;
     answer(format_args!("release    {patch} ({version}, {})", HumanBytes(summary.build_bytes)))?;
     answer(format_args!("whole      {}", HumanBytes(summary.whole_bytes)))?;
@@ -131,8 +135,7 @@ pub(crate) fn print_summary(summary: &Summary) -> Result<(), Failure> {
     if summary.base_bytes > 0 {
         answer(format_args!("new        {}", HumanBytes(summary.new_bytes)))?;
         answer(format_args!(
-            "base       {} more are in the base, so copy this public folder over the base's, or \
-                 use `promote --copy`",
+            "base       {} more are in the base{advice}",
             HumanBytes(summary.base_bytes)
         ))?;
     }

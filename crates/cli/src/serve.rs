@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use patchswarm_protocol::Role;
-use patchswarm_runtime::files;
+use patchswarm_runtime::{Options, files};
 use patchswarm_server::{Config, Event};
 use serde_json::json;
 
@@ -19,10 +19,13 @@ pub(crate) fn serve(
 ) -> Result<(), Failure> {
     let peer = &args.peer;
     peer.log.install();
+    let time_servers = origin.map(OriginArgs::time_servers).transpose()?.unwrap_or_default();
     let options = |location: &Path, loaded, part, state| {
         let options = peer.options_for(location, loaded, part, state)?;
         Ok(match origin {
-            Some(origin) => origin.complete(options),
+            Some(origin) => {
+                origin.complete(Options { time_servers: time_servers.clone(), ..options })
+            }
             None => options,
         })
     };

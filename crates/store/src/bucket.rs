@@ -40,10 +40,8 @@ pub(crate) struct Bucket {
 }
 
 impl Bucket {
-    #[allow(deprecated, reason = "the transport and the web client use ring too")]
     pub(crate) fn open(bucket: &str, prefix: &str, access: &Access) -> Result<Self, Error> {
-        // Fails only if a provider is installed already.
-        rustls::crypto::ring::default_provider().install_default().ok();
+        install_tls();
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(2).enable_all().build();
         Ok(Self {
@@ -189,6 +187,13 @@ impl std::fmt::Debug for Bucket {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "s3://{}/{}", self.bucket, self.prefix)
     }
+}
+
+/// `reqwest` takes its cryptography from the process's default.
+#[allow(deprecated, reason = "the transport and the web client use ring too")]
+pub(crate) fn install_tls() {
+    // Fails only if a provider is installed already.
+    rustls::crypto::ring::default_provider().install_default().ok();
 }
 
 fn client(bucket: &str, access: &Access, timeout: Duration) -> Result<AmazonS3, Error> {

@@ -1,12 +1,23 @@
 //! The tests that `init` makes of a store, on a scratch file in it.
 
 use std::sync::Barrier;
+use std::time::Duration;
+
+use patchswarm_trust::WebUrl;
 
 use crate::{Error, Store, Version};
 
 /// A store that checks the condition and then writes, with no lock between, passes every test but a race.
 const RACERS: usize = 8;
 const ROUNDS: usize = 4;
+
+const GET_MAX: Duration = Duration::from_secs(20);
+
+/// A blocking web client.
+struct Web {
+    client: reqwest::Client,
+    runtime: tokio::runtime::Runtime,
+}
 
 /// A scratch file, which is deleted when this is dropped.
 struct Probe<'a> {
@@ -40,21 +51,19 @@ impl Store {
         Ok(())
     }
 
-    /// Fails unless `url` shows each overwrite at once. `fetch` reads a file there by its name, as a player would.
-    pub fn check_direct(
-        &self,
-        url: &str,
-        fetch: &dyn Fn(&str) -> Result<Vec<u8>, String>,
-    ) -> Result<(), Error> {
+    /// Fails unless `url` shows each overwrite at once, to plain requests that make no effort to get past a cache.
+    pub fn check_direct(&self, url: &str) -> Result<(), Error> {
         let fault =
             |fault| Error::NotDirect { url: patchswarm_runtime::without_password(url), fault };
+        let folder = WebUrl::parse(url).map_err(|reason| fault(reason.to_string()))?;
+        let web = Web::new(url).map_err(fault)?;
         let probe = Probe::new(self);
         for round in 0..ROUNDS {
             let text = format!("round {round}");
             probe.swap(probe.version()?.as_ref(), &text)?;
             // Some caches keep a file only once it has been asked for twice.
             for _ in 0..2 {
-                let shown = fetch(&probe.name).map_err(|reason| {
+                let shown = web.get(folder.inside(&probe.name)).map_err(|reason| {
                     fault(format!("a file that was just written cannot be read there ({reason})"))
                 })?;
                 if shown != text.as_bytes() {
@@ -107,5 +116,38 @@ impl Drop for Probe<'_> {
             // Any other fault is the one that the test itself reports.
             _ => {}
         }
+    }
+}
+
+impl Web {
+    fn new(url: &str) -> Result<Self, String> {
+        crate::bucket::install_tls();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let mut client = reqwest::Client::builder().timeout(GET_MAX);
+        if url.starts_with("http://") {
+            // A system with no certificates can still reach a plain address.
+            client = client.tls_certs_only([]);
+        }
+        let client = client.build().map_err(|it| it.to_string())?;
+        Ok(Self { client, runtime: runtime.map_err(|it| it.to_string())? })
+    }
+
+    /// The start of the body, which is all of a scratch file.
+    fn get(&self, url: WebUrl) -> Result<Vec<u8>, String> {
+        let body = self.runtime.block_on(async {
+            let mut reply =
+                self.client.get(url::Url::from(url)).send().await?.error_for_status()?;
+            let mut body = Vec::new();
+            while let Some(chunk) = reply.chunk().await?.filter(|_| body.len() < 1024) {
+                body.extend(chunk);
+            }
+            Ok(body)
+        });
+        body.map_err(|error: reqwest::Error| {
+            let error = error.without_url();
+            let causes =
+                std::iter::successors(std::error::Error::source(&error), |&it| it.source());
+            causes.last().map_or_else(|| error.to_string(), ToString::to_string)
+        })
     }
 }

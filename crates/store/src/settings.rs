@@ -41,8 +41,8 @@ pub struct Settings {
     /// How long a channel holds after each change or renewal. With none, channels never expire.
     #[serde(default, deserialize_with = "validity")]
     pub valid: Option<Duration>,
-    /// The NTP servers against which origins check their clocks, each as `HOST` or `HOST:PORT`.
-    #[serde(default)]
+    /// The time servers against which origins check their clocks, each as `nts://HOST` or `ntp://HOST`.
+    #[serde(default, deserialize_with = "time_servers")]
     pub time_servers: Vec<String>,
     /// How to reach a bucket.
     #[serde(default)]
@@ -161,11 +161,30 @@ fn endpoint<'de, D: Deserializer<'de>>(input: D) -> Result<Option<String>, D::Er
 }
 
 fn validity<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Duration>, D::Error> {
+    parsed(input, parse_validity).map(Some)
+}
+
+fn time_servers<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<String>, D::Error> {
+    let parse = |name: &String| parse_time_server(name).map_err(serde::de::Error::custom);
+    Vec::deserialize(input)?.iter().map(parse).collect()
+}
+
+/// Checks the form of a time server's name, so that a slip shows before an origin is started.
+pub fn parse_time_server(text: &str) -> Result<String, &'static str> {
+    let is_valid = |url: url::Url| {
+        matches!(url.scheme(), "nts" | "ntp") && url.has_host() && matches!(url.path(), "" | "/")
+    };
+    let is_valid = url::Url::parse(text).is_ok_and(is_valid);
+    is_valid
+        .then(|| text.into())
+        .ok_or("write a time server as nts://HOST[:PORT] or ntp://HOST[:PORT]")
+}
+
+/// Reads how long a channel holds. An expiry bounds a withdrawal only if it comes.
+pub fn parse_validity(text: &str) -> Result<Duration, &'static str> {
     let allowed = Duration::from_secs(1)..=Duration::from_secs(366 * 86_400);
-    parsed(input, |text| {
-        let time = humantime::parse_duration(text).ok().filter(|it| allowed.contains(it));
-        time.map(Some).ok_or("`valid` is a time from 1s to 366d, such as \"7d\"")
-    })
+    let time = humantime::parse_duration(text).ok().filter(|it| allowed.contains(it));
+    time.ok_or("give a time from 1s to 366d, such as 7d")
 }
 
 #[cfg(test)]
@@ -193,7 +212,7 @@ mod tests {
         settings.direct = Some("https://bucket.test/sky".into());
         settings.valid = Some(Duration::from_secs(40 * 86_400));
         settings.exclude = vec!["*.pdb".into()];
-        settings.time_servers = vec!["ntp.test".into()];
+        settings.time_servers = vec!["ntp://time.test".into()];
         settings.s3.endpoint = Some("http://127.0.0.1:9000".into());
         settings.s3.instance_credentials = true;
         assert_eq!(parse(settings.to_text()).unwrap(), settings);
@@ -213,7 +232,7 @@ mod tests {
         for (added, expected) in [
             ("exlude = []", "on line 5, unknown field `exlude`"),
             ("open = \"yes\"", "on line 5, invalid type"),
-            ("valid = \"7\"", "on line 5, `valid` is a time"),
+            ("valid = \"7\"", "on line 5, give a time"),
             ("direct = \"http://cdn.test\"", "on line 5, a direct URL"),
             ("product = \"other\"", "on line 5, duplicate key"),
             ("[s3]\nendpiont = \"\"", "on line 6, unknown field `endpiont`"),

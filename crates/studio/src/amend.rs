@@ -10,6 +10,7 @@ use patchswarm_trust::{
 use patchswarm_update::Release;
 
 use crate::change::{Heard, Home};
+use crate::named::Selected;
 use crate::origin_keys::{OriginSecret, origin_name};
 use crate::paths::folder_of;
 use crate::subject::{Report, Selection, Subject};
@@ -56,6 +57,15 @@ pub(crate) struct Surroundings<'a> {
 ///
 /// Given a channel and no release, an origin is moved for every release that the channel lists.
 pub fn amend(selection: &Selection, amendment: &Amendment) -> Result<Report, Error> {
+    if let Some(mut selected) = Selected::open(selection)? {
+        let others =
+            if amendment.move_origins.is_empty() { Vec::new() } else { selected.others()? };
+        let key_folders = &[folder_of(&selection.publisher_key)];
+        let (act, home) = selected.act();
+        let (secrets, announcement) =
+            amend_in(home, &act, amendment, &Surroundings { others: &others, key_folders })?;
+        return Ok(Report { secrets, ..selected.report(announcement) });
+    }
     let mut subject = Subject::open(selection, &[], false)?;
     let mut others = Vec::new();
     let moves_all = selection.release.is_none() && !amendment.move_origins.is_empty();

@@ -9,6 +9,7 @@
 //! | put a release on a channel, and keep that from expiring | [`promote`](fn@promote), [`renew`](fn@renew) |
 //! | stop, change or open a release | [`withdraw`](fn@withdraw), [`amend`](fn@amend), [`unlock`](fn@unlock) |
 //! | attest to an origin that has no source | [`vouch`](fn@vouch) |
+//! | mend a fork or a restored store, and import earlier files | [`repair`](fn@repair) |
 //! | sign a list of seeders | [`list_seeders`] |
 //! | ship through a named store | [`named`] |
 //!
@@ -31,6 +32,7 @@ mod promote;
 mod publish;
 mod release;
 mod renew;
+mod repair;
 mod roster;
 mod seeder_list;
 mod site;
@@ -47,7 +49,8 @@ pub use launch::LaunchOptions;
 pub use promote::{Advice, PromoteOptions, Promotion, VALID, promote};
 pub use publish::{Published, publish};
 pub use release::{Delta, Dropped, RecipeOptions, ReleaseOptions, Released, Summary, release};
-pub use renew::{RenewOptions, Renewal, renew};
+pub use renew::{RenewOptions, Renewal, renew, renew_in_store};
+pub use repair::{RepairOptions, Repaired, repair};
 pub use seeder_list::{ListedSeeders, list_seeders, parse_key_and_address};
 pub use subject::{Chosen, Report, Selection, Upload};
 pub use telling::{Announcement, Told};

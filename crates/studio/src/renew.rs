@@ -3,12 +3,14 @@
 use std::path::PathBuf;
 
 use patchswarm_runtime::{files, unix_ms};
-use patchswarm_trust::{Ledger, LedgerError};
+use patchswarm_store::Store;
+use patchswarm_trust::{Identity, Ledger, LedgerError};
 
 use crate::Error;
 use crate::change::{self, Delivery, Request};
 use crate::folders::{FolderList, Folders, LOCK_WAIT, Wanted, Written};
 use crate::given::{Channel, Given};
+use crate::named::{NamedError, NamedStore};
 use crate::paths::ensure_local;
 
 /// By so much the clocks of the machines that promote and renew may differ.
@@ -25,6 +27,8 @@ pub struct RenewOptions {
     pub live_at: Option<PathBuf>,
     /// Renews though no origin is sure of the ledger. The file may then be an old copy.
     pub origins_down: bool,
+    /// The settings of a game in a store, unless they are `./patchswarm.toml`.
+    pub config: Option<PathBuf>,
 }
 
 /// What [`renew`] has done.
@@ -65,6 +69,7 @@ pub fn renew(options: &RenewOptions) -> Result<Renewal, Error> {
         }
     }
     let mut folders = Folders::open(list, wanted)?;
+    folders.set_config(options.config.clone());
     if folders.draft()?.withdrawal(live).is_some() {
         return Err(Error::LiveIsWithdrawn(options.channel.clone()));
     }
@@ -99,4 +104,18 @@ pub fn renew(options: &RenewOptions) -> Result<Renewal, Error> {
 fn can_wait(ledger: &Ledger, channel: &str) -> bool {
     let valid_ms = ledger.channel(channel).and_then(|it| it.valid_ms);
     valid_ms.is_none_or(|it| unix_ms() < ledger.renewed_ms().saturating_add(it / 2))
+}
+
+/// Signs a later expiry for all the channels of a game in a store. The store's swap shows that the ledger is the
+/// latest, so no origin is needed.
+pub fn renew_in_store(store: &mut NamedStore, key: &Identity) -> Result<Ledger, Error> {
+    let renewed = change::renew(store, &Request::new(key, Delivery::AtOnce), |latest, _| {
+        match latest.renewed_ms().saturating_sub(unix_ms()) > CLOCK_SLACK_MS {
+            true => Err(Error::ClockBehind(Store::LEDGER.into())),
+            false => Ok(()),
+        }
+    })?;
+    renewed
+        .unpublished
+        .map_or(Ok(renewed.ledger), |it| Err(NamedError::Unpublished(it.into()).into()))
 }

@@ -25,8 +25,11 @@ const URGENT_LOCK_WAIT: Duration = Duration::from_secs(30);
 /// Which release a command acts on, and with which key.
 #[derive(Clone, Debug, Default)]
 pub struct Selection {
-    /// The path or URL of a manifest, or of a channel that lists the release.
+    /// The path or URL of a manifest, or of a channel that lists the release. For a game in a store it may be a
+    /// version's name.
     pub manifest: PathBuf,
+    /// The settings of a game in a store, unless they are `./patchswarm.toml`.
+    pub config: Option<PathBuf>,
     /// The file of the game's present key.
     pub publisher_key: PathBuf,
     /// The release's name or id. By default a channel stands for its live release.
@@ -101,6 +104,7 @@ impl Subject {
         let given = Given::read(&selection.manifest)?;
         let wanted = Wanted { at_any_cost: is_urgent, ..Wanted::new(key.id(), &given) };
         let mut folders = Folders::open(list, wanted)?;
+        folders.set_config(selection.config.clone());
         if !folders.game().is_related_to(given.game()) && !is_kept(&folders, &given) {
             return Err(Error::NotThePublisher(selection.publisher_key.clone()));
         }
@@ -174,7 +178,7 @@ impl Subject {
         }
         let written = self.folders.into_written();
         let own = Some(statement_location(&self.location)).filter(|it| written.files.contains(it));
-        let file = own.or(written.key_copy.clone());
+        let file = own.or(written.key_copy.clone()).filter(|_| written.store.is_none());
         let uploads =
             file.map(|it| uploads(&it, &self.location, &self.manifest, &announcement.ledger));
         let chosen = || Chosen { location: shown(&self.location), label: label(&self.manifest) };

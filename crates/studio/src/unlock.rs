@@ -8,6 +8,7 @@ use patchswarm_trust::{Manifest, UnlockKey, Unlocking};
 use patchswarm_update::Release;
 
 use crate::change::Home;
+use crate::named::{Selected, unlock_key};
 use crate::paths::ensure_local;
 use crate::subject::{Report, Selection, Subject};
 use crate::telling::{Act, Announcement, ensure_all_answered};
@@ -20,18 +21,24 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 /// What [`unlock`] takes besides the release.
 #[derive(Clone, Debug, Default)]
 pub struct UnlockOptions {
-    /// The `unlock.key` that `release` wrote.
-    pub key: PathBuf,
+    /// The `unlock.key` that `release` wrote, or the publisher's key that signed a push. By default, the command's own.
+    pub key: Option<PathBuf>,
     /// Gives out the key though an origin does not answer. That origin may be alone in knowing of a withdrawal.
     pub origins_down: bool,
 }
 
 /// Gives out the key of a sealed release, so that the players who have fetched it install it.
 pub fn unlock(selection: &Selection, options: &UnlockOptions) -> Result<Report, Error> {
-    ensure_local(&options.key)?;
-    let mut subject = Subject::open(selection, &[&options.key], false)?;
+    let key_file = options.key.as_deref().unwrap_or(&selection.publisher_key);
+    ensure_local(key_file)?;
+    if let Some(mut selected) = Selected::open(selection)? {
+        let (act, home) = selected.act();
+        let (has_ended_the_deadline, announcement) = unlock_in(home, &act, key_file, options)?;
+        return Ok(Report { has_ended_the_deadline, ..selected.report(announcement) });
+    }
+    let mut subject = Subject::open(selection, &[key_file], false)?;
     let (act, home) = subject.act();
-    let (has_ended_the_deadline, announcement) = unlock_in(home, &act, options)?;
+    let (has_ended_the_deadline, announcement) = unlock_in(home, &act, key_file, options)?;
     Ok(Report { has_ended_the_deadline, ..subject.report(Some("unlock"), announcement) })
 }
 
@@ -39,11 +46,19 @@ pub fn unlock(selection: &Selection, options: &UnlockOptions) -> Result<Report, 
 pub(crate) fn unlock_in(
     home: &mut dyn Home,
     act: &Act,
+    key_file: &Path,
     options: &UnlockOptions,
 ) -> Result<(bool, Announcement), Error> {
-    let (key, patch, began) =
-        (files::read_unlock_key(&options.key)?, act.manifest.id(), Instant::now());
-    ensure_opens(act.manifest, key, &options.key)?;
+    // The key of a push follows from the publisher's key that signed it.
+    let key = match files::read_key(key_file) {
+        Ok(signer) if signer.id() == act.manifest.publisher() => {
+            unlock_key(&signer, act.manifest.salt())
+        }
+        _ if options.key.is_none() => return Err(Error::NotTheUnlockKey(key_file.into())),
+        _ => files::read_unlock_key(key_file)?,
+    };
+    let (patch, began) = (act.manifest.id(), Instant::now());
+    ensure_opens(act.manifest, key, key_file)?;
     let changed = loop {
         let attempt = act.change(home, |draft, heard| {
             placing::ensure_stands(draft, patch)?;

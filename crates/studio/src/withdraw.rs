@@ -1,8 +1,10 @@
 //! `withdraw`: stopping a release for good.
 
+use patchswarm_runtime::exchange_statements;
 use patchswarm_trust::Statement;
 
 use crate::change::Home;
+use crate::named::{NamedError, Selected};
 use crate::subject::{Report, Selection, Subject};
 use crate::telling::{Act, Announcement};
 use crate::{Error, roster};
@@ -11,6 +13,11 @@ use crate::{Error, roster};
 ///
 /// The report has a failure until every origin of the release has the withdrawal, and has seen it at its source.
 pub fn withdraw(selection: &Selection, reason: &str) -> Result<Report, Error> {
+    if let Some(mut selected) = Selected::open(selection)? {
+        let (act, home) = selected.act();
+        let announcement = withdraw_in(home, &act, reason)?;
+        return Ok(selected.report(announcement));
+    }
     let mut subject = Subject::open(selection, &[], true)?;
     subject.ensure_meant()?;
     let (act, home) = subject.act();
@@ -28,6 +35,16 @@ pub(crate) fn withdraw_in(
     let changed = act.change(home, |draft, _| {
         draft.withdraw(patch, withdrawal.clone());
         Ok(())
+    });
+    // A withdrawal needs no store in order to act, so the origins get it by itself.
+    let changed = changed.map_err(|error| match error {
+        Error::Store(_) | Error::InDoubt(_) | Error::Contended | Error::Named(_) => {
+            let withdrawn = act.manifest.amended_by_any([&withdrawal]);
+            let origins = [&act.manifest.terms().origins, act.peers].concat();
+            let told = exchange_statements(&withdrawn, &origins).map_or(0, |it| it.informed.len());
+            NamedError::WithdrawalUnstored(error.into(), told).into()
+        }
+        error => error,
     })?;
     let ((), mut announcement) = act.announce(changed)?;
     let origins = roster::origins_of(act.manifest, &announcement.ledger);

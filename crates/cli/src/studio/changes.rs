@@ -14,10 +14,13 @@ use crate::screen::print;
 
 #[derive(Debug, Args)]
 struct SelectionArgs {
-    /// The patch's manifest, or a channel that lists it
+    /// The patch's manifest, or a channel that lists it; for a game in a store, also a version's name
     manifest: PathBuf,
-    /// The game's publisher.key
+    /// The settings of a game in a store [default: patchswarm.toml]
     #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The game's publisher.key
+    #[arg(long, value_name = "FILE", default_value = crate::named::PUBLISHER_KEY)]
     publisher_key: PathBuf,
     /// The release's --name or id; the command acts on no other [default: a channel's live one]
     #[arg(long, value_name = "VERSION")]
@@ -73,9 +76,9 @@ pub(crate) struct WithdrawArgs {
 pub(crate) struct UnlockArgs {
     #[command(flatten)]
     common: SelectionArgs,
-    /// The unlock.key that `release --sealed` wrote
+    /// The unlock.key that `release --sealed` wrote; a push needs none or, after a handover, the key that signed it
     #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    key: Option<PathBuf>,
     // Gains a launch on time while an origin does not answer. Off because that origin may be alone in
     // knowing of a withdrawal. Turn it on if nobody else can have withdrawn the release.
     // See journal/bugs/unlock-gives-out-a-withdrawn-releases-key.md.
@@ -96,8 +99,8 @@ pub(crate) struct VouchArgs {
 impl SelectionArgs {
     fn into_selection(self) -> Selection {
         crate::log::install_for_warnings();
-        let Self { manifest, publisher_key, release, peers } = self;
-        Selection { manifest, publisher_key, release, peers }
+        let Self { manifest, config, publisher_key, release, peers } = self;
+        Selection { manifest, config, publisher_key, release, peers }
     }
 }
 
@@ -173,7 +176,7 @@ fn print_told(told: &[Told]) {
     }
 }
 
-fn parse_peer(text: &str) -> Result<Origin, &'static str> {
+pub(crate) fn parse_peer(text: &str) -> Result<Origin, &'static str> {
     let (key, address) = patchswarm_studio::parse_key_and_address(text)?;
     Ok(Origin { key, address: address.to_string() })
 }

@@ -4,24 +4,39 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use clap::Args;
-use patchswarm_runtime::without_password;
-use patchswarm_studio::{PromoteOptions, Promotion, RenewOptions, VALID};
+use patchswarm_runtime::{files, without_password};
+use patchswarm_studio::named::{Destination, NamedStore, PromotionState, channel_name};
+use patchswarm_studio::{PromoteOptions, Promotion, RenewOptions};
 use patchswarm_trust::{Ledger, UrlError, WebUrl};
 use patchswarm_update::Release;
 
 use super::{finish, print_written};
 use crate::failure::Failure;
-use crate::screen::print;
+use crate::named;
+use crate::screen::{answer, print};
 
 #[derive(Debug, Args)]
 pub(crate) struct PromoteArgs {
-    /// The manifest of the release that is to be live, or a channel on which it is live
+    /// The manifest of the release that is to be live, or a channel on which it is live; with --to, its version
     manifest: PathBuf,
     /// The channel's file, such as www/live.channel; it must keep its name on the web server
+    #[arg(long, value_name = "FILE", required_unless_present = "to")]
+    channel: Option<PathBuf>,
+    /// The channel's name, for a game in a store
+    #[arg(long, value_name = "CHANNEL")]
+    #[arg(conflicts_with_all = ["channel", "renewal_key", "handovers_from", "url", "copy", "valid"])]
+    to: Option<String>,
+    /// The settings of a game in a store [default: patchswarm.toml]
     #[arg(long, value_name = "FILE")]
-    channel: PathBuf,
+    config: Option<PathBuf>,
+    /// For such a game, how long an origin may take to fetch the release
+    #[arg(long, value_name = "TIME", default_value = named::WAIT, value_parser = humantime::parse_duration)]
+    wait: Duration,
+    /// Print one line of JSON, for a script
+    #[arg(long)]
+    pub(crate) json: bool,
     /// The publisher.key that signs the channel
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", default_value = named::PUBLISHER_KEY)]
     publisher_key: PathBuf,
     /// Replace the game's renewal key with this one, which is made if need be [default: the same as before or, for a
     /// new game or publisher's key, renewal.key beside that key]
@@ -43,7 +58,7 @@ pub(crate) struct PromoteArgs {
     #[arg(long, conflicts_with = "url")]
     copy: bool,
     /// How long the channel holds, from now and from each renewal [default: the same as before, or 7d]
-    #[arg(long, value_name = "TIME", value_parser = parse_valid)]
+    #[arg(long, value_name = "TIME", value_parser = patchswarm_store::parse_validity)]
     valid: Option<Duration>,
     /// How many earlier releases the servers that follow the channel keep serving
     #[arg(long, value_name = "N", default_value_t = 2)]
@@ -63,10 +78,13 @@ pub(crate) struct PromoteArgs {
 
 #[derive(Debug, Args)]
 pub(crate) struct RenewArgs {
-    /// The channel's file
-    channel: PathBuf,
-    /// The renewal.key that `promote` wrote
+    /// The channel's file; leave it out for a game in a store
+    channel: Option<PathBuf>,
+    /// The settings of a game in a store [default: patchswarm.toml]
     #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The renewal.key that `promote` wrote, or the publisher's key
+    #[arg(long, alias = "publisher-key", value_name = "FILE", default_value = named::PUBLISHER_KEY)]
     key: PathBuf,
     /// The channel's URL, which is read in case it has a later ledger
     #[arg(long, value_name = "URL")]
@@ -80,9 +98,27 @@ pub(crate) struct RenewArgs {
 
 pub(crate) fn promote(args: PromoteArgs) -> Result<(), Failure> {
     crate::log::install_for_warnings();
+    let Some(channel) = args.channel else {
+        let channel = args.to.expect("clap requires --channel or --to");
+        let destination = Destination { channel, earlier: args.earlier, wait: args.wait };
+        let key = files::read_key(&args.publisher_key)?;
+        let previous = args.previous_key.as_deref().map(files::read_key).transpose()?;
+        let (mut store, version) =
+            (NamedStore::open(args.config.as_deref())?, args.manifest.to_string_lossy());
+        let promoted = patchswarm_studio::named::promote(
+            &mut store,
+            &version,
+            &destination,
+            &key,
+            previous.as_ref(),
+        )?;
+        return named::print_promoted(&promoted, args.json);
+    };
     let promotion = patchswarm_studio::promote(&PromoteOptions {
         manifest: args.manifest,
-        channel: args.channel,
+        channel,
+        config: args.config,
+        wait: args.wait,
         publisher_key: args.publisher_key,
         renewal_key: args.renewal_key,
         previous_key: args.previous_key,
@@ -94,7 +130,27 @@ pub(crate) fn promote(args: PromoteArgs) -> Result<(), Failure> {
         same_channel: args.same_channel,
         origins_down: args.origins_down,
     })?;
-    let Promotion { release, ledger, channel, hints, .. } = &promotion;
+    match args.json {
+        true => answer(promotion_json(&promotion))?,
+        false => print_promotion(&promotion),
+    }
+    finish(promotion.failure)
+}
+
+fn promotion_json(promotion: &Promotion) -> serde_json::Value {
+    let is_confirmed = promotion.pending.is_empty();
+    serde_json::json!({
+        "event": "promoted",
+        "patch": promotion.release.manifest().id(),
+        "version": promotion.release.index().version,
+        "channel": channel_name(&promotion.channel),
+        "state": if is_confirmed { PromotionState::Live } else { PromotionState::Pending },
+        "confirmed": is_confirmed,
+    })
+}
+
+fn print_promotion(promotion: &Promotion) {
+    let Promotion { release, ledger, channel, hints, .. } = promotion;
     promotion.secret.iter().for_each(|it| print(format_args!("secret     {}", it.display())));
     print_written(&promotion.written);
     print_expiry(ledger, channel);
@@ -118,13 +174,22 @@ pub(crate) fn promote(args: PromoteArgs) -> Result<(), Failure> {
         print(format_args!("pending    {} {}", waiting.origin.address, waiting.outcome));
     }
     promotion.advice.iter().for_each(print);
-    finish(promotion.failure)
 }
 
 pub(crate) fn renew(args: RenewArgs) -> Result<(), Failure> {
     crate::log::install_for_warnings();
-    let RenewArgs { channel, key, live_at, origins_down } = args;
-    let renewal = patchswarm_studio::renew(&RenewOptions { channel, key, live_at, origins_down })?;
+    let RenewArgs { channel, config, key, live_at, origins_down } = args;
+    let Some(channel) = channel else {
+        let mut store = NamedStore::open(config.as_deref())?;
+        let ledger = patchswarm_studio::renew_in_store(&mut store, &files::read_key(&key)?)?;
+        for (file, _) in ledger.channels() {
+            let until = ledger.expires_ms(file).map_or("never".into(), named::time);
+            print(format_args!("expires    {}: {until}", channel_name(file)));
+        }
+        return Ok(());
+    };
+    let renewal =
+        patchswarm_studio::renew(&RenewOptions { channel, config, key, live_at, origins_down })?;
     if !renewal.is_checked {
         print("unchecked  no origin is sure of the ledger");
     }
@@ -150,9 +215,4 @@ fn print_expiry(ledger: &Ledger, channel: &str) {
 fn parse_url(text: &str) -> Result<String, UrlError> {
     let url = WebUrl::parse(text.trim())?;
     Ok(if url.file_name().is_empty() { url.inside(Release::MANIFEST) } else { url }.to_string())
-}
-
-fn parse_valid(text: &str) -> Result<Duration, &'static str> {
-    let time = humantime::parse_duration(text).ok().filter(|it| VALID.contains(it));
-    time.ok_or("give a time from 1s to 366d, such as 7d")
 }

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use patchswarm_studio::{ListedSeeders, Written};
 
 pub(crate) use self::changes::{
-    AmendArgs, UnlockArgs, VouchArgs, WithdrawArgs, amend, unlock, vouch, withdraw,
+    AmendArgs, UnlockArgs, VouchArgs, WithdrawArgs, amend, parse_peer, unlock, vouch, withdraw,
 };
 pub(crate) use self::channels::{PromoteArgs, RenewArgs, promote, renew};
 use crate::failure::Failure;
@@ -41,6 +41,7 @@ pub(crate) fn print_written(written: &Written) {
     let lines = |label: &str, paths: &[PathBuf], after: &str| {
         paths.iter().for_each(|it| print(format_args!("{label:10} {}{after}", it.display())));
     };
+    written.store.iter().for_each(|it| print(format_args!("store      {it}")));
     lines("public", &written.files, "");
     lines("read-only", &written.read_only, ", taken for a backup");
     written.unwritten.iter().for_each(|it| print(format_args!("unwritten  {it}")));
@@ -60,6 +61,6 @@ pub(crate) fn print_written(written: &Written) {
 }
 
 /// A command that has printed what it did may have failed all the same.
-fn finish(failure: Option<patchswarm_studio::Error>) -> Result<(), Failure> {
+pub(crate) fn finish(failure: Option<patchswarm_studio::Error>) -> Result<(), Failure> {
     failure.map_or(Ok(()), |it| Err(it.into()))
 }

@@ -23,6 +23,7 @@ pub use self::writing::Written;
 use self::{copies::Fault, list::Role};
 use crate::change::{Copies, Home, Swap};
 use crate::given::{Channel, Given, Located};
+use crate::named::NamedStore;
 use crate::paths::{folder_of, public_manifest};
 use crate::{Error, import};
 
@@ -42,6 +43,10 @@ pub(crate) struct Folders {
     /// Takes the place of every copy, once a handover has been signed from those that can be trusted.
     handed_over: Option<Ledger>,
     target: Option<Target>,
+    /// Once the ledger names a store, that has the authority, and the folders' files are only copies.
+    store: Option<NamedStore>,
+    /// The settings that the command line names.
+    config: Option<PathBuf>,
     written: Written,
 }
 
@@ -99,6 +104,8 @@ impl Folders {
             is_fresh: false,
             handed_over: None,
             target: None,
+            store: None,
+            config: None,
             written: Written::default(),
         };
         folders.scan().map(|()| folders)
@@ -112,6 +119,15 @@ impl Folders {
 
     pub(crate) fn set_target(&mut self, target: Target) {
         self.target = Some(target);
+    }
+
+    pub(crate) fn set_config(&mut self, config: Option<PathBuf>) {
+        self.config = config;
+    }
+
+    /// Opens the store that the latest ledger in the folders names, if it names one.
+    pub(crate) fn named_store(&self) -> Result<Option<NamedStore>, Error> {
+        self.latest().map_or(Ok(None), |it| NamedStore::for_ledger(it, self.config.as_deref()))
     }
 
     /// Reads every copy again.
@@ -292,7 +308,14 @@ impl Home for Folders {
         }
         self.is_fresh = false;
         let game = self.handed_over.as_ref().map_or(&self.game, Ledger::game).clone();
-        let ledgers = self.ledgers();
+        let mut ledgers = self.ledgers();
+        if self.store.is_none() {
+            self.store = self.named_store()?;
+        }
+        if let Some(store) = &mut self.store {
+            self.wanted.releases.iter().for_each(|it| store.concerning(it.manifest.id()));
+            ledgers.extend(store.read()?.ledgers);
+        }
         // A game's first ledger has no roster to tell whom to call.
         let releases = self.copies.iter().filter(|it| it.role != Role::Noted && ledgers.is_empty());
         let releases = releases.filter_map(|it| it.copy.release());
@@ -320,14 +343,18 @@ impl Home for Folders {
 
     fn swap(&mut self, next: &Ledger) -> Result<Swap, Error> {
         self.write_note();
-        if self.copies().any(LedgerCopy::has_changed) {
+        if let Some(store) = &mut self.store {
+            self.written = Written { store: Some(store.address()), ..Written::default() };
+            return store.swap(next);
+        } else if self.copies().any(LedgerCopy::has_changed) {
             return Ok(Swap::Lost);
         }
         self.write_first(next).map(|()| Swap::Done)
     }
 
     fn publish(&mut self, ledger: &Ledger) -> Result<(), Error> {
-        self.write_the_rest(ledger)
+        let stored = self.store.as_mut().map_or(Ok(()), |it| it.publish(ledger));
+        stored.and(self.write_the_rest(ledger))
     }
 }
 

@@ -15,6 +15,8 @@ use crate::{Error, site};
 /// What a command has done to the studio's folders.
 #[derive(Debug, Default)]
 pub struct Written {
+    /// The named store that now holds the change, if the game has one.
+    pub store: Option<String>,
     /// The public files that now hold the change.
     pub files: Vec<PathBuf>,
     /// The copy beside the key, if that could be written.
@@ -151,6 +153,8 @@ impl Folders {
         {
             add(key_copy_in(&folder.path, ledger.game()), ledger.to_bytes(), Importance::BesideKey);
         }
+        // A store's copies are replaced only by compare-and-swap.
+        writes.retain(|it| self.store.as_ref().is_none_or(|store| !store.holds(&it.path)));
         Ok(writes)
     }
 

@@ -60,7 +60,7 @@ pub enum NamedError {
         "the store has a release called {0:?} already, of another build; give another --version"
     )]
     VersionTaken(String),
-    #[error("give --version a name of one line, with no space at either end")]
+    #[error("give --version a name of 1 to 255 bytes, on one line, with no space at either end")]
     VersionName,
     #[error(
         "{channel} has the later release {live}, and a push never takes a channel back; if that is meant, \
@@ -85,6 +85,28 @@ pub enum NamedError {
         "the store has the change, but it is not confirmed: {0}; run this again once that is mended"
     )]
     Unconfirmed(String),
+    #[error(
+        "the store has the change, but a copy that players read could not be written, which the next command \
+         will do: {0}"
+    )]
+    Unpublished(Box<crate::Error>),
+    #[error(
+        "this game's ledger has no admission key; promote one of its releases with `promote MANIFEST`"
+    )]
+    NoAdmissionKey,
+    #[error(
+        "this game has a store, which places its releases and renews by the publisher's key; leave out --url and --renewal-key"
+    )]
+    NotForAStore,
+    #[error(
+        "this game's store is a bucket that lacks this release; give its build to `patchswarm push`"
+    )]
+    NotInTheBucket,
+    #[error(
+        "{0}; so the store lacks this withdrawal, though {1} origin(s) have taken it and stop the release. Run \
+         this again once the store is back"
+    )]
+    WithdrawalUnstored(Box<crate::Error>, usize),
     #[error("{} exists already; delete it, or give --config another name", .0.display())]
     SettingsExist(PathBuf),
     #[error(
@@ -119,13 +141,16 @@ impl NamedError {
             | Self::NoSuchRelease(_)
             | Self::SeveralReleases { .. }
             | Self::VersionName
+            | Self::NotForAStore
+            | Self::NotInTheBucket
             | Self::StoppedRelease(_)
             | Self::KeyInStore(_)
             | Self::OtherOrigins(_)
             | Self::OriginTwice(_)
             | Self::ProductName
             | Self::UnfitRelease(_) => Code::Usage,
-            Self::DamagedLedger(_) => Code::Manifest,
+            Self::Unpublished(error) | Self::WithdrawalUnstored(error, _) => error.code(),
+            Self::DamagedLedger(_) | Self::NoAdmissionKey => Code::Manifest,
             Self::NoLedger(_)
             | Self::NoCopy(_)
             | Self::OtherGame { .. }

@@ -9,6 +9,13 @@
 
 mod copies;
 mod error;
+mod init;
+mod list;
+mod objects;
+mod promote;
+mod push;
+mod selected;
+mod site;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,6 +27,14 @@ use patchswarm_trust::{ChannelFile, Hint, Ledger, Manifest, PatchId, ReleaseEntr
 
 use self::copies::CopyFiles;
 pub use self::error::NamedError;
+pub(crate) use self::init::repair;
+pub use self::init::{Init, Initialised, init};
+pub use self::list::{ListedChannel, ListedPush, ListedRelease, Listing};
+pub use self::promote::{Destination, Promoted, PromotionState, promote};
+pub(crate) use self::promote::{Promoting, hand_over};
+pub(crate) use self::push::unlock_key;
+pub use self::push::{BaseChoice, Push, Pushed, push};
+pub(crate) use self::selected::Selected;
 use crate::Error;
 use crate::change::{Copies, Home, Swap};
 
@@ -118,22 +133,43 @@ impl NamedStore {
         Ok(self.read()?.ledgers.swap_remove(0))
     }
 
-    /// The release with this version's name or id, or that is live on the channel of this name. Its manifest
-    /// is under the ledger, and each later change is written beside it too.
-    pub fn manifest_of(&mut self, name: &str) -> Result<Manifest, Error> {
-        let ledger = self.ledger()?;
-        let live = || ledger.channel(&channel_file(name).ok()?)?.live;
-        let patch = find_release(ledger.releases(), name).or_else(|error| live().ok_or(error))?;
-        self.concerning(patch);
-        self.manifest(&ledger, patch)
+    /// The folder or the bucket, for messages.
+    pub fn address(&self) -> String {
+        self.store.address().to_string()
     }
 
+    /// Whether this file lies in the store's folder.
+    pub(crate) fn holds(&self, file: &Path) -> bool {
+        let Address::Folder(root) = self.store.address() else { return false };
+        let real = |folder: &Path| folder.canonicalize().ok();
+        real(&crate::paths::folder_of(file))
+            .zip(real(root))
+            .is_some_and(|(folder, root)| folder.starts_with(root))
+    }
+
+    /// The release's manifest, under this ledger.
     fn manifest(&self, ledger: &Ledger, patch: PatchId) -> Result<Manifest, Error> {
         let name = Hint::default_location(patch);
         let manifest = self.store.read(&name)?.and_then(|it| Manifest::from_bytes(&it).ok());
         let manifest =
             manifest.filter(|it| it.id() == patch).ok_or(NamedError::LostManifest(name))?;
         Ok(manifest.of_product(ledger.game().product()).with_ledger(ledger).0)
+    }
+
+    /// The `ledger` file comes first. A copy is among the rest only if that does not follow it, as after a restore.
+    fn read_ledgers(&mut self) -> Result<Vec<Ledger>, Error> {
+        let current = self.read_current()?;
+        if self.is_repairing {
+            self.copies.add_channels_in(&self.store)?;
+        }
+        let mut others = self.copies.inspect(&self.store, current.as_ref())?;
+        others.retain(|it| self.is_ours(it));
+        if let Some(ledger) = current.as_ref().filter(|_| others.is_empty())
+            && let Err(error) = self.copies.refresh_stale(&self.store, ledger)
+        {
+            tracing::warn!("a copy of the ledger is out of date, and cannot be written: {error}");
+        }
+        Ok(current.into_iter().chain(others).collect())
     }
 
     /// Reads the `ledger` file, and parses it only if it has changed.
@@ -151,7 +187,7 @@ impl NamedStore {
                 self.current = Some(Current { ledger, version: stored.version });
             }
         }
-        let store = self.store.address().to_string();
+        let store = self.address();
         match &self.current {
             Some(Current { ledger: Some(ledger), .. }) => Ok(Some(ledger.clone())),
             _ if self.is_repairing => Ok(None),
@@ -185,20 +221,8 @@ impl NamedStore {
 }
 
 impl Home for NamedStore {
-    /// The `ledger` file comes first. A copy is among the rest only if that does not follow it, as after a restore.
     fn read(&mut self) -> Result<Copies, Error> {
-        let current = self.read_current()?;
-        if self.is_repairing {
-            self.copies.add_channels_in(&self.store)?;
-        }
-        let mut others = self.copies.inspect(&self.store, current.as_ref())?;
-        others.retain(|it| self.is_ours(it));
-        if let Some(ledger) = current.as_ref().filter(|_| others.is_empty())
-            && let Err(error) = self.copies.refresh_stale(&self.store, ledger)
-        {
-            tracing::warn!("a copy of the ledger is out of date, and cannot be written: {error}");
-        }
-        let ledgers = Vec::from_iter(current.into_iter().chain(others));
+        let ledgers = self.read_ledgers()?;
         let first =
             ledgers.first().ok_or_else(|| NamedError::NoCopy(self.store.address().to_string()))?;
         Ok(Copies {
@@ -239,6 +263,11 @@ pub fn channel_file(channel: &str) -> Result<String, NamedError> {
 /// What people call the channel that has this file.
 pub fn channel_name(file: &str) -> &str {
     file.strip_suffix(ChannelFile::SUFFIX).unwrap_or(file)
+}
+
+/// Whether a text can be a product's or a version's name.
+fn is_a_name(text: &str) -> bool {
+    text.len() <= 255 && text.trim() == text && !text.contains(char::is_control)
 }
 
 /// The one release with this version's name, or else whose id begins so.

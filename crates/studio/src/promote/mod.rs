@@ -2,8 +2,10 @@
 
 mod advice;
 mod hints;
+mod in_a_store;
 mod keys;
 
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -55,6 +57,10 @@ pub struct PromoteOptions {
     pub same_channel: bool,
     /// Makes a lost site again though no origin is sure of the ledger.
     pub origins_down: bool,
+    /// The settings of a game in a store, unless they are `./patchswarm.toml`.
+    pub config: Option<PathBuf>,
+    /// For such a game, how long an origin may take to fetch the release.
+    pub wait: Duration,
 }
 
 /// What [`promote`] has done.
@@ -105,7 +111,10 @@ struct Placed {
 
 /// Makes a release the live one of a channel. Players and servers follow once they can read the channel's file.
 pub fn promote(options: &PromoteOptions) -> Result<Promotion, Error> {
-    let (promoter, mut folders) = Promoter::open(options)?;
+    let (promoter, mut folders) = match Promoter::open(options)? {
+        ControlFlow::Continue(opened) => opened,
+        ControlFlow::Break(in_a_store) => return Ok(in_a_store),
+    };
     let manifest = promoter.release.manifest();
     let request = Request {
         origins: &manifest.terms().origins,
@@ -142,7 +151,8 @@ pub fn promote(options: &PromoteOptions) -> Result<Promotion, Error> {
 }
 
 impl<'a> Promoter<'a> {
-    fn open(options: &'a PromoteOptions) -> Result<(Self, Folders), Error> {
+    /// Breaks with the outcome if the game has a named store, in which the whole promotion then takes place.
+    fn open(options: &'a PromoteOptions) -> Result<ControlFlow<Promotion, (Self, Folders)>, Error> {
         options.check_paths()?;
         let key = files::read_key(&options.publisher_key)?;
         let previous = options.previous_key.as_deref().map(files::read_key).transpose()?;
@@ -166,7 +176,14 @@ impl<'a> Promoter<'a> {
             return Err(Error::OtherProduct { held: held.into(), offered: wanted.product });
         }
         let mut folders = Folders::open(list, wanted)?;
-        if let Some(previous) = &previous {
+        folders.set_config(options.config.clone());
+        if let Some(store) = folders.named_store()? {
+            let (manifest, outs) = (release.manifest(), &folders.list().paths());
+            let source =
+                site::Source { manifest, location: &location, given: &options.manifest, outs };
+            return in_a_store::promote(store, &release, &source, options, &key)
+                .map(ControlFlow::Break);
+        } else if let Some(previous) = &previous {
             keys::hand_over(&mut folders, previous, &key, &given, options)?;
         }
         if let Some(old) = old.filter(|it| {
@@ -185,10 +202,9 @@ impl<'a> Promoter<'a> {
         folders.set_target(target.clone());
         let (name, source, outs) =
             (file_name_of(&options.channel), given.channel().cloned(), folders.list().paths());
-        Ok((
-            Self { options, key, name, source, release, location, outs, was_site_lost, target },
-            folders,
-        ))
+        let promoter =
+            Self { options, key, name, source, release, location, outs, was_site_lost, target };
+        Ok(ControlFlow::Continue((promoter, folders)))
     }
 
     fn edit(&self, draft: &mut Draft, heard: &Heard) -> Result<Placed, Error> {

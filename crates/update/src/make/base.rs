@@ -50,6 +50,11 @@ pub struct Base {
 type Places = HashMap<Chunk, (Arc<Path>, u64)>;
 
 impl Base {
+    pub(super) fn has_object_folders(&self) -> bool {
+        let manifest = self.release.manifest();
+        (0..manifest.layout().generations()).any(|it| !manifest.object_folder(it).is_empty())
+    }
+
     /// Its build. What none of the `others` holds is unpacked into the file `scratch`.
     pub(super) fn tree<'a>(
         &self,

@@ -249,6 +249,9 @@ impl Recipe {
             layout if !layout.has_objects() => {
                 Err(Error::UnfitBase("an earlier patchswarm made it"))
             }
+            _ if self.base_source.is_none() && base.has_object_folders() => {
+                Err(Error::UnfitBase("it was pushed to a store, where only `push` finds them"))
+            }
             layout if self.block_len.is_some_and(|it| it != layout.block_len()) => {
                 Err(Error::UnfitBase("it has another --block-size"))
             }

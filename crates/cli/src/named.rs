@@ -1,0 +1,316 @@
+//! The commands for a game in a store: `init`, `push`, `promote --to`, `list` and `repair`.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use clap::Args;
+use indicatif::HumanBytes;
+use patchswarm_runtime::files;
+use patchswarm_store::{Address, S3Settings, Settings, parse_direct_url, parse_public_url};
+use patchswarm_studio::change::{OriginOutcome, Outcome};
+use patchswarm_studio::named::{
+    self, BaseChoice, Destination, Init, Listing, NamedStore, Promoted, PromotionState, Push,
+};
+use patchswarm_studio::{RepairOptions, Repaired};
+use patchswarm_trust::Origin;
+use serde_json::json;
+
+use crate::failure::Failure;
+use crate::publish::SwarmArgs;
+use crate::release::{Bar, RecipeArgs, print_summary};
+use crate::screen::answer;
+use crate::studio::{finish, parse_peer, print_written};
+
+/// The key that signs for a game in a store, unless another is given.
+pub(crate) const PUBLISHER_KEY: &str = "keys/publisher.key";
+
+/// How long an origin may take to fetch a release: 40 GB at 200 Mbit/s.
+pub(crate) const WAIT: &str = "30m";
+
+#[derive(Debug, Args)]
+pub(crate) struct CommonArgs {
+    /// The game's settings
+    #[arg(long, value_name = "FILE", default_value = Settings::FILE)]
+    config: PathBuf,
+    /// Print one line of JSON, for a script
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct InitArgs {
+    /// A folder, or s3://BUCKET/PREFIX; a site that it holds already is imported
+    #[arg(long, value_name = "DIR_OR_URL")]
+    store: Address,
+    /// The game's name
+    #[arg(long, value_name = "NAME")]
+    product: String,
+    /// Where the web serves the store's files, so that URL/NAME.channel is a channel
+    #[arg(long, value_name = "URL", value_parser = parse_public_url)]
+    url: String,
+    /// Where players reach an origin; give one for each
+    #[arg(long = "origin", value_name = "HOST:PORT", required = true, num_args = 1..)]
+    #[arg(value_parser = crate::args::parse_origin)]
+    origins: Vec<String>,
+    /// Where the web serves the store's files with no cache, such as the bucket's own URL
+    #[arg(long, value_name = "URL", value_parser = parse_direct_url)]
+    direct: Option<String>,
+    // `Settings::open` says why this is off.
+    /// Let origins hand out tickets to anyone; an expelled peer can then return under a new key
+    #[arg(long)]
+    open: bool,
+    /// How long channels hold after each change or renewal [default: for ever]
+    #[arg(long, value_name = "TIME", value_parser = patchswarm_store::parse_validity)]
+    valid: Option<Duration>,
+    /// A time server for the origins, as nts://HOST[:PORT] or ntp://HOST[:PORT]; best given three times
+    #[arg(long = "time-server", value_name = "URL", value_parser = patchswarm_store::parse_time_server)]
+    time_servers: Vec<String>,
+    // `S3Settings::instance_credentials` says why this is off.
+    /// With no other credentials, ask this cloud machine's metadata address for its role's
+    #[arg(long)]
+    instance_credentials: bool,
+    /// The key that owns the game; it is made unless it exists, and the other keys are written beside it
+    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
+    publisher_key: PathBuf,
+    #[command(flatten)]
+    pub(crate) common: CommonArgs,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct PushArgs {
+    /// The channel, such as live or beta; it is begun if need be
+    #[arg(long, value_name = "CHANNEL")]
+    to: String,
+    /// What this version is called; a name stands for one build
+    #[arg(long, alias = "name", value_name = "NAME")]
+    version: String,
+    #[command(flatten)]
+    recipe: RecipeArgs,
+    /// The release to build on [default: the channel's live one]
+    #[arg(long, value_name = "VERSION")]
+    base: Option<String>,
+    // Gains a push to a store that has lost objects. Off because the whole game is then uploaded, and its
+    // players get no delta. See journal/the-store.md.
+    /// Build on no release, and upload the whole build
+    #[arg(long, conflicts_with = "base")]
+    no_base: bool,
+    /// Another web server that holds a copy of the store; may be repeated
+    #[arg(long = "mirror", value_name = "URL", value_parser = crate::args::parse_mirror)]
+    mirrors: Vec<String>,
+    #[command(flatten)]
+    swarm: SwarmArgs,
+    /// How many earlier releases the servers that follow the channel keep serving
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    earlier: usize,
+    /// How long an origin may take to fetch the release
+    #[arg(long, value_name = "TIME", default_value = WAIT, value_parser = humantime::parse_duration)]
+    wait: Duration,
+    /// The game's publisher.key
+    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
+    publisher_key: PathBuf,
+    #[command(flatten)]
+    pub(crate) common: CommonArgs,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct RepairArgs {
+    /// A channel or a manifest of the game; leave it out for a game in a store
+    manifest: Option<PathBuf>,
+    /// The settings of a game in a store [default: patchswarm.toml]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The game's publisher.key
+    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
+    publisher_key: PathBuf,
+    /// An origin at an address that the ledger lacks; may be repeated
+    #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse_peer)]
+    peers: Vec<Origin>,
+    /// Print one line of JSON, for a script
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct ListArgs {
+    /// List every release, and not only the latest 20 and those that are served
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    pub(crate) common: CommonArgs,
+}
+
+pub(crate) fn init(args: &InitArgs) -> Result<(), Failure> {
+    crate::log::install_for_warnings();
+    let done = named::init(&Init {
+        config: args.common.config.clone(),
+        publisher_key: args.publisher_key.clone(),
+        store: args.store.clone(),
+        product: args.product.clone(),
+        url: args.url.clone(),
+        direct: args.direct.clone(),
+        origins: args.origins.clone(),
+        open: args.open,
+        valid: args.valid,
+        time_servers: args.time_servers.clone(),
+        s3: S3Settings {
+            instance_credentials: args.instance_credentials,
+            ..S3Settings::from_environment()
+        },
+    })?;
+    if args.time_servers.is_empty() {
+        tracing::warn!(
+            "there are no time servers, so each origin goes by its own clock alone; list three in `time_servers` \
+             in {}",
+            args.common.config.display()
+        );
+    }
+    let (settings, shown) = (&done.settings, |path: &PathBuf| path.display().to_string());
+    if args.common.json {
+        return answer(json!({
+            "event": "initialised",
+            "game": settings.game,
+            "settings": shown(&settings.path),
+            "keys": Vec::from_iter(done.key_files.iter().map(shown)),
+            "origins": done.origins,
+            "imported": done.imported,
+        }));
+    }
+    answer(format_args!("game       {}", settings.game))?;
+    answer(format_args!("settings   {}", shown(&settings.path)))?;
+    done.imported.iter().try_for_each(|name| answer(format_args!("imported   {name}")))?;
+    done.key_files.iter().try_for_each(|path| answer(format_args!("secret     {}", shown(path))))
+}
+
+pub(crate) fn push(args: PushArgs) -> Result<(), Failure> {
+    crate::log::install_for_warnings();
+    let mut store = NamedStore::open(Some(&args.common.config))?;
+    let key = files::read_key(&args.publisher_key)?;
+    let usual = if args.no_base { BaseChoice::Nothing } else { BaseChoice::Usual };
+    let push = Push {
+        recipe: args.recipe.into_options(Some(args.version)),
+        base: args.base.map_or(usual, BaseChoice::Named),
+        block_len: args.swarm.block_len(),
+        mirrors: args.mirrors,
+        key_interval: args.swarm.key_interval,
+        max_skew: args.swarm.max_skew,
+        deadline: args.swarm.deadline,
+        destination: Destination { channel: args.to, earlier: args.earlier, wait: args.wait },
+    };
+    let bar = Bar::new();
+    let pushed =
+        named::push(&mut store, &push, &key, &|task, done, total| bar.show(task, done, total));
+    drop(bar);
+    let (pushed, traffic) = (pushed?, store.traffic());
+    if args.common.json {
+        let parts = [json!(pushed.summary), json!(traffic), promoted_json(&pushed.promoted)];
+        let fields = parts.iter().filter_map(serde_json::Value::as_object).flatten();
+        return answer(event(
+            "pushed",
+            fields.map(|(name, it)| (name.clone(), it.clone())).collect(),
+        ));
+    }
+    print_summary(&pushed.summary, "")?;
+    let (read, written) = (HumanBytes(traffic.read_bytes), HumanBytes(traffic.written_bytes));
+    answer(format_args!("store      {}: read {read}, wrote {written}", store.address()))?;
+    print_promoted(&pushed.promoted, false)
+}
+
+pub(crate) fn repair(args: RepairArgs) -> Result<(), Failure> {
+    crate::log::install_for_warnings();
+    let RepairArgs { manifest: given, config, publisher_key, peers, json } = args;
+    let Repaired { written, pending, disputed, failure } =
+        patchswarm_studio::repair(&RepairOptions { given, config, publisher_key, peers })?;
+    if !json {
+        print_written(&written);
+        lacks(&pending).try_for_each(|lack| answer(format_args!("pending    {lack}")))?;
+        let advice =
+            "names nothing, since two branches had each changed it; promote a release there";
+        disputed.iter().try_for_each(|name| answer(format_args!("channel    {name} {advice}")))?;
+    } else if failure.is_none() {
+        answer(
+            json!({ "event": "repaired", "confirmed": pending.is_empty(), "disputed": disputed }),
+        )?;
+    }
+    finish(failure)
+}
+
+pub(crate) fn list(args: &ListArgs) -> Result<(), Failure> {
+    crate::log::install_for_warnings();
+    let ledger = NamedStore::open(Some(&args.common.config))?.ledger()?;
+    let listing = Listing::of(&ledger, args.all);
+    if args.common.json {
+        return answer(event("listed", json!(listing)));
+    }
+    let mut lines = vec![format!("game       {} ({})", listing.game, listing.product)];
+    lines.extend(listing.origins.iter().map(|it| format!("origin     {}", it.address)));
+    for (name, channel) in &listing.channels {
+        let mut line = format!("channel    {name}: {}", channel.live.unwrap_or("nothing is live"));
+        line.extend(channel.next.map(|next| format!(", and {next} for {}%", channel.percent)));
+        line.extend(channel.expires_ms.map(|at| format!(", until {}", time(at))));
+        lines.push(line);
+    }
+    for release in &listing.releases {
+        let mut line = format!(
+            "release    {:.16}  {}  {}",
+            release.patch,
+            time(release.added_ms),
+            release.version
+        );
+        line.extend(release.withdrawn.map(|reason| format!(", withdrawn: {reason}")));
+        lines.push(line);
+    }
+    let unlisted = listing.release_count - listing.releases.len();
+    lines.extend(
+        (unlisted > 0).then(|| format!("release    and {unlisted} more, which --all lists")),
+    );
+    lines.extend(
+        listing
+            .pushes
+            .iter()
+            .map(|it| format!("pushing    {}, since {}", it.version, time(it.began_ms))),
+    );
+    answer(lines.join("\n"))
+}
+
+pub(crate) fn time(unix_ms: u64) -> String {
+    // The formatter fails after the year 9999.
+    let since = Duration::from_millis(unix_ms.min(253_402_300_799_000));
+    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + since).to_string()
+}
+
+/// An object of JSON with this `event` added.
+fn event(name: &str, mut fields: serde_json::Value) -> serde_json::Value {
+    fields["event"] = name.into();
+    fields
+}
+
+pub(crate) fn print_promoted(promoted: &Promoted, as_json: bool) -> Result<(), Failure> {
+    let Promoted { patch, version, channel, .. } = promoted;
+    match promoted.state {
+        _ if as_json => answer(event("promoted", promoted_json(promoted))),
+        PromotionState::Live => answer(format_args!("live       {patch} ({version}) on {channel}")),
+        PromotionState::Superseded => answer(format_args!(
+            "superseded {version} is kept, but a later release has gone live on {channel}"
+        )),
+        PromotionState::Pending => {
+            answer(format_args!("pending    {patch} ({version}) on {channel}"))?;
+            if promoted.is_confirmed {
+                answer(format_args!(
+                    "pending    until an origin follows {channel}, and serves it"
+                ))?;
+            }
+            lacks(&promoted.receipts).try_for_each(|lack| answer(format_args!("pending    {lack}")))
+        }
+    }
+}
+
+fn promoted_json(promoted: &Promoted) -> serde_json::Value {
+    let Promoted { patch, version, channel, state, is_confirmed, .. } = promoted;
+    json!({ "patch": patch, "version": version, "channel": channel, "state": state, "confirmed": is_confirmed })
+}
+
+/// A phrase for each origin that has given no receipt.
+fn lacks(receipts: &[OriginOutcome]) -> impl Iterator<Item = String> {
+    let lacking = receipts.iter().filter(|it| it.outcome != Outcome::Receipt);
+    lacking.map(|it| format!("the origin at {} {}", it.origin.address, it.outcome))
+}

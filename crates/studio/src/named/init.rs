@@ -1,0 +1,354 @@
+//! `init` and `repair`: the two commands that write a store's addresses into its ledger.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use patchswarm_runtime::files::{self, FileContext, Readers};
+use patchswarm_store::{Address, S3Settings, Settings, Store};
+use patchswarm_trust::{
+    ChannelState, Draft, Game, Identity, Ledger, ORIGINS_MAX, Origin, PeerId, RosterOrigin,
+};
+
+use super::site::Site;
+use super::{NamedError, NamedStore, channel_name};
+use crate::Error;
+use crate::change::{Changed, Copies, Delivery, Home, Request, Swap, change};
+use crate::folders::key_copy_in;
+use crate::origin_keys::{SPARES_FILE, draw, origin_name, spares_in, spares_text};
+use crate::paths::folder_of;
+
+/// What `init` is given.
+#[derive(Clone, Debug)]
+pub struct Init {
+    /// The file of settings to write.
+    pub config: PathBuf,
+    /// Used if it exists, and otherwise made. The other keys go beside it.
+    pub publisher_key: PathBuf,
+    /// A relative folder counts from the working one.
+    pub store: Address,
+    /// The game's name.
+    pub product: String,
+    /// See [`Settings::url`].
+    pub url: String,
+    /// See [`Settings::direct`].
+    pub direct: Option<String>,
+    /// The `HOST:PORT` of each origin.
+    pub origins: Vec<String>,
+    /// See [`Settings::open`].
+    pub open: bool,
+    /// See [`Settings::valid`].
+    pub valid: Option<Duration>,
+    /// See [`Settings::time_servers`].
+    pub time_servers: Vec<String>,
+    /// How to reach a bucket.
+    pub s3: S3Settings,
+}
+
+/// The outcome of `init`.
+#[derive(Debug)]
+pub struct Initialised {
+    /// As they were written.
+    pub settings: Settings,
+    /// The files of the game's secret keys. An imported game may have more elsewhere.
+    pub key_files: Vec<PathBuf>,
+    /// The game's origins.
+    pub origins: Vec<Origin>,
+    /// The names of the channels that the store had already.
+    pub imported: Vec<String>,
+}
+
+/// A store that may have no ledger yet, and may hold a site from before it was named.
+struct NewStore {
+    store: NamedStore,
+    game: Game,
+    site: Option<Site>,
+}
+
+/// The keys of a new game besides the publisher's, each with its file.
+struct NewKeys {
+    admission: KeyFile,
+    origins: Vec<KeyFile>,
+    /// For the origins that may be added later.
+    spares: Vec<Identity>,
+    spares_file: PathBuf,
+}
+
+struct KeyFile {
+    path: PathBuf,
+    key: Identity,
+}
+
+/// Begins a game in a store, or names as the store of a game the folder or bucket that holds its site.
+///
+/// The keys are written first, then the ledger, and the settings last, so a run that is killed can be repeated.
+pub fn init(init: &Init) -> Result<Initialised, Error> {
+    init.check()?;
+    let publisher = KeyFile::read_or_draw(init.publisher_key.clone())?;
+    let store = Store::create(&init.store, &init.s3)?;
+    init.ensure_keys_are_outside()?;
+    let mut home = NewStore::open(store, init, &publisher)?;
+    home.test()?;
+    let keys = NewKeys::read_or_draw(&folder_of(&init.publisher_key), init.origins.len())?;
+
+    let (settings, request) =
+        (home.store.settings.clone(), Request::new(&publisher.key, Delivery::AtOnce));
+    let changed = change(&mut home, &request, |draft, _| {
+        name_the_store(draft, &settings)?;
+        if !draft.keys().origins.is_empty() {
+            return init.ensure_same_origins(draft);
+        }
+        keys.enter(draft, &init.origins);
+        // Signing shows whatever is wrong with an address, before any key is written.
+        draft.clone().sign(&publisher.key, 0)?;
+        publisher.write().and_then(|()| keys.write())
+    })?;
+    let Changed { ledger, unpublished, .. } = changed;
+    unpublished.map_or(Ok(()), |it| Err(NamedError::Unpublished(it.into())))?;
+    // Commands that are given only a manifest and this key learn from this copy where the store is.
+    let beside_the_key = key_copy_in(&folder_of(&init.publisher_key), ledger.game());
+    files::write_durably(beside_the_key, &ledger.to_bytes(), Readers::Anyone)?;
+    files::create_folder(folder_of(&init.config))?;
+    files::write_new(&init.config, settings.to_text().as_bytes(), Readers::Anyone)?;
+
+    let origins = Vec::from_iter(ledger.keys().running_origins());
+    Ok(Initialised {
+        settings,
+        key_files: [publisher.path].into_iter().chain(keys.files_in_use(&ledger)).collect(),
+        imported: ledger.channels().map(|(file, _)| channel_name(file).into()).collect(),
+        origins,
+    })
+}
+
+/// The one routine with no change: folds the store's copies and what the origins hold, and writes the result
+/// everywhere. The ledger may be missing or damaged. The settings' addresses replace the ledger's.
+pub(crate) fn repair(
+    store: &mut NamedStore,
+    signer: &Identity,
+    peers: &[Origin],
+) -> Result<Changed<()>, Error> {
+    store.is_repairing = true;
+    let (settings, request) = (store.settings.clone(), Request::new(signer, Delivery::AtOnce));
+    let known = store.ledger()?.keys().store.clone().and_then(|it| it.direct);
+    if settings.direct != known {
+        store.test_direct()?;
+    }
+    change(store, &Request { peers, ..request }, |draft, _| {
+        match draft.game().owner() == signer.id() {
+            true => name_the_store(draft, &settings),
+            false => Ok(()),
+        }
+    })
+}
+
+/// Also gives each channel the validity of the settings.
+fn name_the_store(draft: &mut Draft, settings: &Settings) -> Result<(), Error> {
+    let address = match settings.address() {
+        Address::Folder(folder) => Address::Folder(folder.canonicalize().to("read", &folder)?),
+        bucket => bucket,
+    };
+    let (url, direct) = (settings.url.clone(), settings.direct.clone());
+    let named = patchswarm_trust::NamedStore {
+        address: address.to_string(),
+        url,
+        direct,
+        is_open: settings.open,
+    };
+    draft.keys_mut().store = Some(named);
+    let valid_ms = settings.valid.map(|it| it.as_millis() as u64);
+    let others = draft.channels().filter(|(_, it)| it.valid_ms != valid_ms);
+    for (name, state) in Vec::from_iter(others.map(|(name, it)| (name.to_owned(), it.clone()))) {
+        draft.set_channel(&name, ChannelState { valid_ms, site: None, ..state });
+    }
+    Ok(())
+}
+
+impl Init {
+    fn check(&self) -> Result<(), Error> {
+        let mut origins = self.origins.iter().enumerate();
+        if files::is_taken(&self.config)? {
+            return Err(NamedError::SettingsExist(self.config.clone()).into());
+        } else if !super::is_a_name(&self.product) {
+            return Err(NamedError::ProductName.into());
+        } else if !(1..=ORIGINS_MAX).contains(&self.origins.len()) {
+            let count = patchswarm_trust::TermsError::OriginCount(self.origins.len());
+            return Err(Error::Ledger(count.into()));
+        } else if let Some((_, twice)) = origins.find(|(at, it)| self.origins[..*at].contains(it)) {
+            return Err(NamedError::OriginTwice(twice.clone()).into());
+        }
+        Ok(())
+    }
+
+    fn ensure_keys_are_outside(&self) -> Result<(), Error> {
+        let Address::Folder(store) = &self.store else { return Ok(()) };
+        let key = std::path::absolute(&self.publisher_key).to("read", &self.publisher_key)?;
+        let existing = key.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_default();
+        match existing.starts_with(store.canonicalize().to("read", store)?) {
+            true => Err(NamedError::KeyInStore(self.publisher_key.clone()).into()),
+            false => Ok(()),
+        }
+    }
+
+    /// An existing game's addresses are bound to their keys, in whatever order they are given.
+    fn ensure_same_origins(&self, draft: &Draft) -> Result<(), Error> {
+        let known = Vec::from_iter(draft.keys().running_origins().map(|it| it.address));
+        match known.len() == self.origins.len() && known.iter().all(|it| self.origins.contains(it))
+        {
+            true => Ok(()),
+            false => Err(NamedError::OtherOrigins(known.join(", ")).into()),
+        }
+    }
+
+    fn settings(&self, game: PeerId) -> Result<Settings, Error> {
+        // The settings' relative paths count from their own folder.
+        let store = match &self.store {
+            Address::Folder(folder) if self.config.parent() != Some(Path::new("")) => {
+                Address::Folder(std::path::absolute(folder).to("read", folder)?)
+            }
+            store => store.clone(),
+        };
+        let Self { product, url, direct, open, valid, time_servers, s3, config, .. } = self.clone();
+        let s3 = if matches!(store, Address::Folder(_)) { S3Settings::default() } else { s3 };
+        let exclude = Vec::new();
+        Ok(Settings {
+            game,
+            product,
+            store,
+            url,
+            direct,
+            open,
+            exclude,
+            valid,
+            time_servers,
+            s3,
+            path: config,
+        })
+    }
+}
+
+impl NewStore {
+    /// Fails if the store holds anything of a game that this key does not own.
+    fn open(store: Store, init: &Init, publisher: &KeyFile) -> Result<Self, Error> {
+        let (key, taken) = (publisher.key.id(), NamedError::StoreTaken(init.store.to_string()));
+        let stored = store.read(Store::LEDGER)?.map(|it| Ledger::from_bytes(&it));
+        let (game, site) = match stored {
+            Some(Ok(ledger)) => (ledger.game().clone(), None),
+            Some(Err(_)) => return Err(NamedError::DamagedLedger(init.store.to_string()).into()),
+            None => match Site::find(&store, init, key)? {
+                Some(site) => (site.game().clone(), Some(site)),
+                None => (Game::new(key, &init.product), None),
+            },
+        };
+        if game.has_retired(key) {
+            return Err(patchswarm_trust::LedgerError::StoppedKey.into());
+        } else if game.owner() != key || game.product() != init.product {
+            return Err(taken.into());
+        }
+        let store = NamedStore {
+            is_repairing: true,
+            ..NamedStore::with(store, init.settings(game.pin())?)
+        };
+        Ok(Self { store, game, site })
+    }
+
+    fn test(&self) -> Result<(), Error> {
+        self.store.store.check_swap()?;
+        self.store.test_direct()
+    }
+}
+
+impl NamedStore {
+    fn test_direct(&self) -> Result<(), Error> {
+        let Some(direct) = &self.settings.direct else { return Ok(()) };
+        Ok(self.store.check_direct(direct)?)
+    }
+}
+
+impl Home for NewStore {
+    fn read(&mut self) -> Result<Copies, Error> {
+        let (game, ledgers) = (self.game.clone(), self.store.read_ledgers()?);
+        let mut copies = Copies { game, ledgers, withdrawals: Vec::new(), origins: Vec::new() };
+        if let Some(site) = &mut self.site {
+            let found = site.read()?;
+            copies = Copies { ledgers: [copies.ledgers, found.ledgers].concat(), ..found };
+        }
+        Ok(copies)
+    }
+
+    fn begin(&mut self, draft: &mut Draft) -> Result<(), Error> {
+        self.site.as_mut().map_or(Ok(()), |site| site.import(draft, &self.store))
+    }
+
+    fn swap(&mut self, next: &Ledger) -> Result<Swap, Error> {
+        self.store.swap(next)
+    }
+
+    fn publish(&mut self, ledger: &Ledger) -> Result<(), Error> {
+        self.store.publish(ledger)
+    }
+}
+
+impl NewKeys {
+    fn read_or_draw(folder: &Path, running: usize) -> Result<Self, Error> {
+        let origin = |index| KeyFile::read_or_draw(folder.join(origin_name(index)));
+        let origins = (0..running).map(origin).collect::<Result<Vec<_>, _>>()?;
+        let spares_file = folder.join(SPARES_FILE);
+        let mut spares = match files::exists(&spares_file)? {
+            true => spares_in(folder)?,
+            false => (running..ORIGINS_MAX).map(|_| draw()).collect(),
+        };
+        spares.retain(|spare| origins.iter().all(|it| it.key.id() != spare.id()));
+        spares.truncate(ORIGINS_MAX - running);
+        let admission = KeyFile::read_or_draw(folder.join("admission.key"))?;
+        Ok(Self { admission, origins, spares, spares_file })
+    }
+
+    fn enter(&self, draft: &mut Draft, addresses: &[String]) {
+        let keys = self.origins.iter().map(|it| &it.key).chain(&self.spares).map(Identity::id);
+        let origin =
+            |(index, key)| RosterOrigin { key, address: addresses.get::<usize>(index).cloned() };
+        draft.keys_mut().origins = keys.enumerate().map(origin).collect();
+        draft.keys_mut().admission = Some(self.admission.key.id());
+    }
+
+    fn write(&self) -> Result<(), Error> {
+        [&self.admission].into_iter().chain(&self.origins).try_for_each(KeyFile::write)?;
+        if !self.spares.is_empty() && !files::exists(&self.spares_file)? {
+            files::write_new(
+                &self.spares_file,
+                spares_text(&self.spares).as_bytes(),
+                Readers::OwnerOnly,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// The files whose keys the ledger names.
+    fn files_in_use(self, ledger: &Ledger) -> impl Iterator<Item = PathBuf> {
+        let keys = ledger.keys();
+        let is_used = move |key: &Identity| {
+            keys.admission == Some(key.id()) || keys.origins.iter().any(|it| it.key == key.id())
+        };
+        let spares = self.spares.iter().any(is_used).then_some(self.spares_file);
+        let single = [self.admission].into_iter().chain(self.origins);
+        single.filter(move |it| is_used(&it.key)).map(|it| it.path).chain(spares)
+    }
+}
+
+impl KeyFile {
+    fn read_or_draw(path: PathBuf) -> Result<Self, Error> {
+        let key = match files::exists(&path)? {
+            true => files::read_key(&path)?,
+            false => draw(),
+        };
+        Ok(Self { path, key })
+    }
+
+    /// Never replaces a key. One that has appeared since it was looked for is an error.
+    fn write(&self) -> Result<(), Error> {
+        if files::read_key(&self.path).is_ok_and(|it| it.id() == self.key.id()) {
+            return Ok(());
+        }
+        files::create_folder(folder_of(&self.path))?;
+        Ok(files::write_new(&self.path, self.key.to_checked_text().as_bytes(), Readers::OwnerOnly)?)
+    }
+}

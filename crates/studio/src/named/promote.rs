@@ -1,0 +1,288 @@
+//! Puts a release on a channel of a named store, once an origin serves it.
+//!
+//! A release that no origin has is first listed as served but not live, which has the origins fetch it. Players
+//! therefore never find a live release that they cannot get.
+
+use std::time::{Duration, Instant};
+
+use patchswarm_runtime::unix_ms;
+use patchswarm_trust::{ChannelFile, Draft, Identity, Ledger, Manifest, PatchId, Servers};
+use serde::Serialize;
+
+use super::{NamedError, NamedStore, channel_file, channel_name, find_release};
+use crate::change::{Changed, Delivery, Heard, OriginOutcome, Origins, Request, change_with};
+use crate::placing::{self, Placing};
+use crate::{Error, roster};
+
+/// How often the origins are asked whether they serve the release.
+const POLL: Duration = Duration::from_millis(200);
+
+/// How often the store is read meanwhile, since another command may have taken the release off the channel.
+const RECHECK: Duration = Duration::from_secs(5);
+
+/// Where a release is to go.
+#[derive(Clone, Debug)]
+pub struct Destination {
+    /// The channel's name, such as `live`.
+    pub channel: String,
+    /// How many earlier releases the servers go on serving.
+    pub earlier: usize,
+    /// How long an origin that answers may take to fetch the release.
+    pub wait: Duration,
+}
+
+/// How far a promotion has come. The store has it in each case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PromotionState {
+    /// An origin serves the release, and every origin has the change.
+    Live,
+    /// The channel names the release, but some origin lacks the change, or none serves the release yet.
+    Pending,
+    /// A later release went live while this one was being pushed, and stays live. This one is kept.
+    Superseded,
+}
+
+/// The outcome of a promotion, or of a push's last step.
+#[derive(Debug)]
+pub struct Promoted {
+    /// The release.
+    pub patch: PatchId,
+    /// What players are told that it is called.
+    pub version: String,
+    /// The channel's name.
+    pub channel: String,
+    /// How far it has come.
+    pub state: PromotionState,
+    /// Whether every origin has given a receipt.
+    pub is_confirmed: bool,
+    /// What each origin answered.
+    pub receipts: Vec<OriginOutcome>,
+    /// The ledger with the change.
+    pub ledger: Ledger,
+}
+
+/// One release on its way to one channel.
+pub(crate) struct Promoting<'a> {
+    pub(crate) manifest: &'a Manifest,
+    pub(crate) destination: &'a Destination,
+    pub(crate) signer: &'a Identity,
+    /// Set for a push, which must not undo a hotfix that has overtaken it.
+    pub(crate) yields_to_later: bool,
+}
+
+enum Step {
+    Placed,
+    Staged,
+    Superseded,
+}
+
+/// Makes the release with this version's name or id the live one of a channel. With a `previous` key, that first
+/// hands the game over to the `signer`.
+pub fn promote(
+    store: &mut NamedStore,
+    version: &str,
+    destination: &Destination,
+    signer: &Identity,
+    previous: Option<&Identity>,
+) -> Result<Promoted, Error> {
+    let ledger = store.ledger()?;
+    store.ensure_channel_is_free(&ledger, &channel_file(&destination.channel)?)?;
+    let manifest = store.manifest(&ledger, find_release(ledger.releases(), version)?)?;
+    store.ensure_objects(&manifest, version, |_| true)?;
+    let promoting = Promoting { manifest: &manifest, destination, signer, yields_to_later: false };
+    promoting.run(store, &mut Origins::default(), &|draft| {
+        previous.map_or(Ok(()), |previous| hand_over(draft, previous, signer))
+    })
+}
+
+/// Gives the game to `next`, unless an earlier run has.
+pub(crate) fn hand_over(
+    draft: &mut Draft,
+    previous: &Identity,
+    next: &Identity,
+) -> Result<(), Error> {
+    let is_done = draft.game().owner() == next.id() && draft.game().has_retired(previous.id());
+    Ok(if is_done { Ok(()) } else { draft.hand_over(previous, next.id()) }?)
+}
+
+impl Promoting<'_> {
+    /// `commit` is part of the first change.
+    pub(crate) fn run(
+        &self,
+        store: &mut NamedStore,
+        origins: &mut Origins,
+        commit: &dyn Fn(&mut Draft) -> Result<(), Error>,
+    ) -> Result<Promoted, Error> {
+        let (file, valid) = (channel_file(&self.destination.channel)?, store.settings.valid);
+        let placing = Placing {
+            earlier: self.destination.earlier,
+            valid,
+            site: None,
+            can_serve_too: &|_| true,
+        };
+        let (request, began) = (Request::new(self.signer, Delivery::AtOnce), Instant::now());
+        let mut commit = Some(commit);
+        loop {
+            let mut changed = change_with(origins, store, &request, |draft, heard| {
+                commit.map_or(Ok(()), |commit| commit(draft))?;
+                self.step(draft, heard, &file, &placing)
+            })?;
+            commit = None;
+            changed
+                .unpublished
+                .take()
+                .map_or(Ok(()), |it| Err(NamedError::Unpublished(it.into())))?;
+            match changed.value {
+                Step::Staged => self.wait(store, origins, changed, began)?,
+                Step::Placed | Step::Superseded => return Ok(self.outcome(changed, &file)),
+            }
+        }
+    }
+
+    fn step(
+        &self,
+        draft: &mut Draft,
+        heard: &Heard,
+        file: &str,
+        placing: &Placing,
+    ) -> Result<Step, Error> {
+        let patch = self.manifest.id();
+        placing::ensure_stands(draft, patch)?;
+        let entry =
+            draft.release(patch).ok_or_else(|| NamedError::NoSuchRelease(patch.to_string()))?;
+        let mut keys =
+            self.manifest.origin_keys().chain([self.manifest.terms().admission, entry.signer]);
+        if keys.any(|key| draft.keys().revoked.contains(&key)) {
+            return Err(NamedError::StoppedRelease(entry.version.clone()).into());
+        }
+        let mut state = draft.channel(file).cloned().unwrap_or_default();
+        let standing = state.live.filter(|it| draft.withdrawal(*it).is_none());
+        let is_later =
+            standing.and_then(|it| draft.release(it)).is_some_and(|it| it.number > entry.number);
+        if self.yields_to_later && is_later {
+            return Ok(Step::Superseded);
+        }
+        self.follow_the_roster(draft);
+        if state.live == Some(patch) || self.is_ready(&heard.reports, file) {
+            return placing::put(draft, file, patch, placing, unix_ms()).map(|()| Step::Placed);
+        } else if !state.serves(patch) {
+            state.earlier.truncate(ChannelFile::LISTED_MAX - 1);
+            state.earlier.push(patch);
+            draft.set_channel(file, state);
+        }
+        Ok(Step::Staged)
+    }
+
+    /// Origins may have been moved or added since the release was signed.
+    fn follow_the_roster(&self, draft: &mut Draft) {
+        let (patch, terms) = (self.manifest.id(), roster::terms_of(draft, self.manifest));
+        let mut origins = Vec::from_iter(terms.origins.iter().map(|it| it.address.clone()));
+        let listed = origins.clone();
+        for running in draft.keys().running_origins() {
+            match self.manifest.origin_index(&running.key).map(usize::from) {
+                Some(index) if index < origins.len() => origins[index] = running.address,
+                Some(index) if index == origins.len() => origins.push(running.address),
+                _ => {}
+            }
+        }
+        if origins != listed {
+            let known = draft.servers(patch).cloned().unwrap_or_default();
+            draft.set_servers(
+                patch,
+                Servers { origins, mirrors: terms.mirrors, imported: None, ..known },
+            );
+        }
+    }
+
+    /// Waiting is of no use if no origin that follows the channel answers.
+    fn is_ready(&self, answers: &[OriginOutcome], file: &str) -> bool {
+        self.is_served(answers) || answers.iter().all(|it| it.channels.iter().all(|it| it != file))
+    }
+
+    fn is_served(&self, answers: &[OriginOutcome]) -> bool {
+        answers.iter().any(|it| it.served.contains(&self.manifest.id()))
+    }
+
+    /// Returns once the next step is worth trying.
+    fn wait(
+        &self,
+        store: &mut NamedStore,
+        origins: &mut Origins,
+        staged: Changed<Step>,
+        began: Instant,
+    ) -> Result<(), Error> {
+        let (patch, file) = (self.manifest.id(), channel_file(&self.destination.channel)?);
+        let is_staged = |it: &Ledger| {
+            it.withdrawal(patch).is_none() && it.channel(&file).is_some_and(|it| it.serves(patch))
+        };
+        let (mut answers, mut checked) = (staged.receipts, Instant::now());
+        while !self.is_ready(&answers, &file) {
+            if began.elapsed() >= self.destination.wait {
+                let (version, channel) = (self.version(&staged.ledger), channel_name(&file).into());
+                return Err(NamedError::NotServed { version, channel }.into());
+            } else if checked.elapsed() >= RECHECK {
+                checked = Instant::now();
+                if !is_staged(&store.ledger()?) {
+                    break;
+                }
+            }
+            std::thread::sleep(POLL);
+            answers = origins.tell(&staged.ledger, Delivery::AtOnce);
+        }
+        Ok(())
+    }
+
+    fn version(&self, ledger: &Ledger) -> String {
+        ledger.release(self.manifest.id()).map(|it| it.version.clone()).unwrap_or_default()
+    }
+
+    fn outcome(&self, changed: Changed<Step>, file: &str) -> Promoted {
+        let (patch, is_confirmed) = (self.manifest.id(), changed.is_confirmed());
+        // Folding a fork may have left the channel with another release, or with none.
+        let is_named = changed.ledger.channel(file).is_some_and(|it| it.names(patch));
+        let state = match changed.value {
+            Step::Superseded => PromotionState::Superseded,
+            _ if is_named && is_confirmed && self.is_served(&changed.receipts) => {
+                PromotionState::Live
+            }
+            _ => PromotionState::Pending,
+        };
+        let (version, channel) = (self.version(&changed.ledger), channel_name(file).into());
+        Promoted {
+            patch,
+            version,
+            channel,
+            state,
+            is_confirmed,
+            receipts: changed.receipts,
+            ledger: changed.ledger,
+        }
+    }
+}
+
+impl NamedStore {
+    /// Whether the store has this release's manifest, and all its objects.
+    pub(crate) fn has_release(&self, ledger: &Ledger, manifest: &Manifest) -> Result<bool, Error> {
+        match self.manifest(ledger, manifest.id()) {
+            Err(Error::Named(NamedError::LostManifest(_))) => Ok(false),
+            found => Ok(self.missing_objects(&found?, |_| true)?.is_empty()),
+        }
+    }
+
+    /// Gives the next promotion this validity, if it is one, in place of the settings'.
+    pub(crate) fn prefer_validity(&mut self, valid: Option<Duration>) {
+        self.settings.valid = valid.or(self.settings.valid);
+    }
+
+    /// A new channel's file must not replace another game's, or one that was never imported.
+    pub(crate) fn ensure_channel_is_free(&self, ledger: &Ledger, file: &str) -> Result<(), Error> {
+        if ledger.channel(file).is_none()
+            && let Some(found) = self.store.read_versioned(file)?
+            && !Ledger::from_copy(&found.bytes).is_ok_and(|it| self.is_ours(&it))
+        {
+            return Err(NamedError::ChannelInTheWay(file.into()).into());
+        }
+        Ok(())
+    }
+}
