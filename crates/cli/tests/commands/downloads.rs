@@ -219,12 +219,12 @@ fn a_synchronised_origin_refuses_a_whole_crowd_of_wrong_clocks() {
 fn synchronised_players_finish_beside_an_origin_whose_time_service_is_wrong() {
     let launch = Launch::new(4 * MIB, "--open");
     let mut origin = origin_with_clock(&launch, "wrongly-synchronised");
-    let options = "--clock-shift synchronised";
+    let options = "--clock-shift synchronised --strict-clock";
     ["a", "b"].map(|name| launch.get(name, options)).iter_mut().for_each(|it| {
         it.expect_success();
     });
     origin.expect("doubted");
-    launch.get("unsynchronised", "").expect_success();
+    launch.get("unsynchronised", "--strict-clock").expect_success();
 }
 
 #[test]
