@@ -14,7 +14,8 @@ const LAUNCHES_MAX: u64 = 200;
 /// the system.
 #[test]
 fn random_launches_with_withdrawals_keep_every_promise() {
-    let count = LAUNCHES_MAX.min(LAUNCHES_PER_CORE * rayon::current_num_threads() as u64);
+    let cores = std::thread::available_parallelism().unwrap().get() as u64;
+    let count = LAUNCHES_MAX.min(LAUNCHES_PER_CORE * cores);
     let launch = |seed| {
         let scenario = random::scenario_with_withdrawals(seed);
         Summary::of(&scenario, simulate(&scenario, Options::stressed(seed)).unwrap())

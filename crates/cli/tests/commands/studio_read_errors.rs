@@ -47,15 +47,15 @@ fn a_sealed_releases_private_base_is_never_copied() {
 
 #[test]
 fn a_new_channel_never_gets_another_renewal_key() {
-    let (launch, beta) = (releases(2), "www/beta.channel");
-    launch.succeed(&promotion(1));
-    // Each run would wait for it otherwise.
-    let _origin = origin(&launch, "r1/public", "");
-    let line = promotion(1).replace(LIVE, beta).replace("r1/publisher", "r2/publisher");
-    let renewer = |path| channel(&launch, path).grant().renewer;
-    launch.succeed(&line);
-    sweep(&launch, Lane::ONLY, &line, &[beta], |is_done| {
-        !is_done || renewer(beta) == renewer(LIVE)
+    in_lanes(4, |lane| {
+        let (launch, beta) = (releases(2), "www/beta.channel");
+        launch.succeed(&promotion(1));
+        // Each run would wait for it otherwise.
+        let _origin = origin(&launch, "r1/public", "");
+        let line = promotion(1).replace(LIVE, beta).replace("r1/publisher", "r2/publisher");
+        let renewer = |path| channel(&launch, path).grant().renewer;
+        launch.succeed(&line);
+        sweep(&launch, lane, &line, &[beta], |is_done| !is_done || renewer(beta) == renewer(LIVE));
     });
 }
 
