@@ -88,11 +88,13 @@ pub(crate) fn origins_of(manifest: &Manifest, ledger: &Ledger) -> Vec<Origin> {
 
 /// The addresses that a release's origins have left. A machine may still run there.
 pub(crate) fn former_origins(manifest: &Manifest, servers: Option<&Servers>) -> Vec<Origin> {
-    let Some(servers) = servers else { return Vec::new() };
+    let present = manifest.terms().origins.iter().map(|it| it.address.clone()).collect();
+    let Servers { origins, former_origins, .. } =
+        servers.cloned().unwrap_or(Servers { origins: present, ..Servers::default() });
     let published = manifest.published_origins().iter().map(|it| it.address.clone());
     let mut former = Vec::new();
-    for (index, address) in servers.former_origins.iter().cloned().chain((0..).zip(published)) {
-        let is_current = servers.origins.get(usize::from(index)) == Some(&address);
+    for (index, address) in former_origins.into_iter().chain((0..).zip(published)) {
+        let is_current = origins.get(usize::from(index)) == Some(&address);
         let origin = manifest.origin_keys().nth(index.into()).map(|key| Origin { key, address });
         former.extend(origin.filter(|it| !is_current && !former.contains(it)));
     }

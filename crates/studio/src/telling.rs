@@ -136,7 +136,7 @@ impl Announcement {
         let has = |wanted: fn(&Outcome) -> bool| lacking.iter().any(|it| wanted(&it.1));
         if has(|it| matches!(it, Outcome::AwaitsSource(_))) {
             advice
-                .push("upload the files that this command has written, and purge any cache".into());
+                .push("upload or copy the files that this command has written there, and purge any cache".into());
         }
         if has(|it| *it == Outcome::OtherVersion) {
             advice.push("use the version of this program that they run, or upgrade them".into());

@@ -51,8 +51,7 @@ pub(super) fn restore(folder: &Place, will_do: bool) -> Result<Identity, Error> 
         }
         result => result?,
     };
-    let spare = format!("{}{}\n", identity.to_text(), identity.id());
-    for (name, text) in [(IDENTITY, identity.to_text()), (SPARE, spare)] {
+    for (name, text) in [(IDENTITY, identity.to_text()), (SPARE, spare_text(&identity))] {
         let path = folder.join(name);
         let kept = files::read_own(&path).ok().flatten().unwrap_or_default();
         if kept.trim_ascii() != text.trim().as_bytes() {
@@ -78,7 +77,14 @@ pub(super) fn replace(folder: &Place, identity: &Identity) -> Result<(), Error> 
 
 fn make(folder: &Place) -> Result<Identity, Error> {
     let identity = Identity::generate(&mut rand::rng());
-    replace(folder, &identity).map(|()| identity)
+    replace(folder, &identity)?;
+    // `release` checks a publisher's key by the public key in its spare.
+    files::write_secret_whole(&folder.join(SPARE), spare_text(&identity).as_bytes()).ok();
+    Ok(identity)
+}
+
+fn spare_text(identity: &Identity) -> String {
+    format!("{}{}\n", identity.to_text(), identity.id())
 }
 
 fn read_spare(folder: &Place) -> Result<Option<Identity>, Error> {

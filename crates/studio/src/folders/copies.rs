@@ -1,8 +1,10 @@
 //! The copies of a ledger in one folder, of whichever game.
 
+use std::cell::Cell;
+use std::io;
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::files::{self, Readers};
+use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_runtime::{Controls, read_place, statement_location};
 use patchswarm_trust::{ChannelFile, Game, Ledger, Manifest, PatchId};
 use patchswarm_update::Release;
@@ -107,6 +109,9 @@ impl LedgerCopy {
         let read = || {
             let bytes = if is_local(&release.location)? { read_if_file(&path)? } else { None };
             let found = read_place(&release.location, &release.manifest, &Controls::default())?;
+            if bytes.is_some() && found.ledger.is_none() && found.statements.is_empty() {
+                tracing::warn!("ignoring a statement in {}: it is damaged, or another game's", path.display());
+            }
             let statements = [found.statements, import::servers_after_a_withdrawal(&path)].concat();
             let manifest = release.manifest.amended_by_any(&statements);
             let release = Located { manifest, ..release.clone() };
@@ -184,10 +189,25 @@ impl LedgerCopy {
     }
 }
 
-/// Replaces a copy in one step. A web server may read the file to which a link leads.
-pub(crate) fn write(path: &Path, bytes: &[u8]) -> Result<(), patchswarm_runtime::Error> {
+/// Replaces a copy in one step, unless it `is_outdated` once the new file is ready. Returns whether it was replaced.
+/// A web server may read the file to which a link leads.
+pub(super) fn write_unless(
+    path: &Path,
+    bytes: &[u8],
+    is_outdated: &dyn Fn() -> bool,
+) -> Result<bool, patchswarm_runtime::Error> {
     let target = path.is_symlink().then(|| path.canonicalize().ok()).flatten();
-    files::write_durably(target.as_deref().unwrap_or(path), bytes, Readers::Everyone)
+    let (path, was_stopped) = (target.as_deref().unwrap_or(path), Cell::new(false));
+    let gate = |step, _: &Path| {
+        was_stopped.set(step == files::Change::Name && is_outdated());
+        if was_stopped.get() { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
+    };
+    match files::replace_synced(&path.into(), bytes, Readers::Everyone, &gate) {
+        Err(_) if was_stopped.get() => return Ok(false),
+        replaced => replaced.to("write", path)?,
+    }
+    let folder = crate::paths::folder_of(path);
+    files::sync_folder(&folder).to("sync", &folder).map(|()| true)
 }
 
 pub(crate) fn is_a_release(manifest: &Manifest) -> bool {

@@ -346,10 +346,8 @@ impl Home for Folders {
         if let Some(store) = &mut self.store {
             self.written = Written { store: Some(store.address()), ..Written::default() };
             return store.swap(next);
-        } else if self.copies().any(LedgerCopy::has_changed) {
-            return Ok(Swap::Lost);
         }
-        self.write_first(next).map(|()| Swap::Done)
+        self.write_first(next)
     }
 
     fn publish(&mut self, ledger: &Ledger) -> Result<(), Error> {

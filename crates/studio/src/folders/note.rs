@@ -23,13 +23,19 @@ pub(crate) fn read(folder: &Path) -> Result<Option<Vec<PathBuf>>, Error> {
     Ok(read_if_file(&path_in(folder))?.map(|bytes| parse(folder, &bytes)))
 }
 
-/// A folder that is out of reach is given by its whole path.
+/// A folder that is out of reach is given by its whole path. The note in a copy of the studio's tree, as for a
+/// rehearsal, never leads out of that copy.
 pub(crate) fn parse(folder: &Path, note: &[u8]) -> Vec<PathBuf> {
-    let place = |line: &str| {
-        let places = || line.split('\t').map(|it| folder.join(it));
-        places().find(|it| it.is_dir()).or(places().next_back())
-    };
-    files::text(note).lines().filter(|it| !it.trim().is_empty()).filter_map(place).collect()
+    let text = files::text(note);
+    let lines = text.lines().filter(|it| !it.trim().is_empty());
+    let lines = Vec::from_iter(lines.map(|line| {
+        let (relative, whole) = line.split_once('\t').unwrap_or((line, line));
+        (folder.join(relative).canonicalize().ok(), folder.join(whole))
+    }));
+    let is_a_copy = lines.iter().any(|(near, whole)| {
+        near.as_ref().is_some_and(|near| whole.canonicalize().is_ok_and(|it| it != *near))
+    });
+    lines.into_iter().filter_map(|(near, whole)| near.or((!is_a_copy).then_some(whole))).collect()
 }
 
 /// Makes the note in `folder` list these folders, whose paths must be whole.

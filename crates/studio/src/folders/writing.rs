@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use patchswarm_runtime::{statement_location, withdrawal_location};
 use patchswarm_trust::{ChannelFile, Ledger, Statement};
 
-use super::copies::{self, Kind, is_a_release, key_copy_in};
+use super::copies::{self, Kind, LedgerCopy, is_a_release, key_copy_in};
 use super::list::{OutOfReach, Role};
 use super::{Folders, Found, is_one_file};
+use crate::change::Swap;
 use crate::paths::folder_of;
 use crate::{Error, site};
 
@@ -63,18 +64,20 @@ impl Folders {
 
     /// Writing the file that the command line names makes the change. A withdrawal goes on to the origins even
     /// if no file takes it, and fails afterwards.
-    pub(super) fn write_first(&mut self, ledger: &Ledger) -> Result<(), Error> {
+    pub(super) fn write_first(&mut self, ledger: &Ledger) -> Result<Swap, Error> {
         self.written = Written::default();
+        let has_changed = || self.copies().any(LedgerCopy::has_changed);
         let writes = self.writes(ledger)?;
         let Some(first) = writes.iter().find(|it| it.kind == Importance::Named) else {
-            return Ok(());
+            return Ok(if has_changed() { Swap::Lost } else { Swap::Done });
         };
-        match copies::write(&first.path, &first.bytes) {
-            Ok(()) => self.written.files.push(first.path.clone()),
+        match copies::write_unless(&first.path, &first.bytes, &has_changed) {
+            Ok(true) => self.written.files.push(first.path.clone()),
+            Ok(false) => return Ok(Swap::Lost),
             Err(_) if self.wanted.at_any_cost => {}
             Err(error) => return Err(error.into()),
         }
-        Ok(())
+        Ok(Swap::Done)
     }
 
     /// Tries every copy, and returns the first failure.
@@ -84,7 +87,7 @@ impl Folders {
             if self.written.files.iter().any(|it| is_one_file(it, &path)) {
                 continue;
             }
-            match (copies::write(&path, &bytes), kind) {
+            match (copies::write_unless(&path, &bytes, &|| false).map(drop), kind) {
                 (Ok(()), Importance::BesideKey) => _ = self.written.key_copy.get_or_insert(path),
                 (Ok(()), _) => self.written.files.push(path),
                 (Err(error), Importance::BesideKey) if is_forbidden(&error) => {}
