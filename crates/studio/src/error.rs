@@ -124,9 +124,9 @@ pub enum Error {
     OtherVersion(String),
     #[error(
         "an origin was told only at an address from which it has been moved; if it runs at its new one \
-         too, it has not heard, so run this again once that answers"
+         too ({0}), it has not heard, so run this again once that answers"
     )]
-    OnlyFormerTold,
+    OnlyFormerTold(String),
     #[error(
         "the origin at {0} did not answer, so this could undo an amendment that was made elsewhere, \
          and nothing was written; run this again, or add --origins-down if nobody else has amended"

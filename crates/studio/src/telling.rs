@@ -135,8 +135,10 @@ impl Announcement {
         let mut advice = Vec::new();
         let has = |wanted: fn(&Outcome) -> bool| lacking.iter().any(|it| wanted(&it.1));
         if has(|it| matches!(it, Outcome::AwaitsSource(_))) {
-            advice
-                .push("upload or copy the files that this command has written there, and purge any cache".into());
+            advice.push(
+                "upload or copy the files that this command has written there, and purge any cache"
+                    .into(),
+            );
         }
         if has(|it| *it == Outcome::OtherVersion) {
             advice.push("use the version of this program that they run, or upgrade them".into());
@@ -172,7 +174,8 @@ impl Announcement {
         if answers().any(|it| !it.has_moved) {
             None
         } else if answers().next().is_some() {
-            Some(Error::OnlyFormerTold)
+            let addresses = Vec::from_iter(origins.iter().map(|it| it.address.as_str()));
+            Some(Error::OnlyFormerTold(addresses.join(", ")))
         } else if !others.is_empty() {
             Some(Error::OtherVersion(others.join(", ")))
         } else {

@@ -1,6 +1,6 @@
 //! `amend` refuses what would harm a launch, before it signs or writes anything.
 
-use patchswarm_runtime::{exchange_statements, files};
+use patchswarm_runtime::{files, load_manifest};
 use patchswarm_trust::{Change, Statement};
 
 use crate::harness::{Launch, MIB, Process, free_port};
@@ -83,31 +83,17 @@ fn amendments_that_are_started_together_all_take_effect() {
     assert!(launch.has("pub/origin-1.key") && launch.has("pub/origin-2.key"));
 }
 
-/// The slow one has read the list, and is held at its first write while the other runs.
 #[test]
-fn one_that_replaces_an_amendment_from_another_machine_says_so() {
-    let launch = Launch::new(MIB, "--open");
+fn an_amendment_builds_on_one_that_another_machine_has_made() {
+    let (launch, laptop) = (Launch::new(MIB, "--open"), Launch::new(1, ""));
     let _origin = distant_origin(&launch, 0, launch.port);
-    let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
-    let mut slow = launch.command(&format!("amend {AS_PUBLISHER} --add-mirror http://localhost:1"));
-    let held_once = r#"int fsync(int file) {
-        if (access("held", F_OK)) for (creat("held", 0600); access("go", F_OK);) usleep(10000);
-        return 0;
-    }"#;
-    launch.preload(&mut slow, held_once);
-    let mut slow = Process::spawn(slow);
-    while !launch.has("held") {
-        std::thread::sleep(std::time::Duration::from_millis(10));
-    }
-
-    let publisher = files::read_key(&launch.path("pub/publisher.key")).unwrap();
-    let origins = &manifest.terms().origins;
-    let addresses = vec![origins[0].address.clone(), "localhost:1".into()];
-    let change = Change::Servers { serial: 1, origins: addresses, mirrors: Vec::new() };
-    let other = manifest.amended(&Statement::issue(&manifest, &publisher, change)).unwrap();
-    assert_eq!(exchange_statements(&other, origins).unwrap().informed.len(), 1);
-    launch.write("go", "");
-    slow.expect_failure(5, "has replaced another");
+    ["pub/patch.manifest", "pub/publisher.key"]
+        .iter()
+        .for_each(|it| laptop.write(it, launch.read(it)));
+    laptop.succeed(&format!("amend {AS_PUBLISHER} --add-mirror http://localhost:1/a"));
+    launch.succeed(&format!("amend {AS_PUBLISHER} --add-mirror http://localhost:1/b"));
+    let manifest = load_manifest(&launch.path("pub/patch.manifest"), None).unwrap();
+    assert_eq!(manifest.terms().mirrors, ["http://localhost:1/a", "http://localhost:1/b"]);
 }
 
 #[test]
@@ -226,4 +212,22 @@ fn a_machine_that_an_origin_has_left_does_not_confirm_an_amendment() {
     launch.write(STATEMENT, moved_to(&launch, "localhost:1"));
     let line = format!("amend {AS_PUBLISHER} --origins-down --add-mirror http://localhost:1");
     launch.fail(&line, 7, "from which it has been moved");
+}
+
+/// The first origin would otherwise give a later withdrawal the only receipt that seems needed.
+#[test]
+fn an_added_origin_gets_its_key_only_once_the_others_have_the_addition_at_their_sources() {
+    use crate::promotions::{LIVE, promotion, releases};
+
+    let launch = releases(1);
+    launch.succeed(&promotion(1));
+    launch.copy("www", "cdn");
+    let mut origin = crate::following::origin(&launch, "cdn/live.channel", "");
+    origin.expect("started");
+    let line = format!("amend {LIVE} --publisher-key r1/publisher.key --add-origin localhost:1");
+    launch.fail(&line, 7, "cdn/live.channel");
+    assert!(!launch.has("r1/origin-1.key"));
+    crate::channels::replace(&launch, "cdn/live.channel", &launch.read(LIVE));
+    launch.succeed(&line);
+    assert!(launch.has("r1/origin-1.key"));
 }

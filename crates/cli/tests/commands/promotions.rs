@@ -3,7 +3,7 @@
 use std::fs;
 
 use patchswarm_runtime::files::{Lock, read_key, read_manifest};
-use patchswarm_trust::Channel;
+use patchswarm_trust::{ChannelFile, ChannelState, KeyRole, Ledger, PeerId};
 
 use crate::channels::{add_release, assert_gives};
 use crate::following::{id, origin};
@@ -30,8 +30,31 @@ pub(crate) fn promotion(number: u8) -> String {
     )
 }
 
-pub(crate) fn channel(launch: &Launch, path: &str) -> Channel {
-    Channel::from_bytes(&launch.read(path)).unwrap()
+/// The same on another site, whose channel of that name is the same channel.
+pub(crate) fn promotion_on(site: &str, number: u8) -> String {
+    format!("{} --same-channel", promotion(number).replace("www", site))
+}
+
+pub(crate) fn channel_file(launch: &Launch, path: &str) -> ChannelFile {
+    ChannelFile::from_bytes(&launch.read(path)).unwrap()
+}
+
+pub(crate) fn ledger(launch: &Launch, path: &str) -> Ledger {
+    Ledger::from_copy(&launch.read(path)).unwrap()
+}
+
+/// What the file at `path` says of its own channel.
+pub(crate) fn channel(launch: &Launch, path: &str) -> ChannelState {
+    ledger(launch, path).channel(path.rsplit('/').next().unwrap()).unwrap().clone()
+}
+
+/// The id of the release that is live by this file.
+pub(crate) fn live(launch: &Launch, path: &str) -> String {
+    channel(launch, path).live.unwrap().to_string()
+}
+
+pub(crate) fn renewers(launch: &Launch, path: &str) -> Vec<PeerId> {
+    ledger(launch, path).keys().with_role(KeyRole::Renew).collect()
 }
 
 /// The path of the manifest that `promote --copy` has written.
@@ -56,10 +79,11 @@ fn largest_object(launch: &Launch) -> String {
 #[test]
 fn a_promotion_that_waits_its_turn_reads_its_source_only_then() {
     let launch = releases(2);
+    launch.succeed(&promotion(1));
+    let earlier = launch.read(LIVE);
     launch.succeed(&promotion(2));
     let later = launch.read(LIVE);
-    fs::remove_file(launch.path(LIVE)).unwrap();
-    launch.succeed(&promotion(1));
+    launch.write(LIVE, earlier);
 
     let turn = Lock::on_folder(&launch.path("www")).unwrap().unwrap();
     let mut command = launch.command(&format!(
@@ -78,7 +102,7 @@ fn a_promotion_that_waits_its_turn_reads_its_source_only_then() {
     launch.write(LIVE, later);
     drop(turn);
     waiting.expect_success();
-    assert_eq!(channel(&launch, "www/beta.channel").live().patch.to_string(), id(&launch, 2));
+    assert_eq!(live(&launch, "www/beta.channel"), id(&launch, 2));
 }
 
 #[test]
@@ -124,9 +148,9 @@ fn a_sealed_release_brings_the_site_nothing_of_an_open_base() {
     add_release(&launch, 2, "--open --keys r1 --base r1 --sealed");
     add_release(&launch, 3, "--open --keys r1 --base r2 --sealed");
     for number in [1, 3] {
-        launch.succeed(&promotion(number).replace("www", "staging"));
+        launch.succeed(&promotion(number).replace(LIVE, "staging/test.channel"));
     }
-    let from_staging = promotion(3).replace("r3/public/release.manifest", "staging/live.channel");
+    let from_staging = promotion(3).replace("r3/public/release.manifest", "staging/test.channel");
     for line in [promotion(2), promotion(3), from_staging] {
         launch.fail(&line, 2, "is not sealed");
         assert!(!launch.has("www/objects"));
@@ -146,7 +170,7 @@ fn a_channel_lists_no_base_whose_objects_lie_beside_it() {
         crate::updates::release(&launch, "v1", &options);
         launch.succeed(&promotion(number));
     }
-    assert_eq!(channel(&launch, LIVE).grant().releases.len(), 3);
+    assert_eq!(channel_file(&launch, LIVE).hints.len(), 3);
     let _origin = follower(&launch, 8);
     assert_gives(&launch, LIVE, "v1");
 }
@@ -167,8 +191,10 @@ fn a_fix_can_be_fetched_though_its_base_was_withdrawn_and_rolled_back() {
     crate::channels::withdraw(&launch, 2);
     launch.succeed(&by_url(1));
     launch.succeed(&by_url(3));
-    let listed = channel(&launch, LIVE).grant().releases.clone();
-    assert!(listed.iter().any(|it| it.patch.to_string() == id(&launch, 2) && !it.is_served));
+    let (hints, state) = (channel_file(&launch, LIVE).hints, channel(&launch, LIVE));
+    assert!(
+        hints.iter().any(|it| it.patch.to_string() == id(&launch, 2) && !state.serves(it.patch))
+    );
     let _origin = follower(&launch, 3);
     assert_gives(&launch, LIVE, "v2");
 }
@@ -200,26 +226,28 @@ fn an_old_copy_of_a_channel_is_neither_renewed_nor_signed_again() {
 }
 
 #[test]
-fn a_channel_is_not_renewed_unless_its_live_release_can_be_read() {
-    let launch = releases(2);
+fn a_job_with_only_the_channels_file_renews_it_until_the_web_has_a_later_one() {
+    let (launch, job) = (releases(2), Launch::new(1, ""));
     launch.succeed(&promotion(1));
-    let _origin = follower(&launch, 1);
-    launch.copy(LIVE, "live.channel");
-    let alone = RENEW.replace("www/", "");
-    launch.fail(&alone, 1, "--live-at");
-    let guided = format!("{alone} --live-at {}/{LIVE}", site(&launch));
-    launch.succeed(&guided);
+    job.write("live.channel", launch.read(LIVE));
+    job.write("renewal.key", launch.read("r1/renewal.key"));
+    let line = format!("renew live.channel --key renewal.key --live-at {}/{LIVE}", site(&launch));
+    let origin = follower(&launch, 1);
+    job.succeed(&line);
+    assert!(ledger(&job, "live.channel").renewed_ms() > ledger(&launch, LIVE).renewed_ms());
+    drop(origin);
     launch.succeed(&promotion(2));
-    launch.fail(&guided, 5, "an old copy");
+    job.fail(&format!("{line} --origins-down"), 5, "an old copy");
 }
 
 #[test]
-fn nor_if_only_an_origin_knows_that_the_release_is_withdrawn() {
+fn a_channel_is_not_renewed_if_only_an_origin_knows_that_the_release_is_withdrawn() {
     let launch = releases(1);
     launch.copy("r1", "laptop");
     launch.succeed(&promotion(1));
     let _origin = follower(&launch, 1);
-    launch.succeed("withdraw laptop/public/release.manifest --publisher-key laptop/publisher.key");
+    let line = "withdraw laptop/public/release.manifest --publisher-key laptop/publisher.key";
+    launch.fail(line, 7, "does not find the change at www/live.channel");
     launch.fail(RENEW, 11, "promote another");
 }
 
@@ -238,10 +266,71 @@ fn a_clock_that_is_behind_does_not_bring_the_expiry_forward() {
     launch.succeed(&promotion(1));
     let (_origin, key) = (follower(&launch, 1), read_key(&launch.path("r1/renewal.key")).unwrap());
     for (ahead_ms, code) in [(240_000, 0), (8 * 86_400_000, 5)] {
-        let ahead =
-            channel(&launch, LIVE).renewed(&key, patchswarm_runtime::unix_ms() + ahead_ms).unwrap();
-        crate::channels::replace(&launch, LIVE, &ahead.to_bytes());
+        let mut ahead = channel_file(&launch, LIVE);
+        ahead.ledger =
+            ahead.ledger.renewed(&key, patchswarm_runtime::unix_ms() + ahead_ms).unwrap();
+        crate::channels::replace(&launch, LIVE, &ahead.to_bytes().unwrap());
         assert_eq!(Process::spawn(launch.command(RENEW)).end().0, Some(code));
-        assert_eq!(channel(&launch, LIVE).expires_ms(), ahead.expires_ms());
+        assert_eq!(ledger(&launch, LIVE).renewed_ms(), ahead.ledger.renewed_ms());
     }
+}
+
+#[test]
+fn with_no_sure_origin_nothing_is_renewed_and_that_fails_once_half_the_time_has_passed() {
+    let launch = releases(1);
+    for (valid, code) in [("7d", 0), ("1s", 7)] {
+        launch.succeed(&format!("{} --valid {valid}", promotion(1)));
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        let before = launch.read(LIVE);
+        assert_eq!(Process::spawn(launch.command(RENEW)).end().0, Some(code));
+        assert_eq!(launch.read(LIVE), before);
+    }
+    let before = ledger(&launch, LIVE);
+    launch.succeed(&format!("{RENEW} --origins-down"));
+    assert!(ledger(&launch, LIVE).renewed_ms() > before.renewed_ms());
+}
+
+#[test]
+fn a_channel_of_the_same_name_in_another_folder_needs_same_channel() {
+    let launch = releases(2);
+    launch.succeed(&promotion(1));
+    launch.fail(&promotion(1).replace("www", "staging"), 2, "--same-channel");
+    assert!(!launch.has("staging"));
+    assert!(launch.succeed(&promotion_on("staging", 2)).contains("lacks its new live release"));
+    assert_eq!(live(&launch, LIVE), id(&launch, 2));
+}
+
+#[test]
+fn a_buckets_address_never_becomes_a_folder() {
+    let launch = releases(1);
+    for line in [
+        promotion(1).replace("www", "s3://bucket"),
+        format!("{} --renewal-key s3://bucket/renewal.key", promotion(1)),
+        RENEW.replace("www", "s3://bucket"),
+        "withdraw s3://bucket/live.channel --publisher-key r1/publisher.key".into(),
+        "release v1 --origin localhost:1 --out s3://bucket/r2".into(),
+        "release v1 --origin localhost:1 --out r2 --base s3://bucket/live.channel".into(),
+        "publish v1 --origin localhost:1 --out gs://bucket".into(),
+    ] {
+        launch.fail(&line, 2, "is a URL");
+    }
+    assert!(["s3:", "gs:", "www", "r2"].iter().all(|it| !launch.has(it)));
+}
+
+#[test]
+fn a_job_with_a_stale_checkout_does_not_undo_a_hotfix_that_an_origin_holds() {
+    let (launch, job) = (releases(3), Launch::new(1, ""));
+    ["live", "beta"].iter().for_each(|it| _ = launch.succeed(&promotion(1).replace("live", it)));
+    ["www", "r3/public"].iter().for_each(|it| launch.copy(it, job.path(it).to_str().unwrap()));
+    job.write("publisher.key", launch.read("r1/publisher.key"));
+    launch.copy("r2/public/objects", job.path("r3/public/objects").to_str().unwrap());
+    launch.succeed(&promotion(2));
+    let _origin = follower(&launch, 2);
+    job.succeed(
+        "promote r3/public/release.manifest --copy --channel www/beta.channel --publisher-key publisher.key \
+         --same-channel",
+    );
+    job.copy("www", launch.path("www").to_str().unwrap());
+    assert_eq!(live(&launch, "www/beta.channel"), id(&launch, 3));
+    assert_gives(&launch, LIVE, "v2");
 }

@@ -16,7 +16,7 @@ use crate::update_faults::{can_run, under};
 /// Each command's line, and the manifest that it writes.
 type Command = (&'static str, &'static str);
 const RELEASE: Command = (
-    "release v2 --base r1 --sealed --exclude *.pdb --web-confirms --mirror http://localhost:1/ \
+    "release v2 --base r1 --sealed --exclude *.pdb --mirror http://localhost:1/ \
      --origin localhost:1 --out out",
     "out/public/release.manifest",
 );
@@ -116,7 +116,7 @@ fn a_patch_can_be_published_again_after_any_kill_or_error() {
 fn cut_short(launch: &Launch, (line, manifest): Command) {
     let strace = format!(
         "strace -o trace -e trace=renameat2 -e inject=renameat2:signal=KILL:when={}",
-        4 + u8::from(line.contains("--sealed"))
+        4 + 2 * u8::from(line.contains("--sealed"))
     );
     under(&Vec::from_iter(strace.split(' ')), &launch.command(line)).end();
     assert!(launch.has("out/origin-0.key") && !launch.has(manifest));

@@ -49,7 +49,7 @@ fn bases_are_found_after_the_folder_around_them_has_moved() {
         fs::rename(launch.path("far/away"), launch.path("back")).unwrap();
         for (site, out) in [second, third].into_iter().enumerate() {
             launch.succeed(&format!(
-                "promote back/{out}/public/release.manifest --copy --channel www{site}/live.channel \
+                "promote back/{out}/public/release.manifest --copy --channel www{site}/{site}.channel \
                  --publisher-key back/{out}/publisher.key"
             ));
         }

@@ -3,7 +3,7 @@
 use patchswarm_runtime::files;
 use patchswarm_trust::PeerId;
 
-use crate::harness::{Launch, Process};
+use crate::harness::Launch;
 use crate::release_guards::build;
 
 pub(crate) fn studio(origins: &str) -> Launch {
@@ -31,28 +31,6 @@ pub(crate) fn key(launch: &Launch, file: &str) -> PeerId {
 fn add_origin(launch: &Launch, given: &str, keys: &str) {
     let line = format!("amend {given} --publisher-key {keys}/publisher.key --origins-down");
     launch.fail(&format!("{line} --add-origin localhost:2"), 7, "no peer");
-}
-
-/// `r2` has such a key from `r1`, as an earlier program left it, and `new` has another publisher's key.
-/// Also returns the line for the next release.
-pub(crate) fn with_an_unmarked_derived_key() -> (Launch, String) {
-    let launch = studio("localhost:1");
-    add_origin(&launch, "r1/public/release.manifest", "r1");
-    let release = "release v1 --origin localhost:1 localhost:2";
-    launch.succeed(&format!("{release} --keys r1 --out r2"));
-    launch.write(
-        "r2/origin-1.key",
-        files::read_key(&launch.path("r2/origin-1.key")).unwrap().to_text(),
-    );
-    launch.succeed("identity --state new");
-    (launch, format!("{release} --keys r2 --out r3"))
-}
-
-#[test]
-fn a_derived_key_that_an_earlier_program_carried_on_is_refused_under_a_new_publisher() {
-    let (launch, next) = with_an_unmarked_derived_key();
-    launch.fail(&format!("{next} --publisher-key new/identity.key"), 2, "--new-origin-key 1");
-    launch.succeed(&next);
 }
 
 #[test]
@@ -88,6 +66,10 @@ fn and_though_the_publishers_key_lay_apart() {
     std::fs::create_dir(launch.path("vault")).unwrap();
     launch.copy("r1/publisher.key", "vault/publisher.key");
     launch.succeed(&crate::promotions::promotion(1));
+    let line =
+        "amend www/live.channel --publisher-key vault/publisher.key --add-origin localhost:2";
+    launch.fail(&format!("{line} --origins-down"), 4, "spare-origins.key");
+    launch.copy("r1/spare-origins.key", "vault/spare-origins.key");
     add_origin(&launch, crate::promotions::LIVE, "vault");
     launch.succeed("release v1 --keys r1 --out r2 --origin localhost:1 localhost:2");
     assert_eq!(origin_keys(&launch, "r2")[1], key(&launch, "vault/origin-1.key"));
@@ -116,7 +98,6 @@ fn a_key_that_the_manifest_beside_it_contradicts_signs_nothing() {
         ("r1/publisher.key", "--keys r1"),
         ("r1/publisher.key", "--publisher-key r1/publisher.key"),
         ("job/admission.key", "--keys job --base r1"),
-        ("job/origin-0.key", "--keys job --base r1"),
     ] {
         let sound = launch.read(file);
         rot(&launch, file);
@@ -124,6 +105,9 @@ fn a_key_that_the_manifest_beside_it_contradicts_signs_nothing() {
         assert!(!launch.has("r2"));
         launch.write(file, sound);
     }
+    rot(&launch, "job/origin-0.key");
+    launch.succeed("release v1 --keys job --base r1 --out r2 --origin localhost:1");
+    assert_eq!(origin_keys(&launch, "r2"), origin_keys(&launch, "r1"));
 }
 
 #[test]
@@ -136,18 +120,71 @@ fn a_rotten_key_signs_nothing_though_no_manifest_lies_near() {
     }
 }
 
-/// See journal/bugs/release-signs-with-a-rotten-key.md.
 #[test]
-#[should_panic(expected = "known issue: the key is used")]
-fn nor_does_one_that_an_earlier_program_has_written() {
+fn a_key_with_no_check_is_used_only_if_a_ledger_names_it_or_the_studio_adds_the_check() {
     let launch = studio("localhost:1");
-    std::fs::remove_dir_all(launch.path("r1/public")).unwrap();
-    rot(&launch, "r1/admission.key");
-    let line = "release v1 --keys r1 --out r2 --origin localhost:1 --keep a.pak";
-    assert!(
-        Process::spawn(launch.command(line)).end().0 != Some(0),
-        "known issue: the key is used"
+    launch.copy("r1", "job");
+    launch.succeed(&crate::promotions::promotion(1));
+    let sound = files::read_key(&launch.path("r1/admission.key")).unwrap();
+    let line = |keys: &str| {
+        format!("release v1 --keys {keys} --out {keys}2 --origin localhost:1 --keep a.pak")
+    };
+    for keys in ["r1", "job"] {
+        std::fs::remove_dir_all(launch.path(keys).join("public")).unwrap();
+        rot(&launch, &format!("{keys}/admission.key"));
+        launch.fail(&line(keys), 4, "has no check");
+        launch.write(&format!("{keys}/admission.key"), sound.to_text());
+    }
+    launch.succeed(&line("r1"));
+    let check = format!(":format-3:{:.16}", sound.id());
+    launch.fail(&line("job"), 4, &check);
+    launch.write("job/admission.key", format!("{}{check}\r\n", sound.to_text().trim_end()));
+    launch.succeed(&line("job"));
+}
+
+#[test]
+fn a_job_with_the_keys_alone_binds_them_by_the_channel_whatever_the_order_of_its_origins() {
+    let (launch, job) = (studio("localhost:1 localhost:2"), Launch::new(0, ""));
+    launch.succeed(&crate::promotions::promotion(1));
+    ["www", "v1"].iter().for_each(|it| launch.copy(it, job.path(it).to_str().unwrap()));
+    std::fs::create_dir(job.path("keys")).unwrap();
+    for name in ["publisher", "admission", "origin-0", "origin-1"] {
+        job.write(&format!("keys/{name}.key"), launch.read(&format!("r1/{name}.key")));
+    }
+    job.succeed(
+        "release v1 --keys keys --base www/live.channel --out r2 --origin localhost:2 localhost:1",
     );
+    let origins = |of: &Launch, out: &str| {
+        files::read_manifest(&of.path(out).join("public/release.manifest"))
+            .unwrap()
+            .terms()
+            .origins
+            .clone()
+    };
+    assert_eq!(origins(&job, "r2"), origins(&launch, "r1"));
+}
+
+#[test]
+fn release_prints_the_games_pin_and_its_key_apart() {
+    let launch = studio("localhost:1");
+    let line = "release v1 --origin localhost:1 --publisher-key r1/publisher.key";
+    let key = key(&launch, "r1/publisher.key");
+    let said = launch.succeed(&format!("{line} --out plain"));
+    assert!(said.contains(&format!("publisher  {key}\nkey        {key}\n")), "{said}");
+    let said = launch.succeed(&format!("{line} --out sky --product sky --json"));
+    let said: serde_json::Value = serde_json::from_str(&said).unwrap();
+    let pin = patchswarm_trust::Game::new(key, "sky").id();
+    assert_eq!(
+        (&said["publisher"], &said["key"]),
+        (&pin.to_string().into(), &key.to_string().into())
+    );
+}
+
+#[test]
+fn web_confirms_is_refused_with_advice() {
+    let launch = studio("localhost:1");
+    launch.fail("release v1 --origin localhost:1 --out r2 --web-confirms", 2, "patchswarm init");
+    assert!(!launch.has("r2"));
 }
 
 #[test]

@@ -58,7 +58,7 @@ fn copying_again_does_not_undo_a_withdrawal() {
     launch.write(&format!("{manifest}.statement"), &withdrawal);
     launch.succeed(&copy(1));
     launch.fail(&copy(2), 11, "withdrawn");
-    assert_eq!(launch.read(&format!("{manifest}.statement")), withdrawal);
+    assert!(crate::studio_changes::is_withdrawn(&launch, &manifest));
 }
 
 #[test]

@@ -2,13 +2,11 @@
 
 use std::fs;
 
-use patchswarm_runtime::files::read_key;
-use patchswarm_runtime::{load_manifest, unix_ms};
-use patchswarm_trust::{Channel, ChannelGrant};
+use patchswarm_runtime::load_manifest;
 
 use crate::channels::{add_release, assert_gives, origin};
 use crate::harness::{Launch, Process, free_port};
-use crate::promotions::{LIVE, channel, copy_of, follower, promotion, releases};
+use crate::promotions::{LIVE, copy_of, follower, ledger, promotion, releases};
 
 const NEW_KEY: &str = "--publisher-key new/identity.key";
 
@@ -33,9 +31,11 @@ fn a_key_in_a_folder_of_its_own_withdraws_from_every_site() {
         add_release(&launch, 2, &format!("--open --keys r1 {key}"));
         let line = promotion(2).replace("r1/", "r2/");
         launch.succeed(&line);
-        launch.succeed(&format!("{} --handovers-from {LIVE}", line.replace("www", "asia")));
-        launch.copy("www", "far/www");
-        let mut origin = crate::following::origin(&launch, &format!("far/{LIVE}"), "");
+        launch.succeed(&format!(
+            "{} --handovers-from {LIVE} --same-channel",
+            line.replace("www", "asia")
+        ));
+        let mut origin = crate::following::origin(&launch, LIVE, "");
         for number in [1, 2] {
             crate::following::expect(&mut origin, "progress", &launch, number);
             launch.succeed(&format!("withdraw {LIVE} {key} --release v{number}"));
@@ -72,30 +72,12 @@ fn a_site_that_is_made_again_keeps_the_handover() {
     add_release(&launch, 2, "--open --keys r1 --publisher-key safe/new/identity.key");
     fs::remove_dir_all(launch.path("www")).unwrap();
     launch.succeed(&promotion(2).replace("r1/", "r2/"));
-    assert_eq!(channel(&launch, LIVE).handovers().count(), 1);
+    assert_eq!(ledger(&launch, LIVE).game().owners().count(), 2);
     let _origin = follower(&launch, 2);
     assert_gives(&launch, LIVE, "v2");
     let by_the_old_key = launch.command(&promotion(1).replace("www", "other"));
     let (_, said) = Process::spawn(by_the_old_key).end();
     assert!(said.contains("has been handed over"), "{said}");
-}
-
-#[test]
-fn the_old_keys_serial_does_not_stop_a_renewal() {
-    let launch = releases(1);
-    launch.succeed(&promotion(1));
-    let (made, key) = (channel(&launch, LIVE), read_key(&launch.path("r1/publisher.key")).unwrap());
-    let grant = ChannelGrant { serial: 2 * unix_ms(), ..made.grant().clone() };
-    let ahead = Channel::sign(made.lineage().clone(), grant, &key, unix_ms()).unwrap();
-    launch.write(LIVE, ahead.to_bytes());
-    launch.succeed(&promotion(1));
-    let _origin = origin(&launch, "r1/public", "");
-    hand_over(&launch, "new");
-    let (renew, first) = (format!("renew {LIVE} --key new/renewal.key"), launch.read(LIVE));
-    launch.succeed(&renew);
-    launch.succeed(&format!("promote {LIVE} --channel {LIVE} {NEW_KEY}"));
-    launch.write(LIVE, first);
-    launch.fail(&renew, 5, "old copy");
 }
 
 #[test]

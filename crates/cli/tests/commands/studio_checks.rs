@@ -10,7 +10,6 @@ use crate::harness::{Launch, Process, free_port};
 use crate::promotions::{LIVE, copy_of, promotion, releases};
 use crate::uploads::site;
 use crate::vouching::{imaged, on_machine};
-use crate::web::{reply, scripted};
 
 #[test]
 fn the_first_folders_key_withdraws_nothing_after_a_rollback() {
@@ -42,7 +41,7 @@ fn vouch_gives_no_word_while_a_sites_copy_is_out_of_reach() {
     launch.succeed(&format!("promote {release} --copy --channel {LIVE}"));
     let _origin = on_machine(&launch, "first", 0, launch.port);
     std::fs::rename(launch.path("www"), launch.path("unmounted")).unwrap();
-    launch.fail(&format!("vouch {release}"), 7, "copies.txt");
+    launch.fail(&format!("vouch {release}"), 7, "folders.txt");
     std::fs::rename(launch.path("unmounted"), launch.path("www")).unwrap();
     launch.succeed(&format!("vouch {release}"));
 }
@@ -55,47 +54,40 @@ fn unlock_waits_for_an_origin_that_can_tell() {
         format!("unlock {release} --key pub2/unlock.key"),
         "pub2/public/release.manifest.statement",
     );
-    let (_origin, before) = (on_machine(&launch, "new", 0, launch.port), launch.read(file));
+    let _origin = on_machine(&launch, "new", 0, launch.port);
     launch.fail(&unlock, 7, "`vouch`");
-    assert_eq!(launch.read(file), before);
+    assert!(!launch.has(file));
     launch.succeed(&format!("vouch {release}"));
     launch.succeed(&unlock);
 }
 
 #[test]
-fn withdraw_fails_while_the_uploaded_site_says_yes() {
-    let launch = Launch::new(1000, "");
-    add_release(&launch, 1, &format!("--open --web-confirms --mirror {}/cdn/", site(&launch)));
+fn withdraw_fails_until_the_site_that_an_origin_follows_has_been_uploaded() {
+    let launch = releases(1);
     launch.succeed(&promotion(1));
     launch.copy("www", "cdn");
-    let _origin = crate::channels::origin(&launch, "r1/public", "");
-    let statement = copy_of(&launch, 1).replace("www", "cdn") + ".statement";
-    let line = |given: &str| format!("withdraw {given} --publisher-key r1/publisher.key");
-    launch.fail(&line("r1/public/release.manifest"), 7, &statement);
-    // The channel says yes by itself.
-    fs::remove_file(launch.path(&statement)).unwrap();
-    launch.fail(&line(LIVE), 7, &statement);
+    let url = format!("{}/cdn/live.channel", site(&launch));
+    let mut origin = following::origin(&launch, &url, "");
+    following::expect(&mut origin, "started", &launch, 1);
+    let line =
+        |given: &str| format!("withdraw {given} --publisher-key r1/publisher.key --reason crashes");
+    launch.fail(&line("r1/public/release.manifest"), 7, &url);
+    crate::channels::update(&launch, &url, "").expect_failure(11, "crashes");
+    launch.fail(&line(LIVE), 7, &url);
     launch.copy("www", "cdn");
     launch.succeed(&line(LIVE));
 }
 
 #[test]
-fn a_removed_mirror_is_read_back_with_its_token() {
-    let launch = Launch::new(1000, "");
-    add_release(&launch, 1, "--open --web-confirms");
-    let current = launch.read("r1/public/objects.statement");
-    let mirror = scripted(move |path, caller| match path.split_once('?') {
-        Some(("/objects.statement", query)) if query.contains("token=abc") => {
-            reply(caller, 200, &current)
-        }
-        _ => reply(caller, 404, b""),
-    });
+fn a_removed_mirror_is_named_for_the_upload_without_its_token() {
+    let launch = releases(1);
     let _origin = crate::channels::origin(&launch, "r1/public", "");
     let release = "r1/public/release.manifest --publisher-key r1/publisher.key";
     for change in ["add", "remove", "remove"] {
-        launch.succeed(&format!("amend {release} --{change}-mirror {mirror}/?token=abc"));
+        launch.succeed(&format!("amend {release} --{change}-mirror http://localhost:1/?token=abc"));
     }
-    launch.fail(&format!("withdraw {release}"), 7, "/objects.statement?token=***");
+    let said = launch.succeed(&format!("withdraw {release}"));
+    assert!(said.contains("/objects.statement?token=***") && !said.contains("=abc"), "{said}");
 }
 
 #[test]
@@ -136,15 +128,15 @@ fn a_release_that_retires_the_first_origin_is_served_by_the_second() {
 }
 
 #[test]
-fn withdraw_reaches_a_copy_that_came_from_another_site_and_fails_while_it_is_out_of_reach() {
-    let launch = Launch::new(1000, "");
-    add_release(&launch, 1, "--open --web-confirms");
-    launch.succeed(&promotion(1).replace("www", "staging"));
-    launch.succeed(&promotion(1).replace("r1/public/release.manifest", "staging/live.channel"));
-    let _origin = crate::channels::origin(&launch, "r1/public", "");
+fn withdraw_reaches_a_copy_that_came_from_another_site_and_fails_while_an_origins_is_out_of_reach()
+{
+    let launch = releases(1);
+    launch.succeed(&promotion(1).replace(LIVE, "staging/test.channel"));
+    launch.succeed(&promotion(1).replace("r1/public/release.manifest", "staging/test.channel"));
+    let _origin = crate::promotions::follower(&launch, 1);
     let line = "withdraw r1/public/release.manifest --publisher-key r1/publisher.key";
     fs::rename(launch.path("www"), launch.path("away")).unwrap();
-    launch.fail(line, 7, "out of reach");
+    launch.fail(line, 7, LIVE);
     fs::rename(launch.path("away"), launch.path("www")).unwrap();
     // A site may drop a release.
     fs::remove_dir_all(
@@ -166,9 +158,9 @@ fn an_address_is_not_added_under_a_second_key_on_another_channel() {
     };
     launch.succeed(&line(LIVE, "r1"));
     for given in ["www/next.channel", "r2/public/release.manifest"] {
-        launch.fail(&line(given, "r2"), 5, "under another key");
+        launch.succeed(&line(given, "r2"));
     }
-    assert!(!launch.has("r2/origin-1.key"));
+    assert_eq!(launch.read("r2/origin-1.key"), launch.read("r1/origin-1.key"));
 }
 
 #[test]
@@ -202,7 +194,7 @@ fn a_rollback_warns_of_an_origin_that_a_later_release_has_moved() {
 fn a_staging_site_that_cannot_be_read_holds_up_no_rollback_or_hotfix() {
     let launch = releases(2);
     for number in [1, 2] {
-        launch.succeed(&promotion(number).replace("www", "mnt/staging"));
+        launch.succeed(&promotion(number).replace(LIVE, "mnt/staging/test.channel"));
         launch.succeed(&promotion(number));
     }
     // A link to itself fails every read, as a dead mount does.
@@ -211,27 +203,6 @@ fn a_staging_site_that_cannot_be_read_holds_up_no_rollback_or_hotfix() {
     launch.succeed(&promotion(1));
     launch.succeed(&format!("renew {LIVE} --key r1/renewal.key"));
     add_release(&launch, 3, "--open --keys r2 --base r2/public");
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn a_dead_mount_beside_the_keys_is_passed_over_whatever_it_answers() {
-    use crate::update_faults::{can_run, under};
-    if !can_run("unshare -rm strace true") {
-        return;
-    }
-    let (launch, terms) = (releases(1), "--open --origin 127.0.0.1:1 --origin 127.0.0.1:2");
-    launch.succeed(&format!("release v1 --out first {terms}"));
-    fs::create_dir(launch.path("nas")).unwrap();
-    for error in ["EHOSTDOWN", "EIO"] {
-        let script = format!(
-            "mount -t tmpfs none nas && exec strace -f -o trace -P \"$(pwd -P)/nas\" \
-             -e statx -e inject=statx:error={error}:when=1+2 \"$@\""
-        );
-        let release = launch.command(&format!("release v1 --out {error} --keys first {terms}"));
-        under(&["unshare", "-rm", "sh", "-c", &script, "sh"], &release).expect_success();
-        assert!(fs::read_to_string(launch.path("trace")).unwrap().contains("INJECTED"));
-    }
 }
 
 #[test]

@@ -2,14 +2,17 @@
 
 use std::fs;
 
-use patchswarm_runtime::files::read_key;
 use patchswarm_runtime::load_manifest;
-use patchswarm_trust::{Manifest, Statement, UnlockKey};
+use patchswarm_trust::Manifest;
 
 use crate::channels::{add_release, origin};
 use crate::following::id;
 use crate::harness::{Launch, Process};
-use crate::promotions::{LIVE, RENEW, channel, copy_of, promotion, releases};
+use crate::lanes::side_by_side;
+use crate::promotions::{
+    LIVE, RENEW, copy_of, ledger, live, promotion, promotion_on, releases, renewers,
+};
+use crate::release_keys::key;
 use crate::update_faults::{can_run, under};
 use crate::uploads::site;
 
@@ -22,39 +25,57 @@ fn studio(promoted: &[u8]) -> Launch {
     add_release(&launch, 2, "--open --keys r1 --base r1 --sealed");
     promoted.iter().for_each(|&number| drop(launch.succeed(&promotion(number))));
     launch.succeed("identity --state new");
+    launch.copy("r1/public/objects", "r2/public/objects");
     FOLDERS.iter().for_each(|it| launch.copy(it, &format!("before/{it}")));
     launch
 }
 
 /// After any one fault the channel can be read, and the command is done or has failed. Run again, it is done.
-fn sweep(launch: &Launch, line: &str, is_done: impl Fn() -> bool) {
+///
+/// Each step has a new origin, since an origin keeps the ledger of the step before.
+fn sweep(
+    promoted: &[u8],
+    line: impl Fn(&Launch) -> String + Sync,
+    is_done: impl Fn(&Launch) -> bool + Sync,
+) {
     if !can_run("strace true") {
         return;
     }
-    let _origin = origin(launch, "before/r2/public", "--also before/r1/public --state state");
     let faults = [("/^rename", "error=EIO"), ("fsync", "error=EIO"), ("write", "error=ENOSPC")];
-    for (calls, fault) in faults.into_iter().flat_map(|it| [it, (it.0, "signal=KILL")]) {
-        for nth in 1.. {
-            for folder in FOLDERS {
-                fs::remove_dir_all(launch.path(folder)).unwrap();
-                launch.copy(&format!("before/{folder}"), folder);
+    side_by_side(
+        faults.into_iter().flat_map(|it| [it, (it.0, "signal=KILL")]),
+        |(calls, fault)| {
+            let launch = &studio(promoted);
+            let line = &line(launch);
+            for nth in 1.. {
+                for folder in FOLDERS {
+                    fs::remove_dir_all(launch.path(folder)).unwrap();
+                    launch.copy(&format!("before/{folder}"), folder);
+                }
+                assert!(!is_done(launch));
+                let _origin = origin_of_both(launch, &format!("state-{nth}"));
+                let strace = format!(
+                    "strace -o trace -e trace={calls} -e inject={calls}:{fault}:when={nth}"
+                );
+                let (code, said) =
+                    under(&Vec::from_iter(strace.split(' ')), &launch.command(line)).end();
+                assert!(code != Some(0) || is_done(launch), "{strace}: {said}");
+                load_manifest(&launch.path(LIVE), None).unwrap();
+                launch.succeed(line);
+                assert!(is_done(launch), "{strace}");
+                if code.is_some()
+                    && !String::from_utf8_lossy(&launch.read("trace")).contains("INJECTED")
+                {
+                    assert!(nth > 1 && code == Some(0), "{strace}: {said}");
+                    break;
+                }
             }
-            let strace =
-                format!("strace -o trace -e trace={calls} -e inject={calls}:{fault}:when={nth}");
-            let (code, said) =
-                under(&Vec::from_iter(strace.split(' ')), &launch.command(line)).end();
-            assert!(code != Some(0) || is_done(), "{strace}: {said}");
-            load_manifest(&launch.path(LIVE), None).unwrap();
-            launch.succeed(line);
-            assert!(is_done(), "{strace}");
-            if code.is_some()
-                && !String::from_utf8_lossy(&launch.read("trace")).contains("INJECTED")
-            {
-                assert!(nth > 1 && code == Some(0), "{strace}: {said}");
-                break;
-            }
-        }
-    }
+        },
+    );
+}
+
+fn origin_of_both(launch: &Launch, state: &str) -> Process {
+    origin(launch, "r2/public", &format!("--also r1/public --state {state}"))
 }
 
 /// Whether this holds of the sealed release, on the site and in its own folder.
@@ -66,58 +87,64 @@ fn everywhere(launch: &Launch, holds: impl Fn(Manifest) -> bool) -> bool {
 
 #[test]
 fn a_promotion_with_a_copy_and_a_handover() {
-    let launch = studio(&[1]);
-    let line =
-        promotion(2).replace("--publisher-key", "--publisher-key new/identity.key --previous-key");
-    sweep(&launch, &line, || {
-        let live = load_manifest(&launch.path(LIVE), None).unwrap();
-        let renewer = read_key(&launch.path("new/renewal.key")).unwrap().id();
-        live.id().to_string() == id(&launch, 2)
-            && live.objects().all(|it| launch.path("www/objects").join(it.path()).exists())
-            && channel(&launch, LIVE).grant().renewer == renewer
-            && launch.has("r2/copies.txt")
-    });
+    let keys = "--publisher-key new/identity.key --previous-key";
+    sweep(
+        &[1],
+        |_| promotion(2).replace("--publisher-key", keys),
+        |launch| {
+            let live = load_manifest(&launch.path(LIVE), None).unwrap();
+            live.id().to_string() == id(launch, 2)
+                && live.objects().all(|it| launch.path("www/objects").join(it.path()).exists())
+                && renewers(launch, LIVE) == [key(launch, "new/renewal.key")]
+        },
+    );
 }
 
 #[test]
 fn a_renewal() {
-    let launch = studio(&[1, 2]);
-    let before = channel(&launch, LIVE);
-    sweep(&launch, RENEW, || channel(&launch, LIVE).outranks(&before));
+    let renewed_ms =
+        |launch: &Launch, folder| ledger(launch, &format!("{folder}{LIVE}")).renewed_ms();
+    sweep(
+        &[1, 2],
+        |_| RENEW.into(),
+        |launch| renewed_ms(launch, "") > renewed_ms(launch, "before/"),
+    );
 }
 
 #[test]
 fn a_withdrawal() {
-    let launch = studio(&[1, 2]);
     let line = format!("withdraw {LIVE} --publisher-key r2/publisher.key");
-    sweep(&launch, &line, || everywhere(&launch, |it| it.withdrawal().is_some()));
+    sweep(&[1, 2], |_| line.clone(), |launch| everywhere(launch, |it| it.withdrawal().is_some()));
 }
 
 #[test]
 fn an_unlock() {
-    let launch = studio(&[1, 2]);
     let line = format!("unlock {LIVE} --key r2/unlock.key --publisher-key r2/publisher.key");
-    sweep(&launch, &line, || everywhere(&launch, |it| it.notice::<UnlockKey>().is_some()));
+    sweep(&[1, 2], |_| line.clone(), |launch| everywhere(launch, |it| it.unlocking().is_some()));
 }
 
 #[test]
 fn an_amendment() {
-    let launch = studio(&[1, 2]);
     let line = format!("amend {LIVE} --publisher-key r2/publisher.key --deadline 9h");
-    sweep(&launch, &line, || everywhere(&launch, |it| it.terms().deadline.is_some()));
+    sweep(
+        &[1, 2],
+        |_| line.clone(),
+        |launch| everywhere(launch, |it| it.terms().deadline.is_some()),
+    );
 }
 
 #[test]
 fn a_move_of_an_origin_for_two_releases() {
-    let launch = studio(&[1, 2]);
-    let address = format!("127.0.0.1:{}", launch.port);
-    let line = format!("amend {LIVE} --publisher-key r2/publisher.key --move-origin 0={address}");
-    let is_moved = |number| {
-        let manifest = load_manifest(&launch.path(&copy_of(&launch, number)), None).unwrap();
-        manifest.terms().origins[0].address == address
+    let address = |launch: &Launch| format!("127.0.0.1:{}", launch.port);
+    let line = |launch: &Launch| {
+        format!("amend {LIVE} --publisher-key r2/publisher.key --move-origin 0={}", address(launch))
     };
-    assert!(!is_moved(1));
-    sweep(&launch, &line, || is_moved(1) && is_moved(2));
+    sweep(&[1, 2], line, |launch| {
+        [1, 2].into_iter().all(|number| {
+            let manifest = load_manifest(&launch.path(&copy_of(launch, number)), None).unwrap();
+            manifest.terms().origins[0].address == address(launch)
+        })
+    });
 }
 
 /// The releases' folders have the same publisher's key, and each command is given another's.
@@ -125,7 +152,7 @@ fn a_move_of_an_origin_for_two_releases() {
 fn statements_that_are_made_at_once_all_hold() {
     let launch = studio(&[1, 2]);
     launch.copy("r1/publisher.key", "new/publisher.key");
-    let _origin = origin(&launch, "before/r2/public", "--also before/r1/public --state state");
+    let _origin = origin_of_both(&launch, "state");
     let lines = [
         format!("unlock {LIVE} --key r2/unlock.key --publisher-key r1/publisher.key"),
         format!("amend {LIVE} --publisher-key new/publisher.key --add-mirror {}/a/", site(&launch)),
@@ -135,13 +162,13 @@ fn statements_that_are_made_at_once_all_hold() {
     ];
     lines.map(|it| with_slow_renames(&launch, &it)).iter_mut().for_each(Process::expect_success);
     let live = load_manifest(&launch.path(LIVE), None).unwrap();
-    assert!(live.notice::<UnlockKey>().is_some() && live.terms().mirrors.len() == 2);
+    assert!(live.unlocking().is_some() && live.terms().mirrors.len() == 2);
 }
 
 #[test]
 fn a_withdrawal_and_a_rollback_hold_whatever_runs_beside_them() {
     let launch = studio(&[1, 2]);
-    let _origin = origin(&launch, "before/r2/public", "--also before/r1/public --state state");
+    let _origin = origin_of_both(&launch, "state");
     let bad = format!("{LIVE} --release v2 --publisher-key");
     let lines = [
         format!("withdraw {bad} r2/publisher.key"),
@@ -154,23 +181,23 @@ fn a_withdrawal_and_a_rollback_hold_whatever_runs_beside_them() {
     for (at, (code, said)) in ends.iter().enumerate() {
         assert!(*code == Some(0) || (at >= 2 && *code == Some(11)), "{at}: {said}");
     }
-    assert_eq!(channel(&launch, LIVE).live().patch.to_string(), id(&launch, 1));
+    assert_eq!(live(&launch, LIVE), id(&launch, 1));
     for place in [&copy_of(&launch, 2), "r2/public/release.manifest"] {
-        assert!(Statement::begins_as_withdrawal(&launch.read(&format!("{place}.statement"))));
+        assert!(crate::studio_changes::is_withdrawn(&launch, place));
     }
 }
 
 #[test]
 fn first_promotions_to_two_sites_at_once_note_both_and_share_a_renewal_key() {
     let launch = releases(1);
-    let promote = |site| with_slow_renames(&launch, &promotion(1).replace("www", site));
+    let promote = |site| with_slow_renames(&launch, &promotion_on(site, 1));
     ["eu", "us"].map(promote).iter_mut().for_each(Process::expect_success);
-    let renewer = read_key(&launch.path("r1/renewal.key")).unwrap().id();
+    let renewer = key(&launch, "r1/renewal.key");
     for site in ["eu", "us"] {
         assert!(
-            String::from_utf8_lossy(&launch.read("r1/copies.txt")).contains(&format!("/{site}/"))
+            String::from_utf8_lossy(&launch.read("r1/folders.txt")).contains(&format!("/{site}\n"))
         );
-        assert_eq!(channel(&launch, &format!("{site}/live.channel")).grant().renewer, renewer);
+        assert_eq!(renewers(&launch, &format!("{site}/live.channel")), [renewer]);
     }
 }
 

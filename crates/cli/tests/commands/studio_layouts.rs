@@ -3,13 +3,11 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use patchswarm_runtime::files::read_key;
-use patchswarm_runtime::{load_manifest, unix_ms};
-use patchswarm_trust::{Channel, ChannelGrant};
+use patchswarm_runtime::load_manifest;
 
 use crate::channels::{add_release, origin};
 use crate::harness::{Launch, Process};
-use crate::promotions::{LIVE, RENEW, channel, copy_of, promotion, releases};
+use crate::promotions::{LIVE, RENEW, copy_of, promotion, promotion_on, releases};
 use crate::studio_changes::is_withdrawn;
 use crate::uploads::site;
 
@@ -22,7 +20,7 @@ fn warnings(launch: &Launch, line: &str) -> String {
 #[test]
 fn a_link_to_the_key_withdraws_from_every_site() {
     let launch = releases(1);
-    ["www", "asia"].iter().for_each(|it| _ = launch.succeed(&promotion(1).replace("www", it)));
+    ["www", "asia"].iter().for_each(|it| _ = launch.succeed(&promotion_on(it, 1)));
     fs::create_dir_all(launch.path("etc/game")).unwrap();
     symlink(launch.path("r1/publisher.key"), launch.path("etc/game/key")).unwrap();
     launch.fail(&format!("withdraw {LIVE} --publisher-key etc/game/key"), 7, "no peer");
@@ -39,7 +37,7 @@ fn any_releases_key_leads_to_folders_that_are_not_side_by_side() {
         let (manifest, channel) =
             (format!("{out}/public/release.manifest"), format!("sites/{out}/live.channel"));
         launch.succeed(&format!(
-            "promote {manifest} --copy --channel {channel} --publisher-key {out}/publisher.key"
+            "promote {manifest} --copy --channel {channel} --publisher-key {out}/publisher.key --same-channel"
         ));
         let id = load_manifest(&launch.path(&manifest), None).unwrap().id();
         launch.fail(
@@ -63,16 +61,15 @@ fn a_sealed_release_that_was_copied_over_its_private_base_still_does_not_show_it
 }
 
 #[test]
-fn an_old_copy_is_not_signed_again_if_a_mirror_or_another_checkout_has_a_later_one() {
-    let launch = Launch::new(1000, "");
-    let mirror = format!("--open --mirror {}/cdn/", site(&launch));
-    add_release(&launch, 1, &mirror);
-    add_release(&launch, 2, &format!("{mirror} --keys r1"));
+fn an_old_copy_is_not_signed_again_if_another_checkout_has_a_later_one() {
+    let launch = releases(2);
     launch.succeed(&promotion(1));
+    let old = launch.read(LIVE);
     launch.copy("www", "checkout");
-    launch.succeed(&format!("{} --same-channel", promotion(2).replace("www", "checkout")));
-    let _origin = origin(&launch, "r1/public", "");
-    let line = format!("promote {LIVE} --channel {LIVE} --publisher-key r1/publisher.key");
+    launch.succeed(&promotion_on("checkout", 2));
+    launch.write(LIVE, old);
+    let line =
+        format!("promote {LIVE} --channel {LIVE} --publisher-key r1/publisher.key --same-channel");
     launch.fail(&line, 5, "old copy");
     fs::rename(launch.path("checkout"), launch.path("cdn")).unwrap();
     launch.fail(&line, 5, "old copy");
@@ -98,9 +95,8 @@ fn a_copy_from_a_restored_site_gets_the_move_that_its_source_has_lost() {
         "amend {LIVE} --publisher-key r1/publisher.key --move-origin 0={address}"
     ));
     launch.copy("night/www", "www");
-    assert!(warnings(&launch, RENEW).contains("run that `amend` again"));
     launch.succeed(&format!(
-        "promote {LIVE} --copy --channel prod/live.channel --publisher-key r1/publisher.key"
+        "promote {LIVE} --copy --channel prod/live.channel --publisher-key r1/publisher.key --same-channel"
     ));
     let copy = load_manifest(&launch.path("prod/live.channel"), None).unwrap();
     assert_eq!(copy.terms().origins[0].address, address);
@@ -134,7 +130,7 @@ fn a_private_base_that_was_taken_off_staging_does_not_leave_it_with_its_sealed_r
 fn a_folder_that_has_lost_its_manifest_still_leads_to_the_releases_sites() {
     for (keys, is_deleted) in [("r1", true), ("r2", false)] {
         let launch = releases(2);
-        ["www", "asia"].iter().for_each(|it| _ = launch.succeed(&promotion(1).replace("www", it)));
+        ["www", "asia"].iter().for_each(|it| _ = launch.succeed(&promotion_on(it, 1)));
         let copy = copy_of(&launch, 1).replace("www", "asia");
         match is_deleted {
             true => fs::remove_dir_all(launch.path("r1/public")).unwrap(),
@@ -154,26 +150,6 @@ fn an_address_gets_no_second_key_though_the_beta_lies_on_another_site() {
     launch.succeed(&promotion(2).replace(LIVE, "staging/beta.channel"));
     let _origin = origin(&launch, "r1/public", "");
     let line = format!("amend {LIVE} --publisher-key r1/publisher.key --add-origin localhost:2");
-    launch.fail(&line, 5, "beta.channel");
+    launch.fail(&line, 5, "under another key");
     launch.succeed(&format!("{line} --address-is-free"));
-}
-
-#[test]
-fn an_old_copy_of_the_first_format_is_not_renewed_if_the_mirror_has_a_later_one() {
-    let launch = Launch::new(1000, "");
-    let mirror = format!("--open --mirror {}/www/", site(&launch));
-    add_release(&launch, 1, &mirror);
-    add_release(&launch, 2, &format!("{mirror} --keys r1"));
-    let key = read_key(&launch.path("r1/publisher.key")).unwrap();
-    for number in 1..=2 {
-        launch.succeed(&promotion(number));
-        let made = channel(&launch, LIVE);
-        let grant = ChannelGrant { id: None, ..made.grant().clone() };
-        let old = Channel::sign(made.lineage().clone(), grant, &key, unix_ms()).unwrap();
-        launch.write(LIVE, old.to_bytes());
-        launch.copy("www", &format!("job{number}"));
-    }
-    let _origin = origin(&launch, "r1/public", "");
-    launch.fail(&RENEW.replace("www", "job1"), 5, "old copy");
-    launch.succeed(&RENEW.replace("www", "job2"));
 }

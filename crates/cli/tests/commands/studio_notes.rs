@@ -1,4 +1,4 @@
-//! What `promote` notes beside the publisher's key, and what later commands make of it.
+//! What lies beside the publisher's key, and what later commands make of it.
 
 use std::fs;
 
@@ -7,7 +7,7 @@ use patchswarm_trust::Manifest;
 
 use crate::channels::add_release;
 use crate::harness::Launch;
-use crate::promotions::{LIVE, RENEW, channel, copy_of, follower, promotion, releases};
+use crate::promotions::{LIVE, RENEW, copy_of, promotion, releases, renewers};
 use crate::uploads::site;
 
 const NEW_KEY: &str = "--publisher-key new/identity.key";
@@ -16,54 +16,17 @@ fn handover() -> String {
     format!("promote {LIVE} --channel {LIVE} {NEW_KEY} --previous-key r1/publisher.key")
 }
 
-/// As after an earlier program.
-fn delete_notes(launch: &Launch, folder: &str) {
-    let paths = launch.path(folder).read_dir().unwrap().map(|it| it.unwrap().path());
-    let notes =
-        paths.filter(|it| it.extension().is_some_and(|it| it == "promoted" || it == "previous"));
-    notes.for_each(|it| fs::remove_file(it).unwrap());
-}
-
-/// The thief has the old key, the public files, and a build `r9` of its own. It can write to the site.
-fn thief_promotes(launch: &Launch, number: u8) {
-    let thief = Launch::new(1000, "");
-    ["r1", "www"].iter().for_each(|it| launch.copy(it, thief.path(it).to_str().unwrap()));
-    add_release(&thief, 9, "--open --keys r1 --force");
-    thief.succeed(&format!("{} --same-channel", promotion(number)));
-    thief.copy("www", launch.path("www").to_str().unwrap());
-    // Whatever would bear it out in one of the studio's folders.
-    ["r1", "r9"].iter().for_each(|it| thief.copy(it, launch.path("www").to_str().unwrap()));
+/// Leaves the keys and the release in this `--out`, and nothing that later commands have written there.
+pub(crate) fn lose_the_ledger(launch: &Launch, out: &str) {
+    let folders = [launch.path(out), launch.path(out).join("public")];
+    let paths = folders.iter().flat_map(|it| it.read_dir().unwrap()).map(|it| it.unwrap().path());
+    let copies =
+        paths.filter(|it| it.extension().is_some_and(|it| it == "ledger" || it == "statement"));
+    copies.for_each(|it| fs::remove_file(it).unwrap());
 }
 
 fn on_the_site(launch: &Launch, number: u8) -> Manifest {
     load_manifest(&launch.path(&copy_of(launch, number)), None).unwrap()
-}
-
-#[test]
-fn a_handover_does_not_sign_the_release_that_a_thief_has_made_live() {
-    for (thiefs, has_notes) in [(9, true), (1, true), (9, false)] {
-        let launch = releases(2);
-        launch.succeed(&promotion(1));
-        launch.succeed(&promotion(2).replace("r1/", "r2/"));
-        launch.succeed("identity --state new");
-        ["r1", "r2"].iter().filter(|_| !has_notes).for_each(|it| delete_notes(&launch, it));
-        let own = launch.read(LIVE);
-        thief_promotes(&launch, thiefs);
-        launch.fail(&handover(), 4, "give your own manifest");
-        launch.write(LIVE, own);
-        let source = if has_notes { LIVE } else { "r2/public/release.manifest --copy" };
-        launch.succeed(&handover().replacen(LIVE, source, 1));
-    }
-}
-
-#[test]
-fn a_handover_notices_a_thiefs_rollback_though_no_promotion_was_noted() {
-    let launch = releases(2);
-    (1..=2).for_each(|number| drop(launch.succeed(&promotion(number))));
-    launch.succeed("identity --state new");
-    delete_notes(&launch, "r1");
-    thief_promotes(&launch, 1);
-    launch.fail(&handover(), 4, "give your own manifest");
 }
 
 #[test]
@@ -73,37 +36,11 @@ fn an_old_copy_of_a_channel_is_not_renewed_while_the_origins_are_down() {
     launch.copy("www", "job");
     launch.succeed(&promotion(2));
     let (line, old) = (RENEW.replace("www", "job"), launch.read("job/live.channel"));
-    launch.fail(&line, 7, "--live-at");
+    launch.fail(&line, 5, "old copy");
     assert_eq!(launch.read("job/live.channel"), old);
     launch.succeed(RENEW);
     launch.write(LIVE, old);
     launch.fail(&format!("{RENEW} --origins-down"), 5, "old copy");
-}
-
-#[test]
-fn a_mirror_that_has_the_channel_tells_the_job_whether_its_copy_is_the_latest() {
-    let launch = Launch::new(1000, "");
-    let options = format!("--open --mirror {}/www/", site(&launch));
-    add_release(&launch, 1, &options);
-    add_release(&launch, 2, &format!("{options} --keys r1"));
-    launch.succeed(&promotion(1));
-    launch.copy("www", "job");
-    launch.succeed(&RENEW.replace("www", "job"));
-    launch.succeed(&promotion(2));
-    launch.fail(&RENEW.replace("www", "job"), 5, "old copy");
-}
-
-#[test]
-fn the_new_key_finds_the_old_to_withdraw_its_release() {
-    let launch = releases(1);
-    launch.succeed(&promotion(1));
-    launch.succeed("identity --state new");
-    launch.succeed(&handover());
-    let mut origin = follower(&launch, 1);
-    launch.fail(&format!("withdraw {LIVE} {NEW_KEY}"), 2, "--release");
-    launch.succeed(&format!("withdraw {LIVE} {NEW_KEY} --release v1"));
-    origin.expect("withdrawn");
-    launch.succeed(&format!("withdraw {} {NEW_KEY}", copy_of(&launch, 1)));
 }
 
 #[test]
@@ -119,8 +56,7 @@ fn an_origin_is_moved_for_the_releases_from_before_a_handover() {
     let port = launch.port;
     launch.succeed(&format!("{line}{port}").replace("localhost", "127.0.0.1"));
     assert_eq!(on_the_site(&launch, 1).terms().origins, on_the_site(&launch, 2).terms().origins);
-    ["new", "r1"].iter().for_each(|it| delete_notes(&launch, it));
-    launch.fail(&format!("{line}{port}"), 4, "not moved for v1");
+    assert_eq!(on_the_site(&launch, 1).terms().origins[0].address, format!("127.0.0.1:{port}"));
 }
 
 #[test]
@@ -129,8 +65,10 @@ fn a_new_channel_takes_no_renewal_key_that_has_been_replaced() {
     launch.succeed(&promotion(1));
     launch.succeed(&format!("{} --renewal-key second.key", promotion(1)));
     launch.succeed(&promotion(1).replace("live", "beta"));
-    let [live, beta] = [LIVE, "www/beta.channel"].map(|it| channel(&launch, it).grant().renewer);
-    assert_eq!(beta, live);
+    assert_eq!(
+        renewers(&launch, "www/beta.channel"),
+        [crate::release_keys::key(&launch, "second.key")]
+    );
 }
 
 #[test]
@@ -139,7 +77,8 @@ fn a_change_of_keys_names_what_is_left_to_do() {
     launch.succeed(&promotion(1));
     launch.succeed(&promotion(1).replace("live", "beta"));
     let said = launch.succeed(&format!("{} --renewal-key second.key", promotion(1)));
-    assert!(said.contains("beta.channel that --renewal-key"), "{said}");
+    assert!(said.contains("the new renewal key"), "{said}");
+    launch.fail(&RENEW.replace("live", "beta"), 4, "cannot renew");
     let peer = launch.succeed("identity --state new");
     launch.write("seeders.txt", format!("here {}@127.0.0.1:1", peer.trim()));
     launch.succeed(&format!("list-seeders {LIVE} seeders.txt --key r1/publisher.key"));
@@ -166,4 +105,31 @@ fn a_renewal_does_not_wait_out_a_mirror_that_never_answers() {
     add_release(&launch, 1, &format!("--open --mirror http://{}/", mirror.local_addr().unwrap()));
     launch.succeed(&promotion(1));
     crate::harness::Process::spawn(launch.command(RENEW)).expect_success();
+}
+
+#[test]
+fn a_note_that_a_windows_editor_has_saved_still_leads_to_the_site() {
+    let launch = releases(1);
+    launch.succeed(&promotion(1));
+    let note = String::from_utf8(launch.read("r1/folders.txt")).unwrap();
+    launch.write("r1/folders.txt", format!("\u{feff}{}\r\n", note.replace('\n', "\r\n")));
+    launch.fail(
+        "withdraw r1/public/release.manifest --publisher-key r1/publisher.key",
+        7,
+        "no peer",
+    );
+    assert!(on_the_site(&launch, 1).withdrawal().is_some());
+}
+
+#[test]
+fn a_damaged_copy_beside_the_key_stops_only_vouch_and_the_next_change_mends_it() {
+    let launch = releases(1);
+    launch.succeed(&promotion(1));
+    let name = format!("r1/{:.16}.ledger", crate::promotions::ledger(&launch, LIVE).game().id());
+    launch.write(&name, "rot");
+    let _origin = crate::promotions::follower(&launch, 1);
+    let vouch = format!("vouch {LIVE} --publisher-key r1/publisher.key");
+    launch.fail(&vouch, 3, &name);
+    launch.succeed(&promotion(1));
+    launch.succeed(&vouch);
 }

@@ -8,7 +8,7 @@ use patchswarm_runtime::files::read_key;
 use crate::channels::{add_release, origin};
 use crate::harness::Launch;
 use crate::lanes::{Lane, in_lanes};
-use crate::promotions::{LIVE, channel, promotion, releases};
+use crate::promotions::{LIVE, promotion, releases, renewers};
 use crate::update_faults::{can_run, under};
 use crate::withdrawals::withdrawal_of;
 
@@ -53,7 +53,7 @@ fn a_new_channel_never_gets_another_renewal_key() {
         // Each run would wait for it otherwise.
         let _origin = origin(&launch, "r1/public", "");
         let line = promotion(1).replace(LIVE, beta).replace("r1/publisher", "r2/publisher");
-        let renewer = |path| channel(&launch, path).grant().renewer;
+        let renewer = |path| renewers(&launch, path);
         launch.succeed(&line);
         sweep(&launch, lane, &line, &[beta], |is_done| !is_done || renewer(beta) == renewer(LIVE));
     });

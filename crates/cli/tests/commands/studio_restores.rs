@@ -73,7 +73,7 @@ fn a_release_with_all_new_keys_ends_the_serving_of_the_old_keys_releases() {
     let said = launch.succeed(&promotion(2));
     assert!(said.contains(&format!("to withdraw {}", &id(&launch, 1)[..16])), "{said}");
     assert!(said.contains("to promote it on beta.channel"), "{said}");
-    assert!(channel(&launch, LIVE).grant().releases[1..].iter().all(|it| !it.is_served));
+    assert!(channel(&launch, LIVE).earlier.is_empty());
 }
 
 #[test]

@@ -2,13 +2,11 @@
 
 use std::fs;
 
-use patchswarm_runtime::files::read_key;
-use patchswarm_runtime::unix_ms;
-use patchswarm_trust::{Channel, ChannelGrant};
-
 use crate::channels::{add_release, origin};
 use crate::harness::{Launch, Process, free_port};
-use crate::promotions::{LIVE, RENEW, channel, copy_of, promotion, releases};
+use crate::promotions::{
+    LIVE, copy_of, follower, ledger, promotion, promotion_on, releases, renewers,
+};
 use crate::release_keys::key;
 use crate::studio_changes::is_withdrawn;
 
@@ -20,7 +18,9 @@ fn restore_the_site(launch: &Launch) {
 }
 
 fn expect_a_withdrawal_in_production(launch: &Launch, keys: &str, withdrawal: &str) {
-    launch.succeed(&format!("promote {LIVE} --copy --channel prod/live.channel {keys}"));
+    launch.succeed(&format!(
+        "promote {LIVE} --copy --channel prod/live.channel {keys} --same-channel"
+    ));
     launch.succeed(&format!("withdraw {withdrawal}"));
     assert!(is_withdrawn(launch, &copy_of(launch, 1).replace("www", "prod")));
 }
@@ -41,7 +41,7 @@ fn a_new_key_that_lies_apart_notes_its_copies_in_the_releases_folder() {
 fn a_key_that_finds_no_such_folder_notes_them_beside_itself() {
     let (launch, apart) = (releases(1), "--publisher-key safe/keys/key");
     launch.succeed(&promotion(1));
-    let _origin = origin(&launch, "r1/public", "");
+    let _origin = follower(&launch, 1);
     fs::create_dir_all(launch.path("safe/keys")).unwrap();
     launch.copy("r1/publisher.key", "safe/keys/key");
     expect_a_withdrawal_in_production(&launch, apart, &format!("{LIVE} {apart}"));
@@ -55,13 +55,14 @@ fn a_renewal_key_that_has_been_replaced_does_not_come_back() {
     launch.succeed(&format!("{} --renewal-key second.key", promotion(1)));
     restore_the_site(&launch);
     launch.succeed(&promotion(2));
-    assert_eq!(channel(&launch, LIVE).grant().renewer, key(&launch, "second.key"));
+    assert_eq!(renewers(&launch, LIVE), [key(&launch, "second.key")]);
     fs::remove_dir_all(launch.path("www")).unwrap();
     launch.succeed(&promotion(3));
-    assert_eq!(channel(&launch, LIVE).grant().renewer, key(&launch, "second.key"));
-    let elsewhere = promotion(3).replace("www", "asia");
-    launch.fail(&elsewhere, 2, "--renewal-key");
-    launch.succeed(&format!("{elsewhere} --renewal-key second.key"));
+    assert_eq!(renewers(&launch, LIVE), [key(&launch, "second.key")]);
+    let elsewhere = promotion_on("asia", 3);
+    launch.fail(&format!("{elsewhere} --renewal-key r1/renewal.key"), 2, "has been replaced");
+    launch.succeed(&elsewhere);
+    assert_eq!(renewers(&launch, "asia/live.channel"), [key(&launch, "second.key")]);
 }
 
 #[test]
@@ -73,43 +74,15 @@ fn nor_does_a_publishers_key_that_has_been_handed_over() {
     let new = "--publisher-key new/identity.key --previous-key";
     launch.succeed(&promotion(1).replace("--publisher-key", new));
     restore_the_site(&launch);
-    launch.fail(&promotion(2), 4, "before its handover");
+    launch.fail(&promotion(2), 4, "has been handed over");
     launch.succeed(&promotion(2).replace("--publisher-key", new));
-}
-
-#[test]
-fn a_site_that_is_made_again_follows_the_serial_that_it_last_had() {
-    let launch = releases(2);
-    launch.succeed(&promotion(1));
-    let (made, key) = (channel(&launch, LIVE), read_key(&launch.path("r1/publisher.key")).unwrap());
-    let grant = ChannelGrant { serial: 2 * unix_ms(), ..made.grant().clone() };
-    let ahead = Channel::sign(made.lineage().clone(), grant, &key, unix_ms()).unwrap();
-    launch.write(LIVE, ahead.to_bytes());
-    launch.succeed(&promotion(1));
-    let seen = channel(&launch, LIVE);
-    fs::remove_dir_all(launch.path("www")).unwrap();
-    launch.succeed(&promotion(2));
-    assert!(channel(&launch, LIVE).outranks(&seen));
-}
-
-#[test]
-fn a_job_that_stages_two_sites_at_one_path_renews_the_one_that_the_web_confirms() {
-    let launch = releases(2);
-    for (number, site) in [(1, "prod"), (2, "staging")] {
-        launch.succeed(&promotion(number));
-        fs::rename(launch.path("www"), launch.path(site)).unwrap();
-    }
-    launch.copy("prod", "www");
-    let _origin = origin(&launch, "r1/public", "");
-    launch.fail(RENEW, 5, "--live-at");
-    launch.succeed(&format!("{RENEW} --live-at prod/live.channel"));
 }
 
 #[test]
 fn a_copy_that_was_cut_short_keeps_no_sealed_release_from_leaving_its_site() {
     let launch = releases(1);
     add_release(&launch, 2, "--open --keys r1 --base r1 --sealed");
-    launch.succeed(&promotion(1).replace("www", "prod"));
+    launch.succeed(&promotion(1).replace(LIVE, "prod/old.channel"));
     (1..=2).for_each(|it| _ = launch.succeed(&promotion(it)));
     fs::create_dir(launch.path("www/releases/0123456789abcdef")).unwrap();
     launch.succeed(&format!(
@@ -128,14 +101,11 @@ fn withdraw_says_how_to_tell_an_origin_that_has_moved_since() {
     let mut moved = Process::spawn(launch.command(&format!("{serve} --listen 127.0.0.1:{port}")));
     moved.expect("started");
     let said = launch.succeed(&format!("{line} {peer}127.0.0.1:{port}"));
-    assert!(
-        said.contains(&format!("told       localhost:{} or 127.0.0.1:{port}", launch.port)),
-        "{said}"
-    );
+    assert!(said.contains(&format!("told       127.0.0.1:{port}")), "{said}");
 }
 
 #[test]
-fn a_move_that_stops_at_a_retired_origin_says_how_far_it_has_come() {
+fn a_move_reaches_an_earlier_release_that_lists_a_retired_origin() {
     let launch = Launch::new(1000, "");
     add_release(&launch, 1, "--open --origin localhost:2");
     add_release(&launch, 2, "--open --keys r1");
@@ -145,8 +115,7 @@ fn a_move_that_stops_at_a_retired_origin_says_how_far_it_has_come() {
     origin.expect("started");
     let address = format!("127.0.0.1:{}", launch.port);
     let line = format!("amend {LIVE} --publisher-key r1/publisher.key --move-origin 0={address}");
-    launch.fail(&line, 7, "the live release has the move, but v1");
-    launch.succeed(&format!("{line} --origins-down"));
+    launch.succeed(&line);
     let first = patchswarm_runtime::load_manifest(&launch.path(FIRST), None).unwrap();
     assert_eq!(first.terms().origins[0].address, address);
 }
@@ -174,15 +143,6 @@ fn by_a_channel_it_follows_that_move_itself() {
 }
 
 #[test]
-fn a_site_takes_no_renewal_key_that_was_chosen_for_another_at_its_path() {
-    let launch = releases(2);
-    launch.succeed(&format!("{} --renewal-key testers.key", promotion(1)));
-    fs::rename(launch.path("www"), launch.path("staging")).unwrap();
-    launch.succeed(&promotion(2));
-    assert_eq!(channel(&launch, LIVE).grant().renewer, key(&launch, "r1/renewal.key"));
-}
-
-#[test]
 fn a_beta_that_is_begun_again_takes_no_renewal_key_that_has_been_replaced_since() {
     let (launch, beta) = (releases(2), "www/beta.channel");
     launch.succeed(&promotion(1));
@@ -190,31 +150,19 @@ fn a_beta_that_is_begun_again_takes_no_renewal_key_that_has_been_replaced_since(
     fs::remove_file(launch.path(beta)).unwrap();
     launch.succeed(&format!("{} --renewal-key second.key", promotion(1)));
     launch.succeed(&promotion(2).replace(LIVE, beta));
-    assert_eq!(channel(&launch, beta).grant().renewer, key(&launch, "second.key"));
+    assert_eq!(renewers(&launch, beta), [key(&launch, "second.key")]);
 }
 
 #[test]
-fn a_renewal_key_that_is_replaced_while_its_site_is_made_again_does_not_come_back() {
+fn a_site_that_is_made_again_follows_the_last_and_keeps_the_renewal_key_that_replaced_the_first() {
     let launch = releases(3);
     launch.succeed(&promotion(1));
     fs::rename(launch.path("www"), launch.path("first")).unwrap();
     launch.succeed(&format!("{} --renewal-key second.key", promotion(2)));
-    launch.fail(&promotion(3).replace("www", "asia"), 2, "--renewal-key");
     fs::rename(launch.path("www"), launch.path("second")).unwrap();
-    assert!(launch.succeed(&promotion(3)).contains("the renewal key that this file last had"));
-    assert_eq!(channel(&launch, LIVE).grant().renewer, key(&launch, "second.key"));
-}
-
-#[test]
-fn a_lost_channel_that_gets_another_renewal_key_says_so() {
-    let launch = releases(2);
-    launch.succeed(&promotion(1).replace("www", "stage"));
-    launch.succeed(&format!("{} --renewal-key prod.key", promotion(1)));
-    fs::remove_dir_all(launch.path("www")).unwrap();
-    let said = launch.succeed(&promotion(2));
-    assert!(said.contains("another renewal key than this file last had"), "{said}");
-    launch.succeed(&format!("{} --renewal-key prod.key", promotion(2)));
-    assert_eq!(channel(&launch, LIVE).grant().renewer, key(&launch, "prod.key"));
+    launch.succeed(&promotion(3));
+    assert_eq!(renewers(&launch, LIVE), [key(&launch, "second.key")]);
+    assert!(ledger(&launch, LIVE).follows(&ledger(&launch, "second/live.channel")));
 }
 
 #[test]
@@ -222,15 +170,14 @@ fn a_key_from_a_pipe_copies_a_release_from_site_to_site() {
     let launch = releases(1);
     launch.succeed(&promotion(1));
     let _origin = origin(&launch, "r1/public", "");
-    let line =
-        format!("promote {LIVE} --copy --channel prod/live.channel --renewal-key r1/renewal.key");
+    let line = format!("promote {LIVE} --copy --channel prod/live.channel --same-channel");
     let script = "exec \"$0\" \"$@\" --publisher-key <(cat r1/publisher.key)";
     crate::update_faults::under(&["bash", "-c", script], &launch.command(&line)).expect_success();
     assert!(launch.has("prod/live.channel"));
 }
 
 #[test]
-fn only_a_withdrawal_waits_for_the_earlier_checkout_of_a_job_with_only_the_key() {
+fn the_earlier_checkout_of_a_job_with_only_the_key_holds_up_no_command_once_it_is_gone() {
     let launch = releases(1);
     launch.copy("r1/public", "job/artifact");
     fs::create_dir_all(launch.path("vault/keys")).unwrap();
@@ -238,12 +185,9 @@ fn only_a_withdrawal_waits_for_the_earlier_checkout_of_a_job_with_only_the_key()
     let line =
         "promote job/artifact/release.manifest --copy --publisher-key vault/keys/key --channel";
     launch.succeed(&format!("{line} first/live.channel"));
-    fs::rename(launch.path("first"), launch.path("second")).unwrap();
-    launch.succeed(&format!("{line} second/beta.channel"));
-    let _origin = origin(&launch, "r1/public", "");
-    // That may as well be a share that is not mounted.
-    let line = "withdraw second/live.channel --publisher-key vault/keys/key";
-    launch.fail(line, 7, ".copies.txt");
-    fs::create_dir_all(launch.path("first/releases")).unwrap();
-    launch.succeed(line);
+    fs::rename(launch.path("first"), launch.path("www")).unwrap();
+    launch.succeed(&format!("{line} www/beta.channel"));
+    let _origin = follower(&launch, 1);
+    let said = launch.succeed(&format!("withdraw {LIVE} --publisher-key vault/keys/key"));
+    assert!(said.contains("first, which vault/keys/folders.txt lists"), "{said}");
 }

@@ -49,20 +49,6 @@ fn promote_says_if_the_publishers_key_lies_in_the_channels_folder() {
 }
 
 #[test]
-fn unlock_on_an_expired_channel_says_to_renew_it() {
-    let launch = released(&[], "--sealed --open");
-    crate::channels::promote(&launch, 1, "--valid 1s");
-    let mut origin = crate::following::origin(&launch, "live.channel", "");
-    origin.expect("channel_failed");
-    crate::following::expect(&mut origin, "started", &launch, 1);
-    launch.fail(
-        "unlock live.channel --key r1/unlock.key --publisher-key r1/publisher.key",
-        7,
-        "`renew`",
-    );
-}
-
-#[test]
 fn a_rollback_names_the_origin_that_it_lacks() {
     use crate::promotions::{promotion, releases};
     let launch = releases(1);
@@ -70,4 +56,17 @@ fn a_rollback_names_the_origin_that_it_lacks() {
     launch.succeed(&promotion(2));
     let (code, said) = Process::spawn(launch.command(&promotion(1))).end();
     assert!(code == Some(0) && said.contains("lacks the origin at localhost:2"), "{said}");
+}
+
+#[test]
+fn unlock_on_an_expired_channel_renews_it_too() {
+    let launch = released(&[], "--sealed --open");
+    crate::channels::promote(&launch, 1, "--valid 1s");
+    let mut origin = crate::following::origin(&launch, "live.channel", "");
+    origin.expect("channel_failed");
+    let began_ms = patchswarm_runtime::unix_ms();
+    launch.succeed("unlock live.channel --key r1/unlock.key --publisher-key r1/publisher.key");
+    assert!(
+        !crate::promotions::ledger(&launch, "live.channel").has_expired("live.channel", began_ms)
+    );
 }

@@ -110,7 +110,10 @@ impl LedgerCopy {
             let bytes = if is_local(&release.location)? { read_if_file(&path)? } else { None };
             let found = read_place(&release.location, &release.manifest, &Controls::default())?;
             if bytes.is_some() && found.ledger.is_none() && found.statements.is_empty() {
-                tracing::warn!("ignoring a statement in {}: it is damaged, or another game's", path.display());
+                tracing::warn!(
+                    "ignoring a statement in {}: it is damaged, or another game's",
+                    path.display()
+                );
             }
             let statements = [found.statements, import::servers_after_a_withdrawal(&path)].concat();
             let manifest = release.manifest.amended_by_any(&statements);
