@@ -297,7 +297,9 @@ fn a_channel_of_the_same_name_in_another_folder_needs_same_channel() {
     launch.fail(&promotion(1).replace("www", "staging"), 2, "--same-channel");
     assert!(!launch.has("staging"));
     assert!(launch.succeed(&promotion_on("staging", 2)).contains("lacks its new live release"));
-    assert_eq!(live(&launch, LIVE), id(&launch, 2));
+    assert_eq!(live(&launch, LIVE), id(&launch, 1));
+    launch.succeed(&promotion_on("www", 2));
+    assert_eq!(ledger(&launch, LIVE), ledger(&launch, "staging/live.channel"));
 }
 
 #[test]

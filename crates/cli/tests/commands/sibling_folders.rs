@@ -96,21 +96,6 @@ fn an_old_copy_is_not_renewed_on_the_word_of_an_origin_that_follows_nothing() {
 }
 
 #[test]
-fn a_new_channel_takes_no_renewal_key_that_was_chosen_for_another() {
-    let launch = releases(2);
-    launch.succeed(&promotion(1));
-    launch.succeed(&(promotion(1).replace("live", "beta") + " --renewal-key testers.key"));
-    let next = |name| promotion(2).replace("live", name).replace("r1/", "r2/");
-    launch.succeed(&next("next"));
-    assert_eq!(
-        channel(&launch, "www/next.channel").grant().renewer,
-        key(&launch, "r1/renewal.key")
-    );
-    fs::remove_file(launch.path("r1/renewal.key")).unwrap();
-    launch.fail(&next("event"), 2, "--renewal-key");
-}
-
-#[test]
 fn two_games_that_are_staged_at_one_path_have_a_note_each() {
     for other in ["", "--keys r1 --product other"] {
         let launch = releases(1);

@@ -41,11 +41,12 @@ impl Network {
 }
 
 impl Game {
-    /// The channels have expired since they were stored, so the daily job runs first.
+    /// The studio imports its channels first, as the changelog says, and the daily job goes on with its key.
     fn stored() -> Self {
         let launch = unpacked("7b128498");
         let pin = format!("--publisher {}", line_in(&launch, "running/publisher.id"));
         let game = Self { launch, network: Network::new(), pin };
+        game.run(&format!("repair {LIVE} {NEW_KEY}"));
         for channel in ["live", "beta", "next"] {
             game.run(&format!(
                 "renew www/{channel}.channel --key new-key/renewal.key --origins-down"
@@ -172,8 +173,8 @@ fn the_withdrawal_holds_for_a_bare_manifest_a_stale_site_and_the_studio() {
     let game = Game::stored();
     let _origin = game.origin();
     game.resume("withdrawn.manifest", "late", "").expect_failure(11, "it crashes");
-    let (code, errors) = game.resume("stale-www/live.channel", "late", "--ask-for 5s").end();
-    assert!(matches!(code, Some(11 | 13)), "{code:?}: {errors}");
+    game.resume("stale-www/live.channel", "late", "--ask-for 5s")
+        .expect_failure(3, "patchswarm repair");
     assert_eq!(game.read("late/data/pak"), None);
 
     let line = format!("promote r2/public/release.manifest --copy --channel {LIVE} {NEW_KEY}");

@@ -110,13 +110,9 @@ impl Folders {
             if self.target.as_ref().is_some_and(|it| is_one_file(&it.path, &channel.location)) {
                 continue;
             }
-            let live = ledger.channel(&channel.name).and_then(|it| it.live);
-            let is_missing = |it: PathBuf| !patchswarm_runtime::is_url(&it) && !it.exists();
             if !found.takes(ledger) {
                 self.written.left_alone.push(channel.location.clone());
-            } else if live != channel.live().ok()
-                && live.is_some_and(|it| is_missing(channel.location_of(it)))
-            {
+            } else if found.lacks_the_live_release(ledger) {
                 self.written.lacking.push(channel.location.clone());
             }
         }
@@ -135,6 +131,18 @@ impl Folders {
             add(target.path.clone(), file.to_bytes()?, Importance::Named);
         }
         for found in self.copies.iter().filter(|it| it.copy.is_local() && it.takes(ledger)) {
+            // Another site goes on as it was until the release is promoted there too. A withdrawal cannot wait.
+            let is_beside_the_target = self.target.as_ref().is_some_and(|it| {
+                is_one_file(
+                    &it.path,
+                    &found.copy.path.with_file_name(it.path.file_name().unwrap_or_default()),
+                )
+            });
+            let must_write =
+                self.wanted.at_any_cost || is_beside_the_target || found.is_on_the_command_line;
+            if !must_write && found.lacks_the_live_release(ledger) {
+                continue;
+            }
             let kind = match found.copy.kind {
                 Kind::BesideKey(_) => Importance::BesideKey,
                 // A promotion only reads its release, which may lie in an archive.
@@ -199,6 +207,15 @@ impl Folders {
 }
 
 impl Found {
+    /// Whether this is a channel on which the ledger makes another release live, which its site does not have.
+    fn lacks_the_live_release(&self, ledger: &Ledger) -> bool {
+        let Some(channel) = self.copy.channel() else { return false };
+        let live = ledger.channel(&channel.name).and_then(|it| it.live);
+        let location =
+            live.filter(|it| channel.live().ok() != Some(*it)).map(|it| channel.location_of(it));
+        location.is_some_and(|it| !patchswarm_runtime::is_url(&it) && !it.exists())
+    }
+
     fn takes(&self, ledger: &Ledger) -> bool {
         !self.is_left_alone
             && self.copy.channel().is_none_or(|it| ledger.channel(&it.name).is_some())
