@@ -15,7 +15,10 @@ use crate::updates::assert_holds;
 use crate::web::{reply, scripted};
 
 fn ticket_for(launch: &Launch, key: &str) -> String {
-    launch.succeed(&format!("ticket {LIVE} {key} --key r1/admission.key")).trim().into()
+    launch
+        .succeed(&format!("ticket {LIVE} {key} --key r1/admission.key --this-release"))
+        .trim()
+        .into()
 }
 
 /// The first release is live, and the file `ticket` is for that. Returns the player's key too.

@@ -35,7 +35,8 @@ fn a_rollback_to_the_installed_release_needs_a_ticket_only_for_a_repair() {
         let launch = studio("");
         let key = launch.succeed("identity --state state");
         let write_ticket = || {
-            let ticket = launch.succeed(&format!("ticket {LIVE} {key} --key r1/admission.key"));
+            let ticket = launch
+                .succeed(&format!("ticket {LIVE} {key} --key r1/admission.key --this-release"));
             launch.write("ticket", ticket);
         };
         let start = |number| {

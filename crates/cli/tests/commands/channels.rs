@@ -388,7 +388,8 @@ fn an_update_waits_for_the_next_releases_manifest_and_for_its_ticket() {
     let launch = studio("");
     let key = launch.succeed("identity --state state");
     let write_ticket = || {
-        let ticket = launch.succeed(&format!("ticket {LIVE} {key} --key r1/admission.key"));
+        let ticket =
+            launch.succeed(&format!("ticket {LIVE} {key} --key r1/admission.key --this-release"));
         launch.write("ticket", ticket);
     };
     let first = promote(&launch, 1, "");
@@ -413,7 +414,8 @@ fn an_update_waits_for_the_next_releases_manifest_and_for_its_ticket() {
 fn a_ticket_that_was_sent_outlasts_the_stale_file_and_a_second_promotion() {
     let launch = studio("");
     let key = launch.succeed("identity --state state");
-    let ticket = || launch.succeed(&format!("ticket {LIVE} {key} --key r1/admission.key"));
+    let ticket =
+        || launch.succeed(&format!("ticket {LIVE} {key} --key r1/admission.key --this-release"));
     promote(&launch, 1, "");
     launch.write("ticket", ticket());
     let options = "--state state --ticket ticket --listen 127.0.0.1:0 --json --commands";

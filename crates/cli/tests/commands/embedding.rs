@@ -175,7 +175,9 @@ impl Launcher {
     fn assert_asks_first_fetches_ahead_and_follows_a_channel(&self) {
         let launch = channels::studio("");
         let key = launch.succeed("identity --state launcher.state");
-        let ticket = || launch.succeed(&format!("ticket {LIVE} {key} --key r1/admission.key"));
+        let ticket = || {
+            launch.succeed(&format!("ticket {LIVE} {key} --key r1/admission.key --this-release"))
+        };
         let line = format!("{LIVE} {} game", publisher(&launch, "r1/public/release.manifest"));
         channels::promote(&launch, 1, "");
         let (mut run, _keyboard) = self.start(&launch, &format!("status {line}"));

@@ -241,7 +241,7 @@ fn a_ticket_for_a_newer_release_does_not_keep_a_game_half_updated() {
         let key = launch.succeed("identity --state game/.patchswarm/state");
         let line = |number| {
             promote(&launch, number, "");
-            let ticket = format!("ticket {LIVE} {key} --key r1/admission.key");
+            let ticket = format!("ticket {LIVE} {key} --key r1/admission.key --this-release");
             launch.write("ticket", launch.succeed(&ticket));
             format!("update {LIVE} --install game --ticket ticket")
         };
