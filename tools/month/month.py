@@ -123,11 +123,9 @@ class Month:
 
         update.expect("superseded")
         update.order("resume")
-        update.expect("needs_ticket", release=self.studio.id("1.2.1"))
         left = self.late.status()["download_bytes"]
         check(left <= released["whole_bytes"] - 0.95 * had, f"{left} bytes are left, after {had} had come")
         update.order("set_limits")
-        self.late.fetch_ticket()
         self.late.finish(update, "1.2.1")
 
     def a_beta_that_goes_live(self) -> None:

@@ -136,7 +136,7 @@ fn https_to_an_ipv6_address_goes_through_a_proxy() {
             write!(caller, "HTTP/1.1 200 \r\n\r\n").ok();
             caller.read_exact(&mut [0]).map(|()| sender.send(())).ok();
         });
-        let line = format!("get https://{host}:1/patch.manifest --output out");
+        let line = format!("get https://{host}:1/patch.manifest --output out --trust-source");
         let variables = [("https_proxy", &*proxy), ("no_proxy", "nothing")];
         start_with(&launch, &line, &variables).expect_failure(7, "");
         hellos.try_recv().is_ok()

@@ -231,7 +231,7 @@ fn https_is_checked_and_both_schemes_go_through_a_proxy() {
 }
 
 #[test]
-fn a_manifest_comes_from_the_web_only_over_https_or_with_its_publisher_pinned() {
+fn a_manifest_comes_from_the_web_only_with_its_publisher_pinned_or_its_source_trusted() {
     let Some((launch, nginx)) = mirrored(MIB) else { return };
     let key = patchswarm_runtime::files::read_key(&launch.path("pub/publisher.key")).unwrap();
     let pinned = format!("--publisher {}", key.id());
@@ -244,15 +244,21 @@ fn a_manifest_comes_from_the_web_only_over_https_or_with_its_publisher_pinned() 
 
     get(nginx.http("forged/patch.manifest"), "").expect_failure(3, "--publisher");
     get(nginx.http("forged/patch.manifest"), &pinned).expect_failure(3, "pinned publisher");
-    get(nginx.https("to-http/forged/patch.manifest"), "").expect_failure(7, "scheme");
-    get(nginx.https("missing"), "").expect_failure(7, "404");
-    let untrusted = format!("get {} --output out", nginx.https("forged/patch.manifest"));
+    get(nginx.https("forged/patch.manifest"), "").expect_failure(3, "--publisher");
+    get(nginx.https("to-http/forged/patch.manifest"), "--trust-source").expect_failure(7, "scheme");
+    get(nginx.https("missing"), "--trust-source").expect_failure(7, "404");
+    let untrusted =
+        format!("get {} --output out --trust-source", nginx.https("forged/patch.manifest"));
     launch.start(&untrusted).expect_failure(7, "certificate");
     assert!(!launch.has("out") && !launch.has("out.partial"));
 
     saved(&launch, &mut get(nginx.http("pub/patch.manifest"), &pinned), "out");
     fs::remove_file(launch.path("out")).unwrap();
-    saved(&launch, &mut get(nginx.https("pub/patch.manifest"), "--state other"), "out");
+    saved(
+        &launch,
+        &mut get(nginx.https("pub/patch.manifest"), "--state other --trust-source"),
+        "out",
+    );
 }
 
 /// With its packets' headers a request has over 160 bytes, so at the limit a hundred take 4 s.

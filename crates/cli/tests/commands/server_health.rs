@@ -54,7 +54,9 @@ fn a_seeder_that_cannot_serve_the_live_release_fails_its_check() {
     let key = launch.succeed("identity --state store/state");
     launch.write(
         "ticket",
-        launch.succeed(&format!("ticket {LIVE} {key} --key r1/admission.key --seeder")),
+        launch.succeed(&format!(
+            "ticket {LIVE} {key} --key r1/admission.key --seeder --this-release"
+        )),
     );
     let mut seeder = launch
         .start(&format!("seed --follow {LIVE} --store store --ticket ticket --http 127.0.0.1:0"));
