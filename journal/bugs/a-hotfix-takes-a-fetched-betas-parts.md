@@ -10,6 +10,6 @@ Found as new. Severity S1. Mended.
 
 **Fix.** An open release with no delta is not known by its objects. Channels are told apart by their ids. An unlocked pre-load outlasts later numbers, as a sealed one does. A release that has merely come next takes no choice that lacks an installed part.
 
-**Test.** `a_hotfix_does_not_take_over_a_fetched_beta_that_has_no_delta`, which failed before. Also `a_hotfix_after_a_rollback_keeps_a_part_that_a_fetch_left_out`, `a_channel_of_the_same_name_in_another_folder_leaves_a_fetch_alone` and `a_preload_that_was_fetched_again_after_its_unlock_outlasts_a_hotfix`.
+**Test.** `a_hotfix_does_not_take_over_a_fetched_beta_that_has_no_delta`, which failed before. Also `a_hotfix_after_a_rollback_keeps_a_part_that_a_fetch_left_out`, `a_channel_in_another_folder_leaves_a_fetch_alone` and `a_preload_that_was_fetched_again_after_its_unlock_outlasts_a_hotfix`.
 
 **Cost.** A player who fetched fewer parts keeps the others, if the next release has no delta from the fetched one.

@@ -3,6 +3,7 @@
 //! [`Draft::import_statements`] takes a release's old statements, and [`channel`] an old channel. Their files
 //! are then overwritten with the ledger, so each is imported once.
 
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files;
@@ -101,6 +102,22 @@ pub(crate) fn noted_sites(out: &Path) -> Result<Vec<PathBuf>, patchswarm_runtime
     let copies = note::parse(out, &read_if_file(&out.join(COPIES_NOTE))?.unwrap_or_default());
     let real = copies.iter().filter_map(|it| it.canonicalize().ok());
     Ok(real.filter_map(|it| Some(it.parent()?.parent()?.into())).collect())
+}
+
+/// The `--out` folders in reach that did not lie beside this folder of keys, and so were noted in it as `ID.out`.
+pub(crate) fn noted_outs(keys: &Path) -> Result<Vec<PathBuf>, patchswarm_runtime::Error> {
+    let is_an_id = |name: &OsStr| {
+        name.len() == 16 && name.as_encoded_bytes().iter().all(u8::is_ascii_hexdigit)
+    };
+    let is_a_note = |it: &PathBuf| {
+        it.extension().is_some_and(|it| it == "out") && it.file_stem().is_some_and(is_an_id)
+    };
+    let mut outs = Vec::new();
+    for path in files::children(keys).unwrap_or_default().into_iter().filter(is_a_note) {
+        outs.extend(note::parse(keys, &read_if_file(&path)?.unwrap_or_default()));
+    }
+    outs.retain(|out| public_manifest(out).is_file());
+    Ok(outs)
 }
 
 /// The releases beside an old `--out` that share a key with its own, the latest first. Nothing noted those folders,

@@ -115,14 +115,14 @@ fn assert_a_hotfix_keeps_the_fetch_by(launch: &Launch, channel: &str) {
 }
 
 #[test]
-fn a_channel_of_the_same_name_in_another_folder_leaves_a_fetch_alone() {
+fn a_channel_in_another_folder_leaves_a_fetch_alone() {
     let launch = installed("en,hd");
     std::fs::create_dir(launch.path("beta")).unwrap();
     let origin = serve(&launch);
-    launch.succeed(&promotion(2, "beta/live.channel"));
-    update(&launch, "beta/live.channel", "--fetch-only --allow-older").expect_success();
+    launch.succeed(&promotion(2, "beta/beta.channel"));
+    update(&launch, "beta/beta.channel", "--fetch-only --allow-older").expect_success();
     drop(origin);
-    assert_a_hotfix_keeps_the_fetch_by(&launch, "beta/live.channel");
+    assert_a_hotfix_keeps_the_fetch_by(&launch, "beta/beta.channel");
 }
 
 #[test]

@@ -105,7 +105,7 @@ impl Game {
     /// With the ticket that the player has.
     fn resume(&self, source: &str, player: &str, options: &str) -> Process {
         let own = format!("--install {player} --state {player}.state --ticket {player}.ticket");
-        self.start(&format!("update {source} {own} {} {options}", self.pin))
+        self.start(&format!("update {source} {own} {} --product sea {options}", self.pin))
     }
 
     /// With a ticket of today.

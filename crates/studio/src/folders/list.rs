@@ -199,11 +199,11 @@ fn noted_in(folder: &Path, role: Role) -> Result<Vec<PathBuf>, patchswarm_runtim
     if role != Role::Keys && (!has_keys(folder)? || folder.join(RELEASES).is_dir()) {
         return Ok(Vec::new());
     }
-    match unless_forbidden(note::read(folder))? {
-        Some(noted) => Ok(noted),
-        None if role == Role::Noted => import::noted_sites(folder),
-        None => Ok([import::noted_sites(folder)?, import::earlier_outs(folder)?].concat()),
+    if let Some(noted) = unless_forbidden(note::read(folder))? {
+        return Ok(noted);
     }
+    let beside = if role == Role::Noted { Vec::new() } else { import::earlier_outs(folder)? };
+    Ok([import::noted_sites(folder)?, import::noted_outs(folder)?, beside].concat())
 }
 
 /// A file and, if it is a link, the file to which that leads. Nothing for a URL, a pipe or an absent file.
