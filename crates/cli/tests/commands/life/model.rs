@@ -1,0 +1,148 @@
+//! What the commands' answers have promised, and whether an update has kept to that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::stage::{Ended, Updated};
+
+#[derive(Clone, Debug)]
+pub(super) enum Order {
+    Push { version: u32, channel: &'static str },
+    Promote { version: u32, channel: &'static str },
+    Withdraw { version: u32 },
+    Repair,
+}
+
+/// What may have lost a confirmed change. No design survives the loss of both.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Loss {
+    Store,
+    Origin,
+}
+
+pub(super) enum Outcome {
+    Nothing,
+    /// Every origin has given its receipt.
+    Confirmed(Order),
+    Installed,
+    Refused,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Counts {
+    pub(super) confirmed_changes: usize,
+    pub(super) installs: usize,
+    pub(super) refusals: usize,
+    restores: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Model {
+    versions: u32,
+    /// For each channel, the releases that it may name.
+    possible: BTreeMap<&'static str, BTreeSet<u32>>,
+    /// The same, by the commands of this round alone.
+    of_this_round: BTreeMap<&'static str, BTreeSet<u32>>,
+    withdrawn: BTreeSet<u32>,
+    /// Until the next confirmed change.
+    loss: Option<Loss>,
+    is_loss_in_this_round: bool,
+    pub(super) counts: Counts,
+}
+
+impl Outcome {
+    pub(super) fn of_command(order: &Order, Ended { code, said }: Ended) -> Self {
+        // Killed, refused as it stands, cut off, or withdrawn. Anything else is a fault of the program.
+        assert!(matches!(code, None | Some(0 | 2 | 5 | 7 | 11)), "{order:?} exited with {code:?}");
+        let is_confirmed = match order {
+            Order::Push { .. } | Order::Promote { .. } => said["state"] == "live",
+            Order::Withdraw { .. } | Order::Repair => code == Some(0),
+        };
+        if is_confirmed { Self::Confirmed(order.clone()) } else { Self::Nothing }
+    }
+}
+
+impl Counts {
+    pub(super) fn plus(self, other: &Self) -> Self {
+        Self {
+            confirmed_changes: self.confirmed_changes + other.confirmed_changes,
+            installs: self.installs + other.installs,
+            refusals: self.refusals + other.refusals,
+            restores: self.restores + other.restores,
+        }
+    }
+}
+
+impl Model {
+    pub(super) fn next_push(&mut self, channel: &'static str) -> Order {
+        self.versions += 1;
+        Order::Push { version: self.versions, channel }
+    }
+
+    /// The latest version, or one so many before it.
+    pub(super) fn recent_version(&self, back: u32) -> u32 {
+        self.versions.saturating_sub(back).max(1)
+    }
+
+    /// Notes the loss, unless the other copy may lack a change already.
+    pub(super) fn may_lose(&mut self, loss: Loss) -> bool {
+        let may = *self.loss.get_or_insert(loss) == loss;
+        self.counts.restores += usize::from(may);
+        self.is_loss_in_this_round |= may && loss == Loss::Origin;
+        may
+    }
+
+    pub(super) fn has_lost(&self, loss: Loss) -> bool {
+        self.loss == Some(loss)
+    }
+
+    /// A promotion may take effect from the moment at which its command starts.
+    pub(super) fn begin(&mut self, order: &Order) {
+        if let Order::Push { version, channel } | Order::Promote { version, channel } = order {
+            for releases in [&mut self.possible, &mut self.of_this_round] {
+                releases.entry(channel).or_default().insert(*version);
+            }
+        }
+    }
+
+    /// An update is held to what was confirmed before its round.
+    pub(super) fn judge(&self, channel: &str, updated: &Updated) -> Outcome {
+        let Updated { code, before, after, is_confirmed } = *updated;
+        if code != Some(0) {
+            assert!(matches!(code, Some(7 | 11 | 13)), "an update exited with {code:?}");
+            assert_eq!(before, after, "an update that failed has changed the game");
+            return Outcome::Refused;
+        }
+        let version = after.expect("an update exited with 0, and left no game");
+        if before == after && !is_confirmed {
+            return Outcome::Nothing;
+        }
+        assert!(!self.withdrawn.contains(&version), "{version} was installed after its withdrawal");
+        let is_possible = self.possible.get(channel).is_some_and(|it| it.contains(&version));
+        assert!(is_possible, "{channel} gave {version}, and not one of {:?}", self.possible);
+        if before == after { Outcome::Nothing } else { Outcome::Installed }
+    }
+
+    pub(super) fn end_round(&mut self, outcomes: Vec<Outcome>) {
+        for outcome in outcomes {
+            match outcome {
+                Outcome::Confirmed(order) => self.confirm(&order),
+                Outcome::Installed => self.counts.installs += 1,
+                Outcome::Refused => self.counts.refusals += 1,
+                Outcome::Nothing => {}
+            }
+        }
+        (self.of_this_round, self.is_loss_in_this_round) = Default::default();
+    }
+
+    fn confirm(&mut self, order: &Order) {
+        self.counts.confirmed_changes += 1;
+        self.loss = self.loss.filter(|_| self.is_loss_in_this_round);
+        match order {
+            Order::Push { channel, .. } | Order::Promote { channel, .. } => {
+                self.possible.insert(channel, self.of_this_round[channel].clone());
+            }
+            Order::Withdraw { version } => _ = self.withdrawn.insert(*version),
+            Order::Repair => {}
+        }
+    }
+}
