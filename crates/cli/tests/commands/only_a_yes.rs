@@ -1,25 +1,23 @@
 //! Silence is not taken for "not withdrawn". Players here have a copy of the manifest, as real ones do.
-//! Each release lets the web confirm it, since that is where a wrong yes could come from.
 
 use std::fs;
 use std::io::Write;
-use std::net::UdpSocket;
+use std::net::{TcpStream, UdpSocket};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use patchswarm_runtime::{files, unix_ms};
+use patchswarm_trust::{ChangeId, Draft, NamedStore};
 use rustix::process::Signal;
 
 use crate::harness::{Launch, MIB, PATIENCE, Process, free_port};
 use crate::statements::{NOT_ALL_TOLD, announce};
-use crate::updates::{self, MANIFEST, assert_holds};
+use crate::updates::{self, MANIFEST, assert_holds, released};
 use crate::uploads::site;
 use crate::web::{Nginx, reply, scripted};
 
 const AS_PUBLISHER: &str = "pub2/public/release.manifest --publisher-key pub2/publisher.key";
-const CURRENT: &str = "pub2/public/release.manifest.statement";
-
-fn released(options: &str) -> Launch {
-    updates::released(&format!("{options} --web-confirms"))
-}
+const BESIDE: &str = "pub2/public/release.manifest.statement";
 
 /// It has a copy of the studio's folder, with no statement.
 pub(crate) fn origin_apart(launch: &Launch, index: u8, port: u16) -> Process {
@@ -43,17 +41,49 @@ pub(crate) fn origin_apart(launch: &Launch, index: u8, port: u16) -> Process {
     origin
 }
 
-/// Expects the update to find no yes, and returns the reason.
+/// Expects the update to get no confirmation, and returns the reason.
 pub(crate) fn waits(mut update: Process) -> String {
     let reason = update.expect("unconfirmed")["reason"].as_str().unwrap().into();
     update.expect_failure(13, "the download is kept");
     reason
 }
 
-/// The launcher has copied the statement along with the manifest.
+/// The launcher has copied any ledger along with the manifest.
 fn copy_manifest(launch: &Launch) {
     launch.write("copy", launch.read(MANIFEST));
-    launch.write("copy.statement", launch.read(CURRENT));
+    if launch.has(BESIDE) {
+        launch.write("copy.statement", launch.read(BESIDE));
+    }
+}
+
+/// Gives the launcher's copy a ledger whose store has this direct URL, and returns that ledger.
+fn name_a_store(launch: &Launch, direct: &str) -> Vec<u8> {
+    let manifest = files::read_manifest(&launch.path(MANIFEST)).unwrap();
+    let mut draft = Draft::new(manifest.game().unwrap().clone(), ChangeId([1; 16]));
+    let (address, url, direct) = ("store".into(), direct.into(), Some(direct.into()));
+    draft.keys_mut().store = Some(NamedStore { address, url, direct, is_open: false });
+    let key = files::read_key(&launch.path("pub2/publisher.key")).unwrap();
+    let ledger = draft.sign(&key, unix_ms()).unwrap().to_bytes();
+    launch.write("copy", launch.read(MANIFEST));
+    launch.write("copy.statement", &ledger);
+    ledger
+}
+
+/// Names a store whose direct URL is a server that is given each request's path, and the ledger.
+fn scripted_store(
+    launch: &Launch,
+    answer: impl Fn(&str, &mut TcpStream, &[u8]) + Send + Sync + 'static,
+) {
+    let ledger = Arc::new(OnceLock::<Vec<u8>>::new());
+    let named = ledger.clone();
+    let url = scripted(move |path, caller| answer(path, caller, named.get().unwrap()));
+    ledger.get_or_init(|| name_a_store(launch, &url));
+}
+
+/// Answers as a cache that has had its copy for this long.
+fn reply_aged(caller: &mut TcpStream, age: &str, copy: &[u8]) {
+    let head = format!("HTTP/1.1 200 \r\nAge: {age}\r\nContent-Length: {}", copy.len());
+    caller.write_all(&[head.as_bytes(), b"\r\nConnection: close\r\n\r\n", copy].concat()).ok();
 }
 
 fn update(launch: &Launch, options: &str) -> Process {
@@ -138,62 +168,45 @@ fn a_launcher_may_go_on_unconfirmed() {
 }
 
 #[test]
-fn a_mirror_says_yes_with_the_file_that_release_wrote_also_after_an_amendment_until_withdraw_replaces_it()
- {
+fn the_store_confirms_while_no_origin_answers_until_it_has_the_withdrawal() {
     let launch = released("--open");
-    copy_manifest(&launch);
+    fs::create_dir(launch.path("store")).unwrap();
+    launch.write("store/ledger", name_a_store(&launch, &format!("{}/store", site(&launch))));
     let mirror = format!("--mirror {}/pub2/public --ask-for 1s", site(&launch));
-    let amend = format!("amend {AS_PUBLISHER} --origins-down --add-mirror http://localhost:1");
-    launch.fail(&amend, 7, "has not heard yet");
-    launch.start(&format!("update copy --install v2 {mirror}")).expect_success();
+    crate::update_faults::copy(&launch, "game", "other");
+    launch.start(&format!("update copy --install other {mirror}")).expect_success();
+    assert_holds(&launch, "other", "v2");
+    assert!(launch.succeed("status copy --install other --json").contains(r#""confirmed":true"#));
 
-    launch.fail("withdraw copy --publisher-key pub2/publisher.key --reason crashes", 7, "no peer");
-    launch.write("fresh", launch.read(MANIFEST));
-    launch.start(&format!("update fresh --install game {mirror}")).expect_failure(11, "crashes");
-    launch.start(&format!("update {MANIFEST} --install game")).expect_failure(11, "crashes");
+    launch.fail(&format!("withdraw {AS_PUBLISHER} --reason crashes"), 7, "no peer");
+    launch.write("store/ledger", launch.read(BESIDE));
+    launch.start("update copy --install v2").expect_failure(11, "crashes");
 }
 
-/// A cache that has this copy, and answers a request with a query as `beyond` says.
-fn cache_with(copy: Vec<u8>, beyond: Option<u16>) -> String {
-    scripted(move |path, caller| match beyond.filter(|_| path.contains('?')) {
-        Some(status) => reply(caller, status, b""),
-        None => {
-            let head = format!("HTTP/1.1 200 \r\nAge: 900\r\nContent-Length: {}", copy.len());
-            caller
-                .write_all(&[head.as_bytes(), b"\r\nConnection: close\r\n\r\n", &copy].concat())
-                .ok();
-        }
-    })
-}
-
-/// Returns the release's statement from before, and from after.
-fn withdrawn_with_no_origin(launch: &Launch) -> [Vec<u8>; 2] {
-    copy_manifest(launch);
-    let (before, _origin) = (launch.read(CURRENT), origin_apart(launch, 0, launch.port));
+/// Returns the ledger that has the withdrawal.
+fn withdrawn_with_no_origin(launch: &Launch) -> Vec<u8> {
+    let _origin = origin_apart(launch, 0, launch.port);
     launch.succeed(&format!("withdraw {AS_PUBLISHER} --reason crashes"));
-    [before, launch.read(CURRENT)]
+    launch.read(BESIDE)
 }
 
 #[test]
 fn a_withdrawal_from_a_cache_counts_though_the_server_behind_it_is_down() {
     let launch = released("--open");
-    let [before, after] = withdrawn_with_no_origin(&launch);
-    let behind = scripted(move |_, caller| reply(caller, 200, &before));
-    let mirrors = format!("--mirror {} --mirror {behind}", cache_with(after, Some(502)));
-    launch.start(&format!("update copy --install v2 {mirrors}")).expect_failure(11, "crashes");
-}
-
-#[test]
-fn a_cache_that_ignores_queries_says_no_yes() {
-    let launch = released("--open");
-    let [before, _] = withdrawn_with_no_origin(&launch);
-    let line =
-        format!("update copy --install v2 --mirror {} --ask-for 1s", cache_with(before, None));
-    assert_eq!(waits(launch.start(&line)), "cached");
+    let withdrawn = withdrawn_with_no_origin(&launch);
+    scripted_store(&launch, |_, caller, ledger| reply(caller, 200, ledger));
+    let cache = scripted(move |path, caller| match path.contains('?') {
+        true => reply(caller, 502, b""),
+        false => reply_aged(caller, "900", &withdrawn),
+    });
+    launch
+        .start(&format!("update copy --install v2 --mirror {cache}"))
+        .expect_failure(11, "crashes");
 }
 
 /// Real nginx, with a key that has no query. It sends no `Age`, and a `Date` of its own. One player
-/// installs through it, and then the release is withdrawn. Returns nginx, and the next player.
+/// installs through it, and then the release is withdrawn. It is both a mirror and, by the studio's
+/// mistake, the store's direct URL. Returns nginx, and the next player.
 fn withdrawn_behind_nginx(launch: &Launch, caching: &str) -> Option<(Nginx, Process)> {
     let settings = format!(
         "location / {{ root {:?}; }}
@@ -205,14 +218,14 @@ fn withdrawn_behind_nginx(launch: &Launch, caching: &str) -> Option<(Nginx, Proc
     );
     let nginx = Nginx::with(launch, &settings)?;
     let mirror = format!("--mirror {}", nginx.http("cdn"));
-    copy_manifest(launch);
+    launch.write("pub2/public/ledger", name_a_store(launch, &nginx.http("cdn")));
     launch.start(&format!("update copy --install v2 {mirror} --unconfirmed")).expect_success();
-    withdrawn_with_no_origin(launch);
+    launch.write("pub2/public/ledger", withdrawn_with_no_origin(launch));
     Some((nginx, update(launch, &format!("{mirror} --ask-for 1s"))))
 }
 
 #[test]
-fn a_cache_that_keeps_the_current_statement_and_hides_its_age_has_not_seen_the_withdrawals_name() {
+fn a_cache_that_keeps_the_ledger_and_hides_its_age_has_not_seen_the_withdrawals_name() {
     let launch = released("--open");
     let behind = withdrawn_behind_nginx(&launch, "proxy_cache_valid 1d;");
     let Some((_nginx, mut player)) = behind else { return };
@@ -225,42 +238,37 @@ fn a_cache_that_keeps_404s_too_says_no_yes_if_it_tells_of_a_hit() {
     let launch = released("--open");
     let caching = "proxy_cache_valid any 1d; add_header X-Cache-Status $upstream_cache_status;";
     let Some((_nginx, player)) = withdrawn_behind_nginx(&launch, caching) else { return };
-    assert_eq!(waits(player), "cached");
+    assert_eq!(waits(player), "no_answer");
 }
 
-/// This holds for a release that was made with the default options.
 #[test]
-fn a_cache_that_also_hides_its_age_says_no_yes() {
-    let launch = updates::released("--open");
-    let [before, _] = withdrawn_with_no_origin(&launch);
+fn a_mirror_that_hides_its_age_confirms_nothing() {
+    let launch = released("--open");
+    let before = name_a_store(&launch, "http://localhost:1");
+    withdrawn_with_no_origin(&launch);
     let cache = scripted(move |_, caller| reply(caller, 200, &before));
-    let (code, _) =
-        launch.start(&format!("update copy --install v2 --mirror {cache} --ask-for 1s")).end();
-    assert_eq!(code, Some(13));
+    let line = format!("update copy --install v2 --mirror {cache} --ask-for 1s");
+    assert_eq!(waits(launch.start(&line)), "no_answer");
 }
 
 #[test]
-fn a_404_a_403_and_a_portal_are_no_yes() {
-    let launches =
-        [(404, &b""[..]), (403, b"the signature does not match"), (200, b"<h1>Sign in</h1>")].map(
-            |(status, page)| {
-                let launch = released("--open");
-                copy_manifest(&launch);
-                let url = scripted(move |_, caller| reply(caller, status, page));
-                (
-                    launch.start(&format!("update copy --install v2 --mirror {url} --ask-for 1s")),
-                    launch,
-                )
-            },
-        );
+fn a_404_a_403_and_a_portal_confirm_nothing_on_a_mirror_or_at_the_store() {
+    let answers =
+        [(404, &b""[..]), (403, b"the signature does not match"), (200, b"<h1>Sign in</h1>")];
+    let launches = answers.map(|(status, page)| {
+        let (launch, url) =
+            (released("--open"), scripted(move |_, caller| reply(caller, status, page)));
+        name_a_store(&launch, &url);
+        (launch.start(&format!("update copy --install v2 --mirror {url} --ask-for 1s")), launch)
+    });
     for (player, _launch) in launches {
-        assert_eq!(waits(player), "not_current");
+        assert_eq!(waits(player), "no_answer");
     }
 }
 
 /// `format-3` is the public folder of a release that an earlier program made.
 #[test]
-fn nor_are_they_for_a_release_that_has_no_current_statement() {
+fn nor_do_they_for_a_release_of_an_earlier_program() {
     let launch = Launch::new(1, "--open");
     launch.write("old", include_bytes!("format-3/release.manifest"));
     let update = |status| {
@@ -317,7 +325,7 @@ fn withdraw_fails_and_names_an_origin_that_has_not_confirmed() {
 
 #[test]
 fn an_origin_that_was_down_asks_a_mirror_before_it_says_yes() {
-    let upload = std::sync::Arc::new(std::sync::OnceLock::<Vec<u8>>::new());
+    let upload = Arc::new(OnceLock::<Vec<u8>>::new());
     let file = upload.clone();
     let url = scripted(move |_, caller| {
         std::thread::sleep(Duration::from_secs(4));
@@ -326,7 +334,7 @@ fn an_origin_that_was_down_asks_a_mirror_before_it_says_yes() {
     let launch = released(&format!("--open --mirror {url}"));
     copy_manifest(&launch);
     launch.fail(&format!("withdraw {AS_PUBLISHER} --reason crashes"), 7, "no peer");
-    upload.get_or_init(|| launch.read(CURRENT));
+    upload.get_or_init(|| launch.read(BESIDE));
     let mut origin = origin_apart(&launch, 0, launch.port);
     launch.start("update copy --install v2").expect_failure(11, "crashes");
     origin.expect("withdrawn");
@@ -342,7 +350,7 @@ fn a_mirror_that_was_removed_with_another_copy_of_the_key_says_no_yes() {
     let origin = downloaded(&launch);
     launch.succeed(&format!("amend {AS_PUBLISHER} --remove-mirror {url}"));
     fs::create_dir(launch.path("cdn")).unwrap();
-    launch.write("cdn/objects.statement", launch.read(CURRENT));
+    launch.write("cdn/objects.statement", launch.read(BESIDE));
     updates::withdraw_elsewhere(&launch, "");
     drop(origin);
     assert_eq!(waits(update(&launch, "--ask-for 1s")), "no_answer");
@@ -375,15 +383,15 @@ fn withdraw_tells_a_moved_origin_and_the_machine_that_it_has_left() {
 fn withdraw_names_the_mirrors_though_it_has_no_file_for_them() {
     let launch = released("--open --mirror http://localhost:1/a");
     let _origin = origin_apart(&launch, 0, launch.port);
-    fs::create_dir_all(launch.path(&format!("{CURRENT}.new/in-the-way"))).unwrap();
+    fs::create_dir_all(launch.path(&format!("{BESIDE}.new/in-the-way"))).unwrap();
     let mut withdraw = Process::spawn(launch.command(&format!("withdraw {AS_PUBLISHER}")));
     withdraw.expect_line("still yes  http://localhost:1/a/objects.statement");
-    withdraw.expect_failure(1, CURRENT);
+    withdraw.expect_failure(1, BESIDE);
 }
 
 #[test]
 fn an_amendment_that_no_origin_hears_signs_no_current_statement_over_a_mirrors_withdrawal() {
-    let upload = std::sync::Arc::new(std::sync::OnceLock::<Vec<u8>>::new());
+    let upload = Arc::new(OnceLock::<Vec<u8>>::new());
     let file = upload.clone();
     let url = scripted(move |_, caller| reply(caller, 200, file.get().unwrap()));
     let launch = released(&format!("--open --mirror {url}"));
@@ -482,22 +490,57 @@ fn a_lone_origin_with_an_empty_disk_and_nobody_to_ask_says_no_yes() {
 }
 
 #[test]
-fn a_caches_copy_says_yes_only_if_it_has_just_been_fetched() {
-    let launch = released("--open");
-    copy_manifest(&launch);
+fn a_cache_at_the_direct_url_confirms_only_what_it_has_just_fetched() {
     let update = |age_with_a_query: &'static str| {
-        let current = launch.read(CURRENT);
-        let url = scripted(move |path, caller| {
-            let age = if path.contains('?') { age_with_a_query } else { "900" };
-            let rest = format!("Content-Length: {}\r\nConnection: close", current.len());
-            let head = format!("HTTP/1.1 200 \r\nAge: {age}\r\n{rest}\r\n\r\n");
-            caller.write_all(&[head.as_bytes(), &current].concat()).ok();
+        let launch = released("--open");
+        scripted_store(&launch, move |path, caller, ledger| {
+            reply_aged(caller, if path.contains('?') { age_with_a_query } else { "900" }, ledger);
         });
-        crate::update_faults::copy(&launch, "v2", age_with_a_query);
-        launch
-            .start(&format!("update copy --install {age_with_a_query} --mirror {url} --ask-for 1s"))
+        (launch.start("update copy --install v2 --ask-for 1s"), launch)
     };
     let [mut just_fetched, old, behind_another] = ["1", "900", "0,900"].map(update);
-    just_fetched.expect_success();
-    assert_eq!([waits(old), waits(behind_another)], ["cached"; 2]);
+    just_fetched.0.expect_success();
+    assert_eq!([waits(old.0), waits(behind_another.0)], ["no_answer"; 2]);
+}
+
+/// The origin is down, and the seeder has all that is needed.
+#[test]
+fn get_says_whether_its_save_is_confirmed_and_can_wait_for_that() {
+    let launch = Launch::new(MIB, "--open");
+    let mut seeder = launch.seed("patch", "");
+    let mut waiting = launch.get("later", &format!("--confirmed {}", seeder.contact()));
+    let mut hasty = launch.get("out", &seeder.contact());
+    assert_eq!(hasty.expect("saved")["confirmed"], false);
+    hasty.expect_success();
+    let mut again = launch.get("out", "--confirmed");
+    for player in [&mut waiting, &mut again] {
+        assert_eq!(player.expect("unconfirmed")["reason"], "no_answer");
+    }
+    assert!(!launch.has("later"));
+
+    let _origin = launch.origin();
+    for mut player in [waiting, again, launch.get("third", "")] {
+        assert_eq!(player.expect("saved")["confirmed"], true);
+        player.expect_success();
+    }
+    launch.assert_is_the_patch("later");
+}
+
+#[test]
+fn get_confirmed_saves_no_patch_that_was_withdrawn_beyond_its_seeder() {
+    let launch = Launch::new(MIB, "--open");
+    fs::create_dir(launch.path("far")).unwrap();
+    launch.copy("pub/patch.manifest", "far/alone");
+    launch.copy("patch", "far/copy");
+    let origin = launch.origin();
+    launch
+        .succeed("withdraw pub/patch.manifest --publisher-key pub/publisher.key --reason crashes");
+    drop(origin);
+    let mut seeder = launch.start("seed far/alone far/copy");
+    let mut player =
+        launch.start(&format!("get far/alone --output far/out --confirmed {}", seeder.contact()));
+    player.expect("unconfirmed");
+    let _origin = launch.origin();
+    player.expect_failure(11, "crashes");
+    assert!(!launch.has("far/out"));
 }

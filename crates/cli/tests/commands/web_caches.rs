@@ -130,7 +130,8 @@ fn a_file_of_certificates_is_read_as_editors_save_it_or_its_fault_is_named() {
     launch.write("wide", Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes)));
     launch.write("der", rcgen::generate_simple_self_signed([]).unwrap().cert.der());
     let get = |file: &str| {
-        let line = format!("get {} --output out-{file}", nginx.https("pub/patch.manifest"));
+        let line =
+            format!("get {} --trust-source --output out-{file}", nginx.https("pub/patch.manifest"));
         start_with(&launch, &line, &[("SSL_CERT_FILE", file)])
     };
     let [mut marked, mut wide, mut der, mut absent, mut empty] =
@@ -152,6 +153,6 @@ fn a_server_that_shows_an_authoritys_certificate_is_told_what_it_needs() {
     launch.write("own.key", key.serialize_pem());
     let settings = "ssl_certificate own.pem; ssl_certificate_key own.key;";
     let Some(nginx) = Nginx::with(&launch, settings) else { return };
-    let line = format!("get {} --output out", nginx.https("pub/patch.manifest"));
+    let line = format!("get {} --trust-source --output out", nginx.https("pub/patch.manifest"));
     start_with(&launch, &line, &[("SSL_CERT_FILE", "own.pem")]).expect_failure(7, "CA:FALSE");
 }

@@ -1,6 +1,10 @@
-//! Under the default options only an origin says yes, and a withdrawal counts wherever it lies.
+//! With no named store only an origin confirms, and a withdrawal counts wherever it lies.
 
 use std::fs;
+
+use patchswarm_runtime::files::read_key;
+use patchswarm_runtime::unix_ms;
+use patchswarm_trust::{ChangeId, ChannelFile, ChannelState, Draft, Hint};
 
 use crate::channels::{self, LIVE, assert_gives, promote, studio, update};
 use crate::following::{self, id};
@@ -18,6 +22,30 @@ fn cached(launch: &Launch) -> String {
         launch.copy(name, &format!("cache/{name}"));
     }
     format!("{}/cache/{LIVE}", site(launch))
+}
+
+/// Promotes this release, and lets it through to the cache, which goes on giving its old channel.
+fn promote_behind_the_cache(launch: &Launch, number: u8) {
+    promote(launch, number, "--copy");
+    for name in ["releases", "objects"] {
+        launch.copy(name, &format!("cache/{name}"));
+    }
+}
+
+/// Gives the game to a new key. Returns a copy of the channel in which the old key has then promoted the
+/// second release, as its thief would.
+fn hand_over(launch: &Launch) -> Vec<u8> {
+    let before = ChannelFile::from_bytes(&launch.read(LIVE)).unwrap();
+    launch.succeed("identity --state next");
+    let keys = "--publisher-key next/identity.key --previous-key r1/publisher.key";
+    launch.succeed(&format!("promote {FIRST} --channel {LIVE} {keys}"));
+    let (patch, mut draft) =
+        (id(launch, 2).parse().unwrap(), Draft::after(&before.ledger, ChangeId([7; 16])));
+    draft.set_channel(LIVE, ChannelState { live: Some(patch), ..ChannelState::default() });
+    let ledger =
+        draft.sign(&read_key(&launch.path("r1/publisher.key")).unwrap(), unix_ms()).unwrap();
+    let hints = vec![Hint { patch, location: "r2/public/release.manifest".into() }];
+    ChannelFile { ledger, hints }.to_bytes().unwrap()
 }
 
 /// Returns once it serves this release.
@@ -39,7 +67,7 @@ fn a_new_player_with_a_stale_channel_gets_the_release_that_was_rolled_back_to() 
     let launch = studio("--open");
     promote(&launch, 2, "");
     let stale = cached(&launch);
-    promote(&launch, 1, "");
+    promote_behind_the_cache(&launch, 1);
     let _origin = follower(&launch, 2);
     assert_gives(&launch, &stale, "v1");
 }
@@ -51,7 +79,7 @@ fn a_rollback_is_followed_though_the_channel_cannot_be_read_at_the_commit() {
     let mut player = update(&launch, &cached(&launch), "");
     player.expect("started");
     fs::remove_file(launch.path(&format!("cache/{LIVE}"))).unwrap();
-    promote(&launch, 1, "");
+    promote_behind_the_cache(&launch, 1);
     let _origin = follower(&launch, 2);
     player.expect_success();
     assert_holds(&launch, "game", "v1");
@@ -64,10 +92,23 @@ fn a_game_that_seems_up_to_date_asks_an_origin_and_needs_none() {
     let (stale, origin) = (cached(&launch), follower(&launch, 1));
     assert_gives(&launch, &stale, "v1");
     drop(origin);
-    promote(&launch, 2, "");
+    promote_behind_the_cache(&launch, 2);
     assert_gives(&launch, &stale, "v1");
     let _origin = follower(&launch, 1);
     assert_gives(&launch, &stale, "v2");
+}
+
+/// Without `--copy`, only the channel's own file says where a release lies.
+#[test]
+fn a_game_is_not_called_up_to_date_because_its_successor_cannot_be_found() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    let (stale, origin) = (cached(&launch), follower(&launch, 1));
+    assert_gives(&launch, &stale, "v1");
+    drop(origin);
+    promote(&launch, 2, "");
+    let _origin = follower(&launch, 1);
+    update(&launch, &stale, "").expect_failure(3, "a cache may be behind");
 }
 
 #[test]
@@ -97,7 +138,7 @@ fn neither_the_folder_that_release_wrote_nor_an_upload_of_it_says_yes() {
 fn a_withdrawals_second_copy_counts_on_a_disk_and_on_the_web_whatever_the_first_file_is() {
     let launch = studio("--open");
     let firsts = [
-        ("current", Some(launch.read(&format!("{FIRST}.statement")))),
+        ("ledger", Some(channels::ledger_in(&promote(&launch, 1, "")).to_bytes())),
         ("other", Some(withdrawal_of(&launch, "r2/public/release.manifest", "r1/publisher.key"))),
         ("absent", None),
     ];
@@ -125,16 +166,15 @@ fn a_second_copy_that_is_damaged_is_named() {
 #[test]
 fn a_handover_that_comes_during_an_update_is_remembered() {
     let launch = studio("--open");
-    let before = promote(&launch, 1, "");
+    promote(&launch, 1, "");
     let mut player = update(&launch, LIVE, "");
     player.expect("started");
-    launch.succeed("identity --state next");
-    let keys = "--publisher-key next/identity.key --previous-key r1/publisher.key";
-    launch.succeed(&format!("promote {FIRST} --channel {LIVE} {keys}"));
+    let thiefs = hand_over(&launch);
     let _origin = channels::origin(&launch, "r1/public", "");
     player.expect_success();
-    launch.write(LIVE, before);
-    update(&launch, LIVE, "").expect_failure(3, "handed over");
+    launch.write(LIVE, thiefs);
+    update(&launch, LIVE, "--unconfirmed").expect_failure(3, "handed over");
+    assert_holds(&launch, "game", "v1");
 }
 
 /// See journal/bugs/a-lone-origin-with-an-empty-disk-says-yes.md.
@@ -156,17 +196,16 @@ fn a_lone_follower_with_a_new_disk_and_a_stale_channel_says_no_yes() {
 #[test]
 fn status_asks_for_an_update_until_the_install_has_noted_a_handover() {
     let launch = studio("--open");
-    let before = promote(&launch, 1, "");
+    promote(&launch, 1, "");
     let _origin = channels::origin(&launch, "r1/public", "");
     update(&launch, LIVE, "").expect_success();
-    launch.succeed("identity --state next");
-    let keys = "--publisher-key next/identity.key --previous-key r1/publisher.key";
-    launch.succeed(&format!("promote {FIRST} --channel {LIVE} {keys}"));
+    let thiefs = hand_over(&launch);
     for is_up_to_date in [false, true] {
         let said = launch.succeed(&format!("status {LIVE} --install game --json"));
         assert!(said.contains(&format!("\"up_to_date\":{is_up_to_date}")), "{said}");
         update(&launch, LIVE, "").expect_success();
     }
-    launch.write(LIVE, before);
-    update(&launch, LIVE, "").expect_failure(3, "handed over");
+    launch.write(LIVE, thiefs);
+    update(&launch, LIVE, "--unconfirmed").expect_failure(3, "handed over");
+    assert_holds(&launch, "game", "v1");
 }
