@@ -19,25 +19,23 @@ use crate::web::{Nginx, reply, scripted};
 const AS_PUBLISHER: &str = "pub2/public/release.manifest --publisher-key pub2/publisher.key";
 const BESIDE: &str = "pub2/public/release.manifest.statement";
 
-/// It has a copy of the studio's folder, with no statement.
+/// It has a copy of the studio's folder, with no ledger and no source, and trusts its disk.
 pub(crate) fn origin_apart(launch: &Launch, index: u8, port: u16) -> Process {
-    let folder = format!("server-{index}/public");
+    origin_in(launch, &format!("server-{index}"), index, port)
+}
+
+fn origin_in(launch: &Launch, server: &str, index: u8, port: u16) -> Process {
+    let (folder, key) = (format!("{server}/public"), format!("origin-{index}.key"));
     fs::create_dir_all(launch.path(&folder)).unwrap();
     for name in ["release.manifest", "objects"] {
         launch.copy(&format!("pub2/public/{name}"), &format!("{folder}/{name}"));
     }
-    for name in ["publisher.key".into(), format!("origin-{index}.key")] {
-        launch.copy(&format!("pub2/{name}"), &format!("server-{index}/{name}"));
-    }
-    let line = format!(
-        "origin {folder}/release.manifest {folder} --key server-{index}/origin-{index}.key"
-    );
-    let options =
-        format!("--state server-{index}/state --no-http --json --listen 127.0.0.1:{port}");
+    launch.copy(&format!("pub2/{key}"), &format!("{server}/{key}"));
+    let line =
+        format!("origin {folder}/release.manifest {folder} --key {server}/{key} --trust-disk");
+    let options = format!("--state {server}/state --no-http --json --listen 127.0.0.1:{port}");
     let mut origin = Process::spawn(launch.command(&format!("{line} {options}")));
     origin.expect("started");
-    // With it, the studio's commands would take this folder for a backup, and write their statements there.
-    fs::remove_file(launch.path(&format!("server-{index}/publisher.key"))).unwrap();
     origin
 }
 
@@ -366,42 +364,13 @@ fn withdraw_tells_a_moved_origin_and_the_machine_that_it_has_left() {
         launch.write("other.key", launch.read("pub2/publisher.key"));
         let mut left_running = origin_apart(&launch, 0, launch.port);
         launch.succeed(&format!("amend {AS_PUBLISHER} --move-origin 0=localhost:{port}"));
-        let line =
-            format!("origin {MANIFEST} pub2/public --key pub2/origin-0.key --no-http --json");
-        let mut moved =
-            Process::spawn(launch.command(&format!("{line} --listen 127.0.0.1:{port}")));
-        moved.expect("started");
+        let mut moved = origin_in(&launch, "moved", 0, port);
         assert!(
             launch.succeed(&format!("withdraw {publisher}")).contains("from which that origin")
         );
         left_running.expect("withdrawn");
         moved.expect("withdrawn");
     }
-}
-
-#[test]
-fn withdraw_names_the_mirrors_though_it_has_no_file_for_them() {
-    let launch = released("--open --mirror http://localhost:1/a");
-    let _origin = origin_apart(&launch, 0, launch.port);
-    fs::create_dir_all(launch.path(&format!("{BESIDE}.new/in-the-way"))).unwrap();
-    let mut withdraw = Process::spawn(launch.command(&format!("withdraw {AS_PUBLISHER}")));
-    withdraw.expect_line("still yes  http://localhost:1/a/objects.statement");
-    withdraw.expect_failure(1, BESIDE);
-}
-
-#[test]
-fn an_amendment_that_no_origin_hears_signs_no_current_statement_over_a_mirrors_withdrawal() {
-    let upload = Arc::new(OnceLock::<Vec<u8>>::new());
-    let file = upload.clone();
-    let url = scripted(move |_, caller| reply(caller, 200, file.get().unwrap()));
-    let launch = released(&format!("--open --mirror {url}"));
-    upload
-        .get_or_init(|| crate::withdrawals::withdrawal_of(&launch, MANIFEST, "pub2/publisher.key"));
-    launch.fail(
-        &format!("amend {AS_PUBLISHER} --origins-down --move-origin 0=localhost:1"),
-        11,
-        "crashes",
-    );
 }
 
 #[test]

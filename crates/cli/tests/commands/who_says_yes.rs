@@ -98,6 +98,17 @@ fn a_game_that_seems_up_to_date_asks_an_origin_and_needs_none() {
     assert_gives(&launch, &stale, "v2");
 }
 
+#[test]
+fn a_game_behind_a_stale_cache_goes_from_its_withdrawn_release_to_the_replacement() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    let (stale, _origin) = (cached(&launch), follower(&launch, 1));
+    assert_gives(&launch, &stale, "v1");
+    promote_behind_the_cache(&launch, 2);
+    launch.succeed(&format!("withdraw {FIRST} --publisher-key r1/publisher.key"));
+    assert_gives(&launch, &stale, "v2");
+}
+
 /// Without `--copy`, only the channel's own file says where a release lies.
 #[test]
 fn a_game_is_not_called_up_to_date_because_its_successor_cannot_be_found() {

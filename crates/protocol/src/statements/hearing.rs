@@ -38,6 +38,9 @@ const UPLINKS: (u64, u64) = (32_000, 512_000);
 /// stranger at most twice a second.
 const RESEAL_EVERY: Duration = Duration::from_millis(600);
 
+/// A caller that has heard of a withdrawal waits this long for a ledger that has been announced.
+const SUCCESSOR_WAIT_MAX: Duration = Duration::from_secs(2);
+
 /// Between the publisher's dials.
 const PUBLISHERS_GAP: Duration = Duration::from_millis(75);
 
@@ -72,6 +75,7 @@ pub(super) struct Hearing {
     again_at: Option<Time>,
     pause: Duration,
     told: Option<Why>,
+    withdrawn_at: Option<Time>,
 }
 
 impl Hearing {
@@ -93,6 +97,7 @@ impl Hearing {
             again_at: None,
             pause: PAUSES.0,
             told: None,
+            withdrawn_at: None,
         }
     }
 
@@ -158,7 +163,7 @@ impl Statements {
 
     pub(super) fn step_hearing(&mut self) {
         let Some(mut hearing) = self.hearing.take() else { return };
-        if hearing.again_at.is_some_and(|at| at <= self.cx.now) {
+        if hearing.again_at.is_some_and(|at| at <= self.cx.now) && hearing.withdrawn_at.is_none() {
             let (asked_at, told, pause) = (hearing.asked_at, hearing.told, hearing.pause * 2);
             let next = Hearing::new(&self.cx, hearing.purpose);
             hearing = Hearing { asked_at, told, pause: pause.min(PAUSES.1), ..next };
@@ -166,11 +171,8 @@ impl Statements {
         self.settle_differences(&mut hearing);
         let has_ended = match hearing.purpose {
             Purpose::Tell { .. } => self.tell_peers(&mut hearing),
-            // A caller may have been given the withdrawal to begin with. A node never gets here.
-            _ if self.cx.manifest.withdrawal().is_some() => {
-                self.cx.order(Order::Withdrawn);
-                true
-            }
+            // Only a caller gets here, since a node's withdrawal ends its question.
+            _ if self.cx.manifest.withdrawal().is_some() => self.end_withdrawn(&mut hearing),
             Purpose::CatchUp => self.hear_out(&mut hearing),
             Purpose::Act(Act::Keep) => {
                 self.hear_an_origin(&mut hearing) && self.judge(&mut hearing, Act::Keep)
@@ -178,6 +180,16 @@ impl Statements {
             Purpose::Act(act) => self.hear_out(&mut hearing) && self.judge(&mut hearing, act),
         };
         self.hearing = Some(hearing).filter(|_| !has_ended);
+    }
+
+    /// Whoever has brought the withdrawal may have a ledger that names the release to go on to.
+    fn end_withdrawn(&mut self, hearing: &mut Hearing) -> bool {
+        let since = *hearing.withdrawn_at.get_or_insert(self.cx.now);
+        let has_ended = !self.links.spread.wants_any() || self.cx.now - since >= SUCCESSOR_WAIT_MAX;
+        if has_ended {
+            self.cx.order(Order::Withdrawn);
+        }
+        has_ended
     }
 
     /// An origin has confirmed another ledger than ours. A link to it makes one of us take the other's,

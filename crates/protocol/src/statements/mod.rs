@@ -333,9 +333,11 @@ impl Statements {
     fn keep(&mut self) {
         let cx = &mut self.cx;
         if cx.peer.is_none() {
-            // Even if the question has just been cleared, since the caller may not have acted yet.
-            if cx.manifest.withdrawal().is_some() && self.exchange.is_none() {
-                self.hearing = None;
+            // The question may just have been cleared, and the caller not have acted yet.
+            if cx.manifest.withdrawal().is_some()
+                && self.exchange.is_none()
+                && self.hearing.is_none()
+            {
                 cx.order(Order::Withdrawn);
             }
             return;

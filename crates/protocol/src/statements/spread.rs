@@ -108,6 +108,10 @@ impl Spread {
         self.wanted.contains(&link)
     }
 
+    pub(super) fn wants_any(&self) -> bool {
+        !self.wanted.is_empty()
+    }
+
     /// Fetches this origin's ledger though ours seems to follow it. A thief can claim any history.
     pub(super) fn insist_on(&mut self, cx: &Shared, link: LinkId) {
         let is_new = self.head_of(link).is_some_and(|it| !cx.has_examined(it));
