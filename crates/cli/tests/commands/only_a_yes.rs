@@ -11,6 +11,7 @@ use patchswarm_trust::{ChangeId, Draft, NamedStore};
 use rustix::process::Signal;
 
 use crate::harness::{Launch, MIB, PATIENCE, Process, free_port};
+use crate::named::Game;
 use crate::statements::{NOT_ALL_TOLD, announce};
 use crate::updates::{self, MANIFEST, assert_holds, released};
 use crate::uploads::site;
@@ -113,7 +114,7 @@ fn an_origin_that_is_frozen_or_serves_the_next_release_says_no_yes() {
         launch.command(&format!("{line} --json --listen 127.0.0.1:{}", launch.port)),
     );
     next.expect("started");
-    assert_eq!(waits(update(&launch, "--ask-for 1s")), "not_served");
+    update(&launch, "").expect_failure(11, "withdrawn");
     assert_holds(&launch, "game", "v1");
 }
 
@@ -179,6 +180,18 @@ fn the_store_confirms_while_no_origin_answers_until_it_has_the_withdrawal() {
     launch.fail(&format!("withdraw {AS_PUBLISHER} --reason crashes"), 7, "no peer");
     launch.write("store/ledger", launch.read(BESIDE));
     launch.start("update copy --install v2").expect_failure(11, "crashes");
+}
+
+#[test]
+fn players_of_a_named_store_update_while_all_origins_are_down() {
+    for game in [Some(Game::in_a_folder()), Game::in_a_bucket()].into_iter().flatten() {
+        game.push("1", "live");
+        let origin = game.origin(&["live"]);
+        game.assert_gives("live", "1");
+        drop(origin);
+        game.push("2", "live");
+        game.assert_gives("live", "2");
+    }
 }
 
 /// Returns the ledger that has the withdrawal.
@@ -380,16 +393,19 @@ fn an_origin_whose_kept_copies_are_all_damaged_says_no_yes() {
     let mut origin = origin_apart(&launch, 0, launch.port);
     launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
     origin.terminate().expect_success();
-    fs::remove_dir_all(launch.path("server-0/state/withdrawn")).unwrap();
     // Or the origin would learn of the withdrawal from the studio's folder, which lies beside its own.
     let studios = fs::read_dir(launch.path("pub2/public")).unwrap().map(|it| it.unwrap().path());
     studios
         .filter(|it| it.extension().is_some_and(|it| it == "statement"))
         .for_each(|it| fs::remove_file(it).unwrap());
+    let memories = fs::read_dir(launch.path("server-0/state/games")).unwrap();
+    memories.for_each(|it| fs::write(it.unwrap().path(), "").unwrap());
     for folder in ["server-0", "server-0/public", "server-0/state"] {
         let files = fs::read_dir(launch.path(folder)).unwrap().map(|it| it.unwrap().path());
         let is_copy = |it: &std::ffi::OsStr| {
-            ["statement", "statement-spare", "withdrawn"].iter().any(|kind| it == *kind)
+            ["statement", "statement-spare", "withdrawn", "memory", "memory-spare"]
+                .iter()
+                .any(|kind| it == *kind)
         };
         files
             .filter(|it| it.extension().is_some_and(is_copy))

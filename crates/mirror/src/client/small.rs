@@ -87,6 +87,17 @@ impl Client {
         wanted: &Wanted,
         throttle: &Throttle,
     ) -> Result<SmallFile, FetchError> {
+        self.get_fresh_unless(url, wanted, throttle, wanted.is_last).await
+    }
+
+    /// [`get_fresh`](Self::get_fresh), with this in the place of [`Wanted::is_last`].
+    pub async fn get_fresh_unless(
+        &self,
+        url: &str,
+        wanted: &Wanted,
+        throttle: &Throttle,
+        is_last: impl Fn(&[u8]) -> bool,
+    ) -> Result<SmallFile, FetchError> {
         let url = Url::from(patchswarm_trust::WebUrl::parse(url)?);
         let ask = async |caches| {
             let request = Request { caches, ..Request::new(url.clone(), STALL) };
@@ -94,7 +105,7 @@ impl Client {
         };
         let (first, doubt) = ask(Caches::MustAsk).await;
         let is_final = match &first {
-            Ok(file) => (wanted.is_last)(&file.bytes),
+            Ok(file) => is_last(&file.bytes),
             Err(error) => !matches!(error.miss(), Miss::Absent | Miss::Refused),
         };
         if is_final || doubt == Doubt::None {
@@ -103,7 +114,7 @@ impl Client {
         let validator = first.as_ref().ok().and_then(Download::validator);
         let (second, second_doubt) = ask(Caches::Bypassed(rand::random(), validator)).await;
         let follows = |later: &[u8], copy: &[u8]| {
-            later.get(..LABEL_LEN) == copy.get(..LABEL_LEN) || (wanted.is_last)(later)
+            later.get(..LABEL_LEN) == copy.get(..LABEL_LEN) || is_last(later)
         };
         match (first, second) {
             (Ok(copy), Ok(page)) if !follows(&page.bytes, &copy.bytes) => {

@@ -91,7 +91,8 @@ pub(crate) async fn fetch(
     throttle: &Throttle,
     tries: u32,
 ) -> Found {
-    gather(beside.as_ref(), manifest, |url| fetch_file(url, client, throttle, tries)).await
+    gather(beside.as_ref(), manifest, |url| fetch_file(url, manifest.id(), client, throttle, tries))
+        .await
 }
 
 /// Reads the files of one place with `get`. They are the same on a disk and on the web.
@@ -137,6 +138,7 @@ fn file_in(answer: &Answer) -> Option<&[u8]> {
 /// One file from the web, told from the pages that sites and portals send in its place.
 async fn fetch_file(
     url: PathBuf,
+    patch: PatchId,
     client: &Client,
     throttle: &Throttle,
     tries: u32,
@@ -147,11 +149,11 @@ async fn fetch_file(
         len_max: Ledger::LEN_MAX,
         begins_right: any,
         is_whole: any,
-        is_last: Statement::begins_as_withdrawal,
+        is_last: |_| false,
         tries,
         within,
     };
-    let asked = ask(&url, &wanted, client, throttle);
+    let asked = ask(&url, patch, &wanted, client, throttle);
     if is_list {
         return timeout(SERVERS_WAIT_MAX, asked).await.unwrap_or(Ok(Answer::Silent));
     }
@@ -164,7 +166,8 @@ async fn fetch_file(
         // Some sites send a page, or nothing, for any file that they lack. Does this one?
         Some(bytes) => {
             let usual =
-                ask(&with_suffix(&url, ".absent.statement"), &wanted, client, throttle).await?;
+                ask(&with_suffix(&url, ".absent.statement"), patch, &wanted, client, throttle)
+                    .await?;
             match file_in(&usual) {
                 Some(page) => page.is_empty() || !bytes.is_empty(),
                 None => usual == Answer::Refused && !bytes.is_empty(),
@@ -176,12 +179,18 @@ async fn fetch_file(
 
 async fn ask(
     url: &Path,
+    patch: PatchId,
     wanted: &Wanted,
     client: &Client,
     throttle: &Throttle,
 ) -> Result<Answer, Error> {
     let url = url.to_string_lossy();
-    let (answer, is_old) = match client.get_fresh(&url, wanted, throttle).await {
+    // Nothing undoes a withdrawal, so a cache's copy of one will do, even if its server is down.
+    let withdraws = |bytes: &[u8]| {
+        Statement::begins_as_withdrawal(bytes)
+            || Ledger::from_bytes(bytes).is_ok_and(|it| it.withdrawal(patch).is_some())
+    };
+    let (answer, is_old) = match client.get_fresh_unless(&url, wanted, throttle, withdraws).await {
         Ok(file) => (Answer::File { bytes: file.bytes, second: Vec::new() }, file.is_old),
         Err(reason) => match reason.miss() {
             Miss::Absent => (Answer::Absent, matches!(reason, FetchError::CachedAbsence(_))),
