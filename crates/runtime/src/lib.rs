@@ -78,9 +78,7 @@ pub use controls::{Controls, on_stop_signal};
 pub use copying::{copy_patch, count_beside_copies};
 pub use desk::{Answer, Lack, Offer, OriginCalls, OriginReport, Receipt};
 pub use driver::backlog::Backlog;
-pub use driver::{
-    ask_the_origins, ask_without_a_peer, exchange_statements, open_port, report_failure,
-};
+pub use driver::{ask_without_a_peer, exchange_statements, open_port, report_failure};
 pub use error::Error;
 pub use host::Host;
 pub use keeper::{GameKeeper, KeeperSetup, KeeperStatus, Keepers, Source, SourceKind, SourceRead};
@@ -108,8 +106,7 @@ pub use state::{
     share_identity,
 };
 pub use statements::{
-    Asker, NOTE, read_statements, read_with_servers, servers_location, statement_location,
-    withdrawal_location,
+    Asker, NOTE, read_statements, read_with_servers, statement_location, withdrawal_location,
 };
 pub use totals::Totals;
 pub use watched_file::{Sighting, WatchedFile};

@@ -6,9 +6,11 @@ use patchswarm_protocol::Input;
 use patchswarm_protocol::wire::{
     Address, CloseReason, Contact, Hello, Lane, Message, Request, Status, Suspect, Tally,
 };
-use patchswarm_trust::{Blend, Block, ChainId, Digest, PeerId, Review};
+use patchswarm_trust::{
+    Blend, Block, ChainId, ChangeId, ChannelState, Digest, Draft, Ledger, PatchId, PeerId, Review,
+};
 
-use crate::rig::{Flaw, LOG, Name, ORIGIN, OWN_PEER, Rig, id, rng};
+use crate::rig::{Flaw, LOG, Name, ORIGIN, OWN_PEER, PUBLISHER, Rig, id, identity, rng};
 
 /// Those below this sign only good blocks, though they may say anything.
 const FIRST_INJECTOR: Name = 4;
@@ -92,6 +94,12 @@ pub(super) enum Words {
     Audit(Who, Mix, Option<u8>, u8),
     /// Of the last audit that the node sent this neighbour: the true one, or else these prints.
     Review(Option<Vec<[u8; 4]>>),
+    /// Of the [`ledger`] with this number.
+    LedgerHead(u8),
+    /// That ledger's part that the node has last asked this neighbour for, or else its first.
+    LedgerPart(u8),
+    GetLedger(u32),
+    GetReceipt,
 }
 
 #[derive(Debug, Arbitrary)]
@@ -245,6 +253,16 @@ impl Words {
             Self::GetSuspect(signer) => Message::GetSuspect(id(signer.name())),
             Self::Holding(signer) => Message::HaveSuspect(id(signer.name())),
             Self::LogLength(len) => Message::LogLengths(vec![(LOG, len)]),
+            Self::LedgerHead(number) => Message::LedgerHead(ledger(rig, number).head().into()),
+            Self::LedgerPart(number) => {
+                let asked = rig.sent.iter().rev().find_map(|(to, sent)| match sent {
+                    Message::GetLedger { offset } if *to == who.name() => Some(*offset),
+                    _ => None,
+                });
+                Message::ledger_part(&ledger(rig, number), asked.unwrap_or(0))?
+            }
+            Self::GetLedger(offset) => Message::GetLedger { offset },
+            Self::GetReceipt => Message::GetReceipt,
             Self::GetLog(from) => Message::GetLog(LOG, from),
             Self::Log(names) => {
                 let mut names: Vec<_> = names.iter().map(|who| who.name()).collect();
@@ -271,6 +289,24 @@ impl Report {
             ..status(rig, distance)
         }
     }
+}
+
+/// One of a few ledgers of the launch's game. Some follow each other, some have forked, and the third of
+/// each line has two parts.
+fn ledger(rig: &Rig, number: u8) -> Ledger {
+    let (key, game) = (identity(PUBLISHER), rig.launch.manifest.game().expect("a patch is a game"));
+    let first = Draft::new(game.clone(), ChangeId([0; 16])).sign(&key, 0).unwrap();
+    (1..=number % 4).fold(first, |last, step| {
+        let mut draft = Draft::after(&last, ChangeId([step + (number & 4); 16]));
+        let earlier = Vec::from_iter((0..200).filter(|_| step == 2).map(|it| PatchId([it; 32])));
+        for name in ["a", "b", "c"] {
+            draft.set_channel(
+                name,
+                ChannelState { earlier: earlier.clone(), ..ChannelState::default() },
+            );
+        }
+        draft.sign(&key, 0).unwrap()
+    })
 }
 
 /// The status of a neighbour at this distance from an origin, with nothing else to tell.

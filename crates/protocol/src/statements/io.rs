@@ -141,13 +141,8 @@ impl Exchange {
     }
 
     /// Whether the peer has shown what it holds, and given a receipt for any news that we `brought`.
-    pub fn is_done_with(&self, brought: &Manifest, peer: &PeerId) -> bool {
+    pub(super) fn is_done_with(&self, brought: &Manifest, peer: &PeerId) -> bool {
         let is_news = brought.ledger().is_some() || brought.withdrawal().is_some();
         self.informed.contains(peer) || (!is_news && self.answered.contains(peer))
-    }
-
-    /// The listed origins that gave no receipt.
-    pub fn uninformed_origins(&self) -> impl Iterator<Item = &Origin> {
-        self.manifest.terms().origins.iter().filter(|it| !self.informed.contains(&it.key))
     }
 }

@@ -30,22 +30,6 @@ pub fn exchange_statements(manifest: &Manifest, peers: &[Origin]) -> Result<Exch
     }
 }
 
-/// Asks the origins as a player would, once. Returns the manifest under all that they hold, and whether
-/// one has confirmed it before it should `give_up`. Blocks likewise.
-pub fn ask_the_origins(
-    manifest: &Manifest,
-    give_up: &dyn Fn() -> bool,
-) -> Result<(Manifest, bool), Error> {
-    let machine = |now| {
-        let mut machine = Statements::asker(manifest.clone(), Vec::new(), &[], rand::random(), now);
-        machine.take(now, Input::Statements(Heard::Question(Act::Keep)));
-        machine
-    };
-    let called = (base_config(manifest, rand::random()), &manifest.terms().origins[..]);
-    let (heard, last) = call(called, machine, (&Controls::default(), &drop, give_up))?;
-    Ok((heard, matches!(last, Some(Order::Cleared(it)) if it.is_confirmed())))
-}
-
 /// Asks whether the patch is withdrawn, for a player whose peer is not running. Returns the manifest
 /// under all that it has heard, and no clearance if that is withdrawn or it should `give_up`. Blocks likewise.
 pub fn ask_without_a_peer(

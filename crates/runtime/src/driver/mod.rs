@@ -51,7 +51,7 @@ use crate::workers::{Workers, joined};
 use crate::{Controls, Ending, Error, Options, Report, Status, Totals};
 pub(crate) use addresses::default_listen;
 use budget::Budget;
-pub use caller::{ask_the_origins, ask_without_a_peer, exchange_statements};
+pub use caller::{ask_without_a_peer, exchange_statements};
 pub use farewell::report_failure;
 use game_keeper::KeeperLink;
 use keeper::Keeper;

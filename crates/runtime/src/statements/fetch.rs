@@ -39,7 +39,7 @@ pub const NOTE: &str = "withdrawn";
 
 /// Where earlier programs kept the last list of servers, once a withdrawal had taken its place in the
 /// `statement`'s file.
-pub fn servers_location(statement: &Path) -> PathBuf {
+fn servers_location(statement: &Path) -> PathBuf {
     with_suffix(statement, SERVERS_SUFFIX)
 }
 
@@ -59,7 +59,7 @@ pub fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
     Statement::from_file(&bytes).map_err(|reason| Error::Statement { path, reason })
 }
 
-/// The same and, if there is a withdrawal, the [list](servers_location) beside it as far as that can be read.
+/// The same and, if there is a withdrawal, an earlier program's list of servers beside it as far as that can be read.
 pub fn read_with_servers(path: PathBuf) -> Result<Vec<Statement>, Error> {
     let list = servers_location(&path);
     let mut statements = read_statements(path)?;

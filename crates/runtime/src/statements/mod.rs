@@ -12,8 +12,7 @@ use patchswarm_protocol::statements::{Place, Superseded, Why};
 pub use asker::Asker;
 pub(crate) use asker::Question;
 pub use fetch::{
-    NOTE, read_statements, read_with_servers, servers_location, statement_location,
-    withdrawal_location,
+    NOTE, read_statements, read_with_servers, statement_location, withdrawal_location,
 };
 pub(crate) use fetch::{
     damage_at, damage_to, fetch, fetch_ledger, place_of, read_beside, read_file, with_suffix,

@@ -22,7 +22,6 @@ pub struct Cleared {
     manifest: Option<Manifest>,
     why: Option<Why>,
     has_an_origin_answered: bool,
-    origins_time_ms: Option<u64>,
     is_replaced: bool,
     wall_ms: u64,
 }
@@ -52,11 +51,6 @@ impl Cleared {
         self.has_an_origin_answered
     }
 
-    /// The Unix time of an origin's confirmation. No clock of a player that is behind makes this earlier.
-    pub fn origins_time_ms(&self) -> Option<u64> {
-        self.origins_time_ms
-    }
-
     /// Whether an origin has said that it serves this release only as an earlier one.
     pub fn is_replaced(&self) -> bool {
         self.is_replaced
@@ -79,7 +73,6 @@ impl Cleared {
             manifest: None,
             why: Some(Why::NoAnswer),
             has_an_origin_answered: false,
-            origins_time_ms: None,
             is_replaced: false,
             wall_ms: u64::MAX,
         }
@@ -123,12 +116,10 @@ impl Statements {
                 let is_confirmed = lack.is_none();
                 cx.outputs.push_back(Output::Event(Event::Cleared { act, is_confirmed }));
                 let (says, since) = (&self.says, hearing.since);
-                let is_by_an_origin = is_confirmed && says.has_confirmed(cx, since);
                 cx.order(Order::Cleared(Cleared {
                     manifest: Some(cx.manifest.clone()),
                     why: lack,
                     has_an_origin_answered: says.has_any_answered(since),
-                    origins_time_ms: is_by_an_origin.then(|| says.latest_wall_ms(cx)),
                     is_replaced: says.replaced >= Some(since),
                     wall_ms: cx.wall_ms,
                 }));
