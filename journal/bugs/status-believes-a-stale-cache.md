@@ -12,6 +12,6 @@ Found as new. Severity S1. Mended.
 
 **Fix.** `status` always asks, goes by the origin's ledger, and says in `confirmed` whether one answered.
 
-**Test.** `status_behind_a_stale_cache_tells_of_the_withdrawal_and_then_of_the_live_release`.
+**Test.** `status_behind_a_stale_cache_tells_of_the_live_release_and_of_a_withdrawal`.
 
 **Cost.** One call to an origin, and a few seconds if none answers.

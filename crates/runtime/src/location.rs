@@ -109,8 +109,8 @@ pub struct ChannelCopy {
     pub location: PathBuf,
     /// Where a redirect led from there, unless that link holds for the channel alone.
     pub found_at: Option<PathBuf>,
-    /// Whether the file itself named another release, before it came [under](Self::under) this ledger.
-    pub is_behind: bool,
+    /// The release that the file itself named, if it has come [under](Self::under) a ledger that names another.
+    pub stale_live: Option<PatchId>,
 }
 
 /// Reads and checks manifests and channels. Every method blocks, and a fetch from the web ends in
@@ -194,18 +194,15 @@ impl ChannelCopy {
     pub fn under(&self, ledger: &Ledger) -> Self {
         let file = ChannelFile { ledger: ledger.clone(), hints: self.file.hints.clone() };
         let live = |ledger: &Ledger| ledger.channel(&self.name).and_then(|it| it.live);
-        Self {
-            file,
-            is_behind: self.is_behind || live(ledger) != live(self.ledger()),
-            ..self.clone()
-        }
+        let own = self.stale_live.or(live(self.ledger()));
+        Self { file, stale_live: own.filter(|own| Some(*own) != live(ledger)), ..self.clone() }
     }
 
     /// The channel by which a manifest came, under that manifest's ledger. A redirect is not remembered.
     pub fn of(manifest: &Manifest) -> Option<Self> {
         let Followed { name, location, hints, .. } = manifest.followed()?.clone();
         let file = ChannelFile { ledger: manifest.ledger()?.clone(), hints };
-        Some(Self { name, file, location, found_at: None, is_behind: false })
+        Some(Self { name, file, location, found_at: None, stale_live: None })
     }
 }
 
@@ -295,13 +292,21 @@ impl<'a> Loader<'a> {
             return Ok((Loaded { manifest, found_at }, None));
         }
         let latest = self.channel_from(&bytes, location, found_at)?;
-        Ok((self.live_alone(&latest)?, Some(latest)))
+        let withdrawn = latest.stale_live.filter(|it| latest.ledger().withdrawal(*it).is_some());
+        let loaded = match (self.live_alone(&latest), withdrawn) {
+            // That the site's release is withdrawn is the more useful answer.
+            (Err(Error::OlderChannel(_)), Some(withdrawn)) => {
+                self.release_alone(&latest, withdrawn)
+            }
+            (loaded, _) => loaded,
+        };
+        Ok((loaded?, Some(latest)))
     }
 
     fn live_alone(&self, channel: &ChannelCopy) -> Result<Loaded, Error> {
         self.release_alone(channel, channel.live()?).map_err(|error| {
             // Only a later copy of the file can say where that release lies.
-            match channel.is_behind && is_missing(&error) {
+            match channel.stale_live.is_some() && is_missing(&error) {
                 true => Error::OlderChannel(shown(&channel.location)),
                 false => error,
             }
@@ -389,7 +394,7 @@ impl<'a> Loader<'a> {
             file,
             location: location.into(),
             found_at,
-            is_behind: false,
+            stale_live: None,
         })
     }
 

@@ -77,10 +77,15 @@ pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
         }
         let answer = origins::ask(&options.peer, controls)?;
         let (confirmed, heard) = (answer.is_confirmed(), answer.manifest);
-        let has_gone_on = is_superseded(&heard);
+        let successor = match is_superseded(&heard).then(|| switching::load_live(&heard, controls))
+        {
+            // A withdrawal can be told, though the site lacks what has replaced the release.
+            Some(Err(_)) if heard.withdrawal().is_some() => None,
+            loaded => loaded.transpose()?,
+        };
+        let has_gone_on = successor.is_some();
         if has_gone_on || heard.memory() != options.peer.manifest.memory() {
-            options.peer.manifest =
-                if has_gone_on { switching::load_live(&heard, controls)? } else { heard };
+            options.peer.manifest = successor.unwrap_or(heard);
             weighed = weigh(&options, controls);
         }
         questions += 1;

@@ -45,6 +45,12 @@ pub(crate) fn await_release(
     loop {
         match telling_of_silence(pace, || load_live(heard, &pace.controls)) {
             _ if pace.controls.is_stopped() => return Err(Error::Stopped),
+            // The site is behind, so a withdrawal is all that can be told.
+            Err(Error::Runtime(runtime::Error::OlderChannel(_)))
+                if let Some(reason) = heard.withdrawal() =>
+            {
+                return Err(runtime::Error::Withdrawn(reason.into()).into());
+            }
             Err(error) if since.elapsed() < patience => {
                 if !std::mem::replace(&mut is_told, true) {
                     tell_of_a_wait(&error, pace);

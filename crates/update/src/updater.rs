@@ -281,6 +281,11 @@ fn holds(install: &Path, release: patchswarm_trust::PatchId) -> bool {
     installed(install).ok().flatten().is_some_and(|it| it.release == release)
 }
 
+fn is_half_updated_to(install: &Path, release: patchswarm_trust::PatchId) -> bool {
+    let found = installed(install).ok().flatten();
+    found.is_some_and(|it| it.release == release && it.condition == Condition::HalfUpdated)
+}
+
 /// How the serving has ended that follows an update's success.
 type Served = Result<(), Error>;
 
@@ -402,6 +407,10 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     disk.make_room_for_readers();
     let manifest = Profile::read(&disk)?.vet(Some(&disk), options)?;
     remember(&disk, &manifest)?;
+    // A half updated game's kept manifest may be behind its channel, and is finished all the same.
+    if origins::is_superseded(&manifest) && !is_half_updated_to(install, manifest.id()) {
+        return Err(Error::Superseded(manifest.into()));
+    }
     let peer = runtime::Options { manifest, ..kept_within(&disk, install, peer) };
     let (state, is_open) = (peer.place(&peer.state), peer.manifest.terms().open);
     runtime::remember_withdrawal(state.clone(), &peer.manifest);

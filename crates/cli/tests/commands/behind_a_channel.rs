@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::channels::{
-    LIVE, assert_gives, mirrored_studio, pin, promote, promotion, studio, update,
+    LIVE, assert_gives, forge, mirrored_studio, pin, promote, promotion, studio, update,
 };
 use crate::following::{expect, id, origin};
 use crate::harness::{Launch, Process};
@@ -42,13 +42,13 @@ fn the_live_releases_ticket_is_enough_behind_a_stale_cache() {
 #[test]
 fn verify_refuses_a_key_that_the_install_knows_to_be_handed_over() {
     let (launch, _) = mirrored_studio();
-    let thiefs = promote(&launch, 2, "");
+    let before = promote(&launch, 2, "");
     launch.succeed("identity --state next");
     let keys = "--publisher-key next/identity.key --previous-key r1/publisher.key";
     launch.succeed(&format!("promote r1/public/release.manifest --channel {LIVE} {keys}"));
     assert_gives(&launch, LIVE, "v1");
     launch.succeed(&format!("verify r1/public/release.manifest --install game {}", pin(&launch)));
-    launch.write(LIVE, thiefs);
+    forge(&launch, &before, 2, None);
     launch.write("game/version", [2]);
     launch.fail(&format!("verify {LIVE} --install game {}", pin(&launch)), 3, "handed over");
 }
@@ -124,7 +124,7 @@ fn a_stale_copy_that_cannot_say_where_the_live_release_lies_installs_nothing() {
 }
 
 #[test]
-fn status_behind_a_stale_cache_tells_of_the_withdrawal_and_then_of_the_live_release() {
+fn status_behind_a_stale_cache_tells_of_the_live_release_and_of_a_withdrawal() {
     let launch = studio("--open");
     promote_behind_the_cache(&launch, 1);
     let mut origin = origin(&launch, WWW, "");
@@ -135,11 +135,14 @@ fn status_behind_a_stale_cache_tells_of_the_withdrawal_and_then_of_the_live_rele
         json!([it["latest"]["version"], it["up_to_date"], it["withdrawn"], it["confirmed"]])
     };
     assert_eq!(status(), json!(["v1", true, null, true]));
-    launch.succeed(&format!("withdraw {WWW} --publisher-key r1/publisher.key --reason crashes"));
-    assert_eq!(status(), json!(["v1", true, "crashes", false]));
     promote_behind_the_cache(&launch, 2);
     expect(&mut origin, "progress", &launch, 2);
     assert_eq!(status(), json!(["v2", false, null, true]));
+    launch.succeed(&format!("{} --copy", promotion(1, WWW)));
+    launch.succeed(&format!(
+        "withdraw {WWW} --publisher-key r1/publisher.key --reason crashes --release v1"
+    ));
+    assert_eq!(status(), json!(["v1", true, "crashes", false]));
 }
 
 #[test]
@@ -157,9 +160,11 @@ fn status_says_so_if_no_origin_has_confirmed_its_answer() {
 #[test]
 fn an_install_crosses_to_a_forked_ledger_only_once_an_origin_confirms_that() {
     let (launch, other) = (studio("--open"), Launch::new(1, ""));
-    ["r1", "r2"].iter().for_each(|it| launch.copy(it, other.path(it).to_str().unwrap()));
-    other.succeed(&format!("{} --copy", promotion(1, WWW)));
+    for name in ["r1/public", "r1/publisher.key", "r1/origin-0.key"] {
+        launch.copy(name, other.path(name).to_str().unwrap());
+    }
     launch.succeed(&format!("{} --copy", promotion(2, WWW)));
+    other.succeed(&format!("{} --copy", promotion(1, WWW)));
     let first = origin(&launch, WWW, "");
     assert_gives(&launch, WWW, "v2");
     drop(first);

@@ -5,9 +5,9 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
-use patchswarm_runtime::files::read_key;
+use patchswarm_runtime::files::{read_key, read_manifest};
 use patchswarm_runtime::unix_ms;
-use patchswarm_trust::{ChangeId, ChannelFile, Draft, Ledger};
+use patchswarm_trust::{ChangeId, ChannelFile, ChannelState, Draft, Hint, Ledger, ReleaseEntry};
 
 use crate::harness::{Launch, Process};
 use crate::orders::Steered;
@@ -103,6 +103,26 @@ pub(crate) fn forget_promotions(launch: &Launch) {
     }
 }
 
+/// Makes the live channel what a thief of the first key would make of an `earlier` copy, with this release live. The
+/// thief may hand the game to an `heir` of its own.
+pub(crate) fn forge(launch: &Launch, earlier: &[u8], number: u8, heir: Option<&str>) {
+    let location = format!("r{number}/public/release.manifest");
+    let patch = read_manifest(&launch.path(&location)).unwrap().id();
+    let (ledger, mut key) =
+        (ledger_in(earlier), read_key(&launch.path("r1/publisher.key")).unwrap());
+    let (mut draft, channel) =
+        (Draft::after(&ledger, ChangeId(rand::random())), ledger.channel(LIVE).unwrap());
+    let entry = ledger.release(channel.live.unwrap()).unwrap();
+    draft.set_release(patch, ReleaseEntry { number: number.into(), ..entry.clone() });
+    draft.set_channel(LIVE, ChannelState { live: Some(patch), highest_rank: 9, ..channel.clone() });
+    if let Some(heir) = heir.map(|it| read_key(&launch.path(it)).unwrap()) {
+        draft.hand_over(&key, heir.id()).unwrap();
+        key = heir;
+    }
+    let (ledger, hints) = (draft.sign(&key, unix_ms()).unwrap(), vec![Hint { patch, location }]);
+    replace(launch, LIVE, &ChannelFile { ledger, hints }.to_bytes().unwrap());
+}
+
 /// With nobody to tell.
 pub(crate) fn withdraw(launch: &Launch, number: u8) {
     let manifest = format!("r{number}/public/release.manifest");
@@ -168,6 +188,8 @@ fn an_older_channel_is_refused_whichever_of_the_installs_notes_are_lost() {
     launch.write(LIVE, &rollback);
     assert_gives(&launch, LIVE, "v2");
     launch.write(LIVE, first);
+    fs::remove_dir_all(launch.path("game/.patchswarm/state")).unwrap();
+    fs::remove_file(launch.path("r1/public/release.manifest.statement")).unwrap();
     let profile = ["profile", "profile.copy"].map(|it| format!("game/.patchswarm/{it}"));
     profile.iter().for_each(|it| launch.write(it, "rot"));
     update(&launch, LIVE, "--allow-older").expect_failure(5, "are damaged");
@@ -257,7 +279,7 @@ fn a_launcher_that_pins_the_first_key_follows_a_handover_and_then_refuses_that_k
     launch.fail(&by(4, "r4"), 4, "--previous-key");
     launch.succeed(&format!("{} --previous-key r1/publisher.key", by(4, "r4")));
     assert_gives(&launch, LIVE, "v4");
-    launch.fail(&by(2, "r1"), 4, "--previous-key");
+    launch.fail(&by(2, "r1"), 4, "handed over");
     launch.succeed(&by(2, "r4"));
     assert_gives(&launch, LIVE, "v2");
     launch
@@ -265,11 +287,9 @@ fn a_launcher_that_pins_the_first_key_follows_a_handover_and_then_refuses_that_k
     update(&launch, "beta.channel", "--allow-older").expect_success();
     assert_gives(&launch, "beta.channel", "v4");
 
-    // A thief of the first key signs a higher serial, a handover of its own, or a plain manifest.
-    for theft in [by(3, "r1"), format!("{} --previous-key r1/publisher.key", by(3, "pub"))] {
-        launch.write(LIVE, &before);
-        forget_promotions(&launch);
-        launch.succeed(&theft);
+    // A thief of the first key signs a later ledger, a handover of its own, or a plain manifest.
+    for heir in [None, Some("pub/publisher.key")] {
+        forge(&launch, &before, 3, heir);
         update(&launch, LIVE, "").expect_failure(3, "handed over");
     }
     update(&launch, "r3/public/release.manifest", "").expect_failure(3, "handed over");
@@ -280,21 +300,19 @@ fn a_launcher_that_pins_the_first_key_follows_a_handover_and_then_refuses_that_k
 fn a_launcher_that_pins_the_new_key_undoes_a_thiefs_handover() {
     let (launch, _) = mirrored_studio();
     let before = promote(&launch, 1, "");
-    let hand_over = |to: &str, number| {
-        let key = launch.succeed(&format!("identity --state {to}"));
-        let line = promotion(number, LIVE).replace("r1/publisher", &format!("{to}/identity"));
-        launch.write(LIVE, &before);
-        launch.succeed(&format!("{line} --previous-key r1/publisher.key"));
-        key
-    };
-    hand_over("thief", 3);
+    let key = launch.succeed("identity --state studio");
+    let line = promotion(2, LIVE).replace("r1/publisher", "studio/identity");
+    forge(&launch, &before, 3, Some("pub/publisher.key"));
     assert_gives(&launch, LIVE, "v3");
-    let key = hand_over("studio", 2);
+    launch.write(LIVE, &before);
+    launch.succeed(&format!("{line} --previous-key r1/publisher.key"));
     update(&launch, LIVE, "").expect_failure(3, "handed over");
-    launch.start(&format!("update {LIVE} --install game --publisher {key}")).expect_success();
+    launch
+        .start(&format!("update {LIVE} --install game --unconfirmed --publisher {key}"))
+        .expect_success();
     assert_holds(&launch, "game", "v2");
     assert_gives(&launch, LIVE, "v2");
-    hand_over("thief", 3);
+    forge(&launch, &before, 3, Some("pub/publisher.key"));
     update(&launch, LIVE, "").expect_failure(3, "handed over");
 }
 
@@ -342,7 +360,7 @@ fn promotions_and_renewals_at_once_lose_no_release_and_a_crashs_draft_is_in_nobo
 
     launch.write(LIVE, &last[..100]);
     launch.fail(&promotion(1, LIVE), 3, "not a whole patchswarm ledger or channel");
-    launch.fail(&promotion(1, "patch"), 3, "not a whole patchswarm ledger or channel");
+    launch.fail(&promotion(1, "patch"), 3, "this is not a");
     launch.assert_is_the_patch("patch");
 }
 
@@ -396,6 +414,7 @@ fn an_update_waits_for_the_next_releases_manifest_and_for_its_ticket() {
     write_ticket();
     let second = promote(&launch, 2, "");
     launch.write(LIVE, first);
+    fs::remove_file(launch.path("r1/public/release.manifest.statement")).unwrap();
     let mut player = update(&launch, LIVE, "--state state --ticket ticket");
     player.expect("started");
     fs::rename(launch.path("r2"), launch.path("on-its-way")).unwrap();

@@ -61,8 +61,7 @@ fn a_withdrawal_is_told_of_once_its_half_updated_game_is_finished() {
 #[test]
 fn status_judges_a_step_back_by_the_release_that_will_be_finished() {
     let Some(launch) = half_updated() else { return };
-    add(&launch, 3, "--keys r1 --from v1");
-    promote(&launch, 3, "");
+    promote(&launch, 1, "");
     launch.fail(&format!("status {LIVE} --install game"), 3, "--allow-older");
     update(&launch, LIVE, "").expect_failure(3, "--allow-older");
 }
@@ -169,12 +168,10 @@ fn so_it_does_if_it_is_only_live_or_is_first_seen_after_its_unlock() {
     assert!(a_replacement_takes_over("next.channel", true, false));
 }
 
-/// See journal/bugs/a-replaced-pre-load-in-the-live-channel-loses-its-parts.md.
 #[test]
-#[should_panic(expected = "known issue: the pre-load's parts are forgotten")]
 fn so_it_does_from_a_channel_in_another_folder() {
-    let has_taken_over = a_replacement_takes_over("elsewhere/next.channel", true, true);
-    assert!(has_taken_over, "known issue: the pre-load's parts are forgotten");
+    assert!(a_replacement_takes_over("elsewhere/next.channel", true, true));
+    assert!(a_replacement_takes_over("elsewhere/next.channel", false, true));
 }
 
 fn a_replacement_takes_over(next: &str, is_in_both_channels: bool, is_preloaded: bool) -> bool {
@@ -203,13 +200,14 @@ fn a_finished_preload_hears_of_the_release_that_replaces_it() {
     let launch = Launch::new(300_000, "");
     add(&launch, 1, "--sealed");
     add(&launch, 2, "--keys r1 --sealed");
-    let promotion = |number| crate::channels::promotion(number, "www/next.channel");
+    let promotion = |number| crate::channels::promotion(number, "www/next.channel") + " --copy";
     fs::create_dir(launch.path("www")).unwrap();
     launch.succeed(&promotion(1));
     launch.copy("www", "cache");
     let mut origin = crate::following::origin(&launch, "www/next.channel", "");
     update(&launch, "cache/next.channel", "--fetch-only").expect_success();
     launch.succeed(&promotion(2));
+    launch.copy("www/releases", "cache/releases");
     crate::following::expect(&mut origin, "progress", &launch, 2);
     // The origin answers only after the pre-load has found that it has everything.
     origin.signal(Signal::STOP);

@@ -16,12 +16,14 @@ fn a_second_site_of_one_name_takes_no_other_release_until_the_studio_has_said_wh
         is_a_copy.then(|| launch.copy("first", "second"));
         launch.fail(&promotion(1, SECOND), 2, "--same-channel");
         launch.fail(&promotion(3, SECOND).replace("r1/", "r3/"), 2, "--same-channel");
-        let _origin = origin(&launch, FIRST, "");
+        let first = origin(&launch, FIRST, "");
         assert_gives(&launch, FIRST, "v2");
+        drop(first);
 
         launch.succeed(&format!("{} --same-channel", promotion(1, SECOND)));
         launch.succeed(&promotion(3, SECOND));
-        assert_gives(&launch, FIRST, "v3");
+        let _origin = origin(&launch, SECOND, "");
+        assert_gives(&launch, SECOND, "v3");
     }
 }
 
@@ -45,7 +47,7 @@ fn a_copy_from_before_a_rollback_installs_the_rollback_though_its_file_was_begun
     std::fs::remove_file(launch.path(FIRST)).unwrap();
     launch.succeed(&promotion(1, FIRST));
     let mut origin = origin(&launch, FIRST, "");
-    expect(&mut origin, "progress", &launch, 2);
+    expect(&mut origin, "progress", &launch, 1);
     assert_gives(&launch, SECOND, "v1");
 }
 

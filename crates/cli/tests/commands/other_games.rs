@@ -102,9 +102,7 @@ fn a_handover_in_mid_download_outlasts_the_stages_that_follow_it() {
     launch.succeed(&format!("{} --previous-key r1/publisher.key", by_the_heir(&launch, 1, LIVE)));
     let _origin = origin(&launch, "r1/public", "--also r2/public");
     player.expect_success();
-    launch.write(LIVE, before);
-    crate::channels::forget_promotions(&launch);
-    promote(&launch, 2, "");
+    crate::channels::forge(&launch, &before, 2, None);
     update(&launch, LIVE, "").expect_failure(3, "handed over");
     assert_holds(&launch, "game", "v1");
 }

@@ -56,7 +56,7 @@ impl History {
         let (channel, release) = (self.draw(2), self.draw(4) as u8 + 1);
         let (name, last) = (CHANNELS[channel], self.copies[channel].len() - 1);
         match self.draw(16) {
-            0..4 => self.publish(channel, release, format!("{} --copy", promotion(release, name))),
+            0..4 => self.publish(channel, release, promotion(release, name)),
             4..6 => {
                 let line = format!("renew {name} --key r1/publisher.key --origins-down");
                 self.publish(channel, self.copies[channel][last].live, line);

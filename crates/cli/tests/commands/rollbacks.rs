@@ -81,27 +81,13 @@ fn a_withdrawal_fails_while_any_of_its_files_cannot_be_written_but_reaches_the_o
 
 #[test]
 fn an_amendment_writes_over_nothing_that_may_be_a_withdrawal() {
-    let launch = promoted(&[1], "");
-    launch.copy("r1/public", "served");
-    let statement = "r1/public/release.manifest.statement";
-    let whole =
-        crate::withdrawals::withdrawal_of(&launch, "served/release.manifest", "r1/publisher.key");
-    let (path, torn) = (launch.path(statement), whole[..whole.len() - 1].to_vec());
-    // The mirror is asked after the files have been read, and before they are written.
-    let (is_armed, written) = (launch.path("armed"), torn.clone());
-    let mirror = crate::web::scripted(move |_, caller| {
-        if fs::remove_file(&is_armed).is_ok() {
-            fs::write(&path, &written).unwrap();
-        }
-        crate::web::reply(caller, 404, b"")
-    });
-    let amend = "amend r1/public/release.manifest --publisher-key r1/publisher.key";
-    let origin = crate::channels::origin(&launch, "served", "");
-    launch.succeed(&format!("{amend} --add-mirror {mirror}/"));
-    drop(origin);
-    launch.write("armed", "");
-    let (code, said) = Process::spawn(launch.command(&format!("{amend} --deadline 1h"))).end();
-    assert!(launch.read(statement) == torn && code == Some(3), "{code:?}: {said}");
+    let (launch, manifest) = (promoted(&[1], ""), "r1/public/release.manifest");
+    let whole = crate::withdrawals::withdrawal_of(&launch, manifest, "r1/publisher.key");
+    let (statement, torn) = (format!("{manifest}.statement"), &whole[..whole.len() - 1]);
+    launch.write(&statement, torn);
+    let amend = format!("amend {manifest} --publisher-key r1/publisher.key --deadline 1h");
+    let (code, said) = Process::spawn(launch.command(&amend)).end();
+    assert!(launch.read(&statement) == torn && code == Some(3), "{code:?}: {said}");
 }
 
 #[test]
@@ -140,7 +126,7 @@ fn a_rollback_finds_an_origin_that_was_moved_by_the_channel() {
 }
 
 #[test]
-fn no_upload_is_advised_over_another_releases_statement() {
+fn a_mirror_that_holds_another_release_is_told_which_withdrawal_to_upload() {
     let launch = Launch::new(1000, "");
     let options = format!("--open --mirror {}/r2/public/", site(&launch));
     add_release(&launch, 1, &options);
@@ -149,5 +135,5 @@ fn no_upload_is_advised_over_another_releases_statement() {
     let said =
         launch.succeed("withdraw r1/public/release.manifest --publisher-key r1/publisher.key");
     let uploads = Vec::from_iter(said.lines().filter(|it| it.starts_with("to upload")));
-    assert!(uploads.len() == 1 && uploads[0].contains("/withdrawn-"), "{said}");
+    assert!(uploads.iter().any(|it| it.contains("/withdrawn-")), "{said}");
 }

@@ -3,10 +3,10 @@
 use std::fs;
 
 use patchswarm_runtime::files::{read_key, read_manifest, read_unlock_key};
-use patchswarm_trust::{Change, Statement, UnlockKey};
+use patchswarm_trust::{ChangeId, Draft, Game, UnlockKey, Unlocking};
 use serde_json::{Value, json};
 
-use crate::channels::{LIVE, assert_gives, origin, pin, promote, replace, update};
+use crate::channels::{LIVE, assert_gives, ledger_in, origin, pin, promote, replace, update};
 use crate::harness::{Launch, MIB, Process};
 use crate::orders::Steered;
 use crate::release_guards::{install, refused};
@@ -36,12 +36,20 @@ fn status(launch: &Launch, options: &str) -> Value {
         .unwrap()
 }
 
-/// Puts a statement of this key beside the manifest, and tells nobody.
-fn upload(launch: &Launch, key: UnlockKey, signer: &str, serial: u64) {
-    let (manifest, signer) = (read_manifest(&launch.path(SEALED)), read_key(&launch.path(signer)));
-    let statement =
-        Statement::issue(&manifest.unwrap(), &signer.unwrap(), Change::notice(serial, &key));
-    replace(launch, &format!("{SEALED}.statement"), &Statement::to_file([&statement]));
+/// Puts a ledger with this key beside the manifest, and tells nobody. It follows any that the `signer` has put there.
+fn upload(launch: &Launch, key: UnlockKey, signer: &str, change: u8) {
+    let (patch, signer) = (
+        read_manifest(&launch.path(SEALED)).unwrap().id(),
+        read_key(&launch.path(signer)).unwrap(),
+    );
+    let (file, change) = (format!("{SEALED}.statement"), ChangeId([change; 16]));
+    let last = launch.has(&file).then(|| ledger_in(&launch.read(&file)));
+    let mut draft = match last.filter(|it| it.signer() == signer.id()) {
+        Some(last) => Draft::after(&last, change),
+        None => Draft::new(Game::new(signer.id(), ""), change),
+    };
+    draft.set_unlock(patch, Unlocking { key, at_ms: 1 });
+    replace(launch, &file, &draft.sign(&signer, 1).unwrap().to_bytes());
 }
 
 #[test]
@@ -88,10 +96,9 @@ fn only_the_right_key_signed_by_the_publisher_opens_it_and_that_comes_by_the_swa
     let launch = studio();
     release(&launch, "v2", "--open --out r3 --keys r1 --sealed");
     let wrong = format!("unlock {SEALED} --key r3/unlock.key --publisher-key r1/publisher.key");
-    let statement = launch.read(&format!("{SEALED}.statement"));
     launch.fail(&wrong, 4, "does not open this release");
     launch.fail(&format!("unlock r1/public/release.manifest {UNLOCK}"), 2, "not sealed");
-    assert_eq!(launch.read(&format!("{SEALED}.statement")), statement);
+    assert!(!launch.has(&format!("{SEALED}.statement")));
 
     launch.copy(SEALED, "copy.manifest");
     let key = read_unlock_key(&launch.path("r2/unlock.key")).unwrap();
@@ -208,7 +215,7 @@ fn a_mirror_alone_brings_the_objects_and_then_the_key_and_only_a_cancel_deletes_
         run.order(order, "").expect_failure(9, "");
         assert_eq!(launch.has("game/.patchswarm/download"), is_kept);
     }
-    let mut waiting = update(&launch, "copy.manifest", &mirror);
+    let mut waiting = update(&launch, "copy.manifest", &format!("{mirror} --unconfirmed"));
     waiting.expect("sealed");
     launch.fail(&format!("unlock {SEALED} {UNLOCK} --origins-down"), 7, "no peer");
     waiting.expect_success();
@@ -326,7 +333,7 @@ fn a_stale_live_channel_does_not_undo_what_the_preloads_channel_has_installed() 
     launch.succeed(&format!("unlock {LIVE} {UNLOCK}"));
     assert_gives(&launch, "next.channel", "v2");
     replace(&launch, LIVE, &stale);
-    update(&launch, LIVE, "").expect_failure(3, "did not come by this channel");
+    update(&launch, LIVE, "").expect_failure(3, "a cache may be behind");
     assert_holds(&launch, "game", "v2");
 }
 

@@ -199,19 +199,27 @@ fn a_withdrawal_that_a_seeder_kept_beside_the_payloads_still_stands() {
 
 #[test]
 fn a_channel_goes_on_to_a_stored_hotfix_and_its_install_refuses_an_older_one() {
-    ["f24b8f31", "fea3be8c", "7b128498"].map(unpacked).into_iter().for_each(go_on_to_the_hotfix);
+    for commit in ["f24b8f31", "fea3be8c", "7b128498"] {
+        let launch = unpacked(commit);
+        let update = || launch.start("update live.channel --install following");
+        update().expect_failure(3, "patchswarm repair");
+        launch.copy("older-channel", "live.channel");
+        import(&launch);
+        update().expect_failure(3, "older than the one that this install has seen");
+        go_on_to_the_hotfix(unpacked(commit));
+    }
+}
+
+/// No origin runs, so none gives a receipt.
+fn import(launch: &Launch) {
+    let line = "repair live.channel --publisher-key r1/publisher.key";
+    let (code, said) = Process::spawn(launch.command(line)).end();
+    assert!(matches!(code, Some(0 | 7)), "{said}");
 }
 
 fn go_on_to_the_hotfix(launch: Launch) {
-    let renew = "renew live.channel --key r1/renewal.key --origins-down";
     let update = || launch.start("update live.channel --install following");
-    let latest = launch.read("live.channel");
-    launch.copy("older-channel", "live.channel");
-    launch.succeed(renew);
-    update().expect_failure(3, "older than the one that this install has seen");
-
-    launch.write("live.channel", latest);
-    launch.succeed(renew);
+    import(&launch);
     launch.succeed("verify live.channel --install following");
     launch.copy("r2/public/objects", "r3/public/objects");
     let _origin = origin(&launch, "r3", "public/release.manifest", "r3/public");

@@ -280,7 +280,6 @@ fn an_update_that_has_no_peer_repeats_its_phase_while_it_waits() {
     }
     let launch = released("--open");
     fetch_everything(&launch, "");
-    fs::remove_file(launch.path(&format!("{MANIFEST}.statement"))).unwrap();
     let mut player = Process::spawn(update(&launch, "--json"));
     player.expect("unconfirmed");
     (0..2).for_each(|_| assert_eq!(player.expect("phase")["phase"], "committing"));
@@ -333,7 +332,6 @@ fn a_manifests_folder_that_hangs_does_not_hold_up_the_last_look_for_ever() {
     // As it starts, the origin reads that folder too.
     let _origin = origin_apart(&launch, 0, launch.port);
     let pipe = launch.path(&format!("{MANIFEST}.statement"));
-    fs::remove_file(&pipe).unwrap();
     assert!(std::process::Command::new("mkfifo").arg(pipe).status().unwrap().success());
     player.kill().expect("saved");
 }

@@ -236,7 +236,10 @@ fn every_link_that_leads_out_of_a_build_is_named_at_once() {
 pub(crate) fn withdraw_elsewhere(launch: &Launch, options: &str) {
     launch.write("publishers", launch.read(MANIFEST));
     launch.write("publishers.key", launch.read("pub2/publisher.key"));
-    launch.succeed(&format!("withdraw publishers --publisher-key publishers.key {options}"));
+    let line = format!("withdraw publishers --publisher-key publishers.key {options}");
+    // An origin in the studio's own folder takes the withdrawal, but gives no receipt while that folder lacks it.
+    let (code, said) = Process::spawn(launch.command(&line)).end();
+    assert!(code == Some(0) || said.contains("does not find the change"), "{said}");
     // It would lie beside the players' copies of the manifest too.
     let id = patchswarm_runtime::files::read_manifest(&launch.path(MANIFEST)).unwrap().id();
     fs::remove_file(launch.path(&format!("withdrawn-{id:.16}.statement"))).unwrap();

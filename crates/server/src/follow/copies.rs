@@ -48,7 +48,7 @@ impl ChannelCopies {
             file,
             location: location.into(),
             found_at: None,
-            is_behind: false,
+            stale_live: None,
         })
     }
 
