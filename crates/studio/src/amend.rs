@@ -258,7 +258,9 @@ fn set_servers(draft: &mut Draft, manifest: &Manifest, mut servers: Servers) -> 
     let excess = |len: usize| len.saturating_sub(ChannelFile::LISTED_MAX);
     servers.former_origins.drain(..excess(servers.former_origins.len()));
     servers.former_mirrors.drain(..excess(servers.former_mirrors.len()));
-    draft.set_servers(manifest.id(), servers);
+    if draft.servers(manifest.id()) != Some(&servers) {
+        draft.set_servers(manifest.id(), servers);
+    }
     Ok(())
 }
 

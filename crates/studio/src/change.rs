@@ -169,7 +169,10 @@ fn commit<T>(
             draft.take_withdrawal(*patch, withdrawal);
         }
         let value = edit(&mut draft, &heard)?;
-        Ok((value, draft.sign(request.signer, unix_ms())?))
+        let signed = draft.sign(request.signer, unix_ms())?;
+        // A command that is run again after an upload must ask for receipts for the ledger that was uploaded.
+        let repeated = copies.ledgers.iter().chain(&heard.held).filter(|it| signed.repeats(it));
+        Ok((value, repeated.max_by_key(|it| it.renewed_ms()).cloned().unwrap_or(signed)))
     })
 }
 

@@ -3,21 +3,19 @@
 //! [`Draft::import_statements`] takes a release's old statements, and [`channel`] an old channel. Their files
 //! are then overwritten with the ledger, so each is imported once.
 
-use std::ffi::OsStr;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files;
-use patchswarm_runtime::{Controls, is_url, read_place, unix_ms};
+use patchswarm_runtime::{Controls, file_name_of, is_url, read_place, unix_ms};
 use patchswarm_trust::{ChannelState, Draft, GrantedKey, KeyRole, Manifest, Statement};
 use patchswarm_update::Release;
 
-use crate::folders::note;
 use crate::given::{Channel, Contents, Located};
-use crate::paths::{folder_of, manifest_at, public_manifest, read_if_file, real_path};
-use crate::{Error, placing, roster};
-
-/// The note in an old `--out` of where `promote --copy` had put the release.
-const COPIES_NOTE: &str = "copies.txt";
+use crate::paths::{
+    folder_of, is_unread, manifest_at, public_manifest, read_if_file, real_path, unless_forbidden,
+};
+use crate::{Error, placing, roster, site};
 
 /// How a channel's file has been found.
 #[derive(Clone, Copy)]
@@ -56,6 +54,7 @@ pub(crate) fn channel(draft: &mut Draft, channel: &Channel, terms: Terms) -> Res
             }
         }
     }
+    import_the_rest_of_the_site(draft, channel, terms)?;
     let site =
         (!is_url(&channel.location)).then(|| placing::site_of(&folder_of(&channel.location)));
     draft.import_channel(&channel.name, ChannelState { site: site.transpose()?, ..state });
@@ -76,18 +75,50 @@ fn release(
     if draft.release(patch).is_some() {
         return Ok(());
     }
-    let Located { manifest, location } = channel.release(patch)?;
+    let manifest = statements(draft, channel.release(patch)?, terms)?;
+    placing::enter(draft, &Release::maybe_sealed(manifest.clone(), None)?, unix_ms());
+    if channel.live().is_ok_and(|live| live == patch) {
+        roster::take(draft, &manifest);
+    }
+    Ok(())
+}
+
+/// An old channel stopped listing a withdrawn release after a while, and its withdrawal must hold all the same.
+fn import_the_rest_of_the_site(
+    draft: &mut Draft,
+    channel: &Channel,
+    terms: Terms,
+) -> Result<(), Error> {
+    let releases = folder_of(&channel.location).join(site::RELEASES);
+    if is_url(&channel.location) || !files::is_folder(&releases)? {
+        return Ok(());
+    }
+    for path in files::children(&releases)?.into_iter().map(|it| it.join(Release::MANIFEST)) {
+        let found = read_if_file(&path)?.and_then(|it| Located::parse(&it, &path).ok());
+        let is_unlisted = |it: &Located| {
+            draft.game().continues(it.game()) && draft.release(it.manifest.id()).is_none()
+        };
+        match found.filter(is_unlisted).map(|it| statements(draft, it, terms)) {
+            Some(Err(Error::Runtime(error))) if !is_unread(&error) => {
+                tracing::warn!("not imported: {error}")
+            }
+            Some(Err(error)) => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// Enters the statements beside a manifest, and returns the manifest under them.
+fn statements(draft: &mut Draft, release: Located, terms: Terms) -> Result<Manifest, Error> {
+    let Located { manifest, location } = release;
     let found = read_place(&location, &manifest, &Controls::default())?.statements;
     let list = servers_after_a_withdrawal(&patchswarm_runtime::statement_location(&location));
     let manifest = manifest.amended_by_any(found.iter().chain(&list));
     if terms.is_first || !draft.is_stopped(manifest.publisher()) {
         draft.import_statements(&manifest);
     }
-    placing::enter(draft, &Release::maybe_sealed(manifest.clone(), None)?, unix_ms());
-    if channel.live().is_ok_and(|live| live == patch) {
-        roster::take(draft, &manifest);
-    }
-    Ok(())
+    Ok(manifest)
 }
 
 /// A withdrawal took the place of a release's last list of servers, which then lay in a file of its own.
@@ -97,45 +128,54 @@ pub(crate) fn servers_after_a_withdrawal(statement: &Path) -> Vec<Statement> {
     bytes.and_then(|it| Statement::from_file(&it).ok()).unwrap_or_default()
 }
 
-/// The sites in reach to which the release in an old `--out` was copied.
-pub(crate) fn noted_sites(out: &Path) -> Result<Vec<PathBuf>, patchswarm_runtime::Error> {
-    let copies = note::parse(out, &read_if_file(&out.join(COPIES_NOTE))?.unwrap_or_default());
-    let real = copies.iter().filter_map(|it| it.canonicalize().ok());
-    Ok(real.filter_map(|it| Some(it.parent()?.parent()?.into())).collect())
-}
-
-/// The `--out` folders in reach that did not lie beside this folder of keys, and so were noted in it as `ID.out`.
-pub(crate) fn noted_outs(keys: &Path) -> Result<Vec<PathBuf>, patchswarm_runtime::Error> {
-    let is_an_id = |name: &OsStr| {
-        name.len() == 16 && name.as_encoded_bytes().iter().all(u8::is_ascii_hexdigit)
-    };
-    let is_a_note = |it: &PathBuf| {
-        it.extension().is_some_and(|it| it == "out") && it.file_stem().is_some_and(is_an_id)
-    };
-    let mut outs = Vec::new();
-    for path in files::children(keys).unwrap_or_default().into_iter().filter(is_a_note) {
-        outs.extend(note::parse(keys, &read_if_file(&path)?.unwrap_or_default()));
+/// The folders to which the old notes lead from a folder of keys: its sites, the folders of earlier keys, and the
+/// other releases' `--out`, the latest first. Any of them may hold a withdrawal.
+pub(crate) fn folders(keys: &Path) -> Result<Vec<PathBuf>, patchswarm_runtime::Error> {
+    let (mut outs, mut sites) = (Vec::from_iter(real_path(keys)?), Vec::new());
+    let (mut next, mut searched) = (0, BTreeSet::new());
+    while let Some(out) = outs.get(next).cloned() {
+        next += 1;
+        let mut found = Vec::new();
+        for path in unless_forbidden(files::children(&out))? {
+            let name = file_name_of(&path);
+            let kind = name.split_once('.').filter(|it| it.0.len() == 16).map_or(&*name, |it| it.1);
+            let levels_up = match kind {
+                "out" => 0,
+                "previous" => 1,
+                "copies.txt" => 2,
+                _ => continue,
+            };
+            let note = files::text(&unless_forbidden(read_if_file(&path))?.unwrap_or_default());
+            // A line has the path from the note's folder, a tab, and the whole path.
+            let place =
+                |line: &str| line.split('\t').find_map(|it| out.join(it).canonicalize().ok());
+            let places = note.lines().filter(|it| !it.is_empty()).filter_map(place);
+            let folders = places.filter_map(|it| it.ancestors().nth(levels_up).map(PathBuf::from));
+            if levels_up == 2 { sites.extend(folders) } else { found.extend(folders) }
+        }
+        let own = manifest_at(&public_manifest(&out))?.filter(|it| it.terms().game.is_none());
+        if let Some((own, parent)) =
+            own.zip(out.parent()).filter(|it| searched.insert(it.1.to_owned()))
+        {
+            found.extend(releases_in(parent, &own));
+        }
+        for folder in found {
+            outs.extend((!outs.contains(&folder)).then_some(folder));
+        }
     }
-    outs.retain(|out| public_manifest(out).is_file());
-    Ok(outs)
+    Ok([sites, outs].concat())
 }
 
-/// The releases beside an old `--out` that share a key with its own, the latest first. Nothing noted those folders,
-/// and each may hold a withdrawal.
-pub(crate) fn earlier_outs(out: &Path) -> Result<Vec<PathBuf>, patchswarm_runtime::Error> {
-    let own = manifest_at(&public_manifest(out))?.filter(|it| it.terms().game.is_none());
-    let (Some(own), Some(real)) = (own, real_path(out)?) else { return Ok(Vec::new()) };
+/// The `--out` folders in `parent` whose releases share a key with `own`, the latest first. Other folders there may
+/// be strangers', or dead mounts.
+fn releases_in(parent: &Path, own: &Manifest) -> Vec<PathBuf> {
     let is_related = |it: &Manifest| {
         it.publisher() == own.publisher() || it.terms().admission == own.terms().admission
     };
-    // Other folders there may be strangers', or dead mounts.
-    let beside = real.parent().and_then(|it| files::children(it).ok()).unwrap_or_default();
-    let dated = beside.into_iter().filter_map(|folder| {
+    let dated = files::children(parent).unwrap_or_default().into_iter().filter_map(|folder| {
         let path = public_manifest(&folder);
         manifest_at(&path).ok()?.filter(is_related)?;
         Some((path.metadata().ok()?.modified().ok()?, folder))
     });
-    let mut dated = Vec::from_iter(dated);
-    dated.sort();
-    Ok(dated.into_iter().rev().map(|(_, folder)| folder).collect())
+    BTreeSet::from_iter(dated).into_iter().rev().map(|(_, folder)| folder).collect()
 }

@@ -18,7 +18,7 @@ fn with_read_only(launch: &Launch, folders: &str, line: &str) -> Process {
 }
 
 #[test]
-fn a_backups_key_withdraws_from_the_original_and_from_its_sites() {
+fn a_backups_key_withdraws_from_every_site_and_the_original_then_promotes_nothing() {
     for backup in ["backup", "backups/monday/r1"] {
         let launch = releases(1);
         launch.succeed(&promotion(1));
@@ -26,7 +26,7 @@ fn a_backups_key_withdraws_from_the_original_and_from_its_sites() {
         launch.copy("r1", backup);
         let _origin = follower(&launch, 1);
         launch.succeed(&format!("withdraw {LIVE} --publisher-key {backup}/publisher.key"));
-        assert!(is_withdrawn(&launch, FIRST));
+        launch.fail(&promotion(1).replace("live", "beta"), 11, "withdrawn");
         assert!(is_withdrawn(&launch, &copy_of(&launch, 1).replace("www", "asia")));
     }
 }
@@ -102,5 +102,4 @@ fn the_key_in_a_backup_from_before_the_first_promotion_still_stops_the_release_o
     ));
     update(&launch, "asia/live.channel", "").expect_failure(11, "crashes");
     launch.fail(&format!("vouch {FIRST} --publisher-key r1/publisher.key"), 11, "crashes");
-    assert!(is_withdrawn(&launch, FIRST));
 }

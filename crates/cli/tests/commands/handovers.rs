@@ -168,7 +168,7 @@ fn a_handover_does_not_sign_the_release_that_a_thief_has_made_live() {
     for (thiefs, has_its_ledger) in [(9, true), (1, true), (9, false), (1, false)] {
         let launch = before_the_handover();
         launch.succeed(&promotion(2));
-        let (thief, own) = (thief(&launch), launch.read(LIVE));
+        let thief = thief(&launch);
         add_release(&thief, 9, "--open --keys r1 --force");
         thief.succeed(&format!("{} --same-channel", promotion(thiefs)));
         // With all that would bear the thief out in one of the studio's folders.
@@ -178,12 +178,11 @@ fn a_handover_does_not_sign_the_release_that_a_thief_has_made_live() {
         }
         let handover = format!("promote {LIVE} --channel {LIVE} {NEW_KEY} {PREVIOUS}");
         launch.fail(&handover, 4, "give your own manifest");
-        if has_its_ledger {
-            launch.write(LIVE, own);
-        }
-        let source =
-            if has_its_ledger { LIVE } else { "r2/public/release.manifest --copy --earlier 0" };
-        launch.succeed(&handover.replacen(LIVE, source, 1));
+        launch.succeed(&handover.replacen(
+            LIVE,
+            "r2/public/release.manifest --copy --earlier 0",
+            1,
+        ));
         assert_eq!(live(&launch, LIVE), id(&launch, 2));
     }
 }

@@ -1,7 +1,5 @@
 //! What `promote` and `renew` refuse to make public, and what they refuse to undo.
 
-use std::fs;
-
 use patchswarm_runtime::files::{Lock, read_key, read_manifest};
 use patchswarm_trust::{ChannelFile, ChannelState, KeyRole, Ledger, PeerId};
 

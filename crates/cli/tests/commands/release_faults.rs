@@ -58,7 +58,7 @@ fn assert_is_whole(launch: &Launch, command @ (_, path): Command) {
             files::text(&launch.read("out/excluded.txt")),
             format!("{}\n*.pdb\n", manifest.id())
         );
-        assert_eq!(files::children(&launch.path("out/public")).unwrap().len(), 4);
+        assert_eq!(files::children(&launch.path("out/public")).unwrap().len(), 2);
         assert!(!launch.has("out/base.unpacked"));
         launch.succeed(&format!(
             "promote {path} --copy --channel www/live.channel --publisher-key out/publisher.key"

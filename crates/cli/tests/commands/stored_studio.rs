@@ -66,9 +66,13 @@ fn a_store_serves_the_live_release_and_remembers_a_withdrawal() {
     for launch in COMMITS.map(studio) {
         fs::remove_dir_all(launch.path("studio/www/objects")).unwrap();
         let _origin = origin(&launch);
-        launch.start(&format!("update {LIVE} --install fresh {}", pin(&launch))).expect_success();
+        launch
+            .start(&format!("update {LIVE} --install fresh --product sky {}", pin(&launch)))
+            .expect_success();
         assert_holds(&launch, "fresh", "studio/v3");
-        launch.start("update withdrawn.manifest --install late").expect_failure(11, "it crashes");
+        launch
+            .start("update withdrawn.manifest --install late --product sky")
+            .expect_failure(11, "it crashes");
     }
 }
 

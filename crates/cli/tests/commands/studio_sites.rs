@@ -26,14 +26,14 @@ fn expect_a_withdrawal_in_production(launch: &Launch, keys: &str, withdrawal: &s
 }
 
 #[test]
-fn a_new_key_that_lies_apart_notes_its_copies_in_the_releases_folder() {
+fn a_new_key_that_lies_apart_withdraws_from_a_site_that_it_has_filled_from_another() {
     let (launch, new) = (releases(1), "--publisher-key safe/new/identity.key");
     launch.succeed(&promotion(1));
     let _origin = origin(&launch, "r1/public", "");
     launch.succeed("identity --state safe/new");
     launch
         .succeed(&format!("promote {LIVE} --channel {LIVE} {new} --previous-key r1/publisher.key"));
-    let withdrawal = format!("{FIRST} --publisher-key r1/publisher.key");
+    let withdrawal = format!("{FIRST} {new}");
     expect_a_withdrawal_in_production(&launch, new, &withdrawal);
 }
 

@@ -113,7 +113,9 @@ impl FolderList {
 
     /// Each release's `--out` has its own copy of the key, so a noted one's note counts too.
     fn add_noted(&mut self) -> Result<(), Error> {
-        let (mut next, mut outs) = (0, 0);
+        let is_an_out = |it: &Path| it.join(PUBLIC).is_dir() && !it.join(RELEASES).is_dir();
+        let (mut next, mut outs) =
+            (0, self.folders.iter().filter(|it| is_an_out(&it.real)).count());
         while let Some(Folder { path, role, .. }) = self.folders.get(next) {
             let (path, role) = (path.clone(), *role);
             next += 1;
@@ -125,7 +127,7 @@ impl FolderList {
                 match folder.canonicalize() {
                     Ok(real) if self.folders.iter().any(|it| it.real == real) => {}
                     Ok(real) => {
-                        let is_an_out = real.join(PUBLIC).is_dir() && !real.join(RELEASES).is_dir();
+                        let is_an_out = is_an_out(&real);
                         outs += usize::from(is_an_out);
                         if !is_an_out || outs <= OUTS_MAX {
                             self.folders.push(Folder {
@@ -161,6 +163,10 @@ impl FolderList {
                 }
             }
         }
+        // The command that held a lock may have noted more folders.
+        if let Err(error) = self.add_noted() {
+            tracing::info!(%error, "the notes could not be read again");
+        }
         in_use
     }
 
@@ -194,16 +200,21 @@ impl Drop for FolderList {
     }
 }
 
+/// Whether a folder is one of the studio's own, with keys, and no site that an uploader has dressed up as one.
+pub(super) fn is_private(folder: &Path) -> Result<bool, patchswarm_runtime::Error> {
+    Ok(has_keys(folder)? && !files::is_folder(&folder.join(RELEASES))?)
+}
+
 /// Whoever can upload to a site could plant a note there, so only a folder of keys has one.
 fn noted_in(folder: &Path, role: Role) -> Result<Vec<PathBuf>, patchswarm_runtime::Error> {
-    if role != Role::Keys && (!has_keys(folder)? || folder.join(RELEASES).is_dir()) {
+    if role != Role::Keys && !is_private(folder)? {
         return Ok(Vec::new());
     }
-    if let Some(noted) = unless_forbidden(note::read(folder))? {
-        return Ok(noted);
+    match unless_forbidden(note::read(folder))? {
+        Some(noted) => Ok(noted),
+        None if role == Role::Noted => Ok(Vec::new()),
+        None => import::folders(folder),
     }
-    let beside = if role == Role::Noted { Vec::new() } else { import::earlier_outs(folder)? };
-    Ok([import::noted_sites(folder)?, import::noted_outs(folder)?, beside].concat())
 }
 
 /// A file and, if it is a link, the file to which that leads. Nothing for a URL, a pipe or an absent file.

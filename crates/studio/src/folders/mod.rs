@@ -324,10 +324,20 @@ impl Home for Folders {
     }
 
     fn begin(&mut self, draft: &mut Draft) -> Result<(), Error> {
-        // A first ledger takes what retired keys signed in their day. After that their word is void.
+        // A first ledger takes what retired keys signed in their day. After that their word is void, but
+        // for what lies in the release's own `--out`, where no thief can have put it.
         let is_first = draft.is_first();
         for release in self.copies.iter().filter_map(|it| it.copy.release()) {
-            if is_first || !draft.is_stopped(release.manifest.publisher()) {
+            let out = release
+                .location
+                .ancestors()
+                .nth(2)
+                .filter(|it| release.location == public_manifest(it));
+            let is_ours = || out.map_or(Ok(false), list::is_private);
+            let has_statements = release.manifest.statements().next().is_some();
+            if has_statements
+                && (is_first || !draft.is_stopped(release.manifest.publisher()) || is_ours()?)
+            {
                 draft.import_statements(&release.manifest);
             }
         }

@@ -184,6 +184,9 @@ impl<'a> Promoter<'a> {
             return in_a_store::promote(store, &release, &source, options, &key)
                 .map(ControlFlow::Break);
         } else if let Some(previous) = &previous {
+            if old.as_ref().is_some_and(|it| !it.game().has_owner(previous.id())) {
+                return Err(Error::NoHandover(options.previous_key.clone().unwrap_or_default()));
+            }
             keys::hand_over(&mut folders, previous, &key, &given, options)?;
         }
         if let Some(old) = old.filter(|it| {
@@ -234,7 +237,10 @@ impl<'a> Promoter<'a> {
             earlier: options.earlier,
             valid: Some(valid),
             site: Some(site),
-            can_serve_too: &|patch| past.can_be_served_with(patch, manifest),
+            // A second site's first file leaves the other site's servers what they serve.
+            can_serve_too: &|patch| {
+                (old.is_none() && options.same_channel) || past.can_be_served_with(patch, manifest)
+            },
         };
         placing::enter(draft, &self.release, now_ms);
         placing::put(draft, &self.name, manifest.id(), &placing, now_ms)?;

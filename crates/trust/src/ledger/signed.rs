@@ -288,6 +288,15 @@ impl Ledger {
                 && theirs.withdrawals.keys().all(|patch| ours.withdrawals.contains_key(patch)))
     }
 
+    /// Whether this ledger comes directly after the `earlier` one, and changes nothing.
+    pub fn repeats(&self, earlier: &Self) -> bool {
+        let (ours, theirs) = (self.body(), earlier.body());
+        ours.history.len() == earlier.change_count()
+            && self.follows(earlier)
+            && (&ours.game, &ours.keys) == (&theirs.game, &theirs.keys)
+            && (&ours.withdrawals, &ours.entries) == (&theirs.withdrawals, &theirs.entries)
+    }
+
     /// How this ledger stands to the `held` one.
     pub fn relation_to(&self, held: &Self) -> Relation {
         match () {
