@@ -4,6 +4,7 @@ use std::error::Error as _;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{
     Attribute, Attributes, BackoffConfig, Certificate, ClientOptions, GetOptions, ObjectStore,
@@ -19,6 +20,10 @@ const SMALL_REQUEST_MAX: Duration = Duration::from_secs(20);
 
 /// Enough for eight of the largest objects at once on a line of 2 Mbit/s.
 const LARGE_REQUEST_MAX: Duration = Duration::from_secs(600);
+
+/// A server that refuses a swap may close the connection with the body unread, and so reset it. The library does
+/// not repeat a conditional write then, though the condition makes that safe.
+const SWAP_REPEATS_MAX: usize = 8;
 
 /// Caches must ask again for a file that changes, and may keep the others for a year.
 const CHANGING: &str = "no-cache";
@@ -153,11 +158,19 @@ impl Backend for Bucket {
         let mode = expected.map_or(PutMode::Create, |version| {
             PutMode::Update(UpdateVersion { e_tag: Some(version.0.clone()), version: None })
         });
-        let put = self.small.put_opts(&path, bytes.to_vec().into(), put_options(mode, CHANGING));
-        match self.runtime.block_on(put) {
-            Ok(put) => Ok(Some(Version(put.e_tag.unwrap_or_default()))),
-            Err(AlreadyExists { .. } | Precondition { .. }) => Ok(None),
-            Err(error) => Err(self.explain(&path, &error)),
+        let mut repeats = 0..SWAP_REPEATS_MAX;
+        loop {
+            let options = put_options(mode.clone(), CHANGING);
+            return match self.runtime.block_on(self.small.put_opts(
+                &path,
+                bytes.to_vec().into(),
+                options,
+            )) {
+                Ok(put) => Ok(Some(Version(put.e_tag.unwrap_or_default()))),
+                Err(AlreadyExists { .. } | Precondition { .. }) => Ok(None),
+                Err(error) if was_cut_off(&error) && repeats.next().is_some() => continue,
+                Err(error) => Err(self.explain(&path, &error)),
+            };
         }
     }
 
@@ -240,6 +253,12 @@ fn client_options(access: &Access) -> Result<ClientOptions, Error> {
         Error::Endpoint(format!("{} holds no certificate in PEM form", path.display()))
     })?;
     Ok(roots.into_iter().fold(options, ClientOptions::with_root_certificate))
+}
+
+fn was_cut_off(error: &object_store::Error) -> bool {
+    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
+    let kind = causes.find_map(|it| it.downcast_ref::<HttpError>()).map(HttpError::kind);
+    kind.is_some_and(|it| !matches!(it, HttpErrorKind::Connect | HttpErrorKind::Timeout))
 }
 
 fn put_options(mode: PutMode, cache_control: &'static str) -> PutOptions {

@@ -112,6 +112,30 @@ fn the_readmes_commands_ship_an_update() {
 }
 
 #[test]
+fn the_manuals_commands_ship_a_game_through_a_store() {
+    let mut reader = Reader::with_builds(&["game-1.0", "game-1.1"]);
+    let url = format!("{}/www", crate::uploads::site(&reader.launch));
+    let in_a_folder = |line: &String| {
+        let line = line.replace("s3://patches/skyforge", "www");
+        let line = line.replace("https://patches.s3.amazonaws.com/skyforge", &url);
+        line.replace("https://cdn.example.com/skyforge", &url)
+    };
+    let [init, push, origin, update] =
+        commands("docs/store.md", "Start a game").each_ref().map(in_a_folder);
+    reader.run(&init);
+    reader.publisher = reader.launch.succeed("list").split_whitespace().nth(1).unwrap().into();
+    reader.run_all(&[push, origin]);
+    reader.get_a_ticket("live", "keys");
+    reader.run(&update);
+    reader.run_all(&commands::<3>("docs/store.md", "Ship a build"));
+    reader.run(&update);
+    assert_holds(&reader.launch, "game", "game-1.1");
+    reader.run_all(&commands::<2>("docs/store.md", "Change or stop a release"));
+    reader.run(&update);
+    assert_holds(&reader.launch, "game", "game-1.0");
+}
+
+#[test]
 fn the_manuals_commands_deliver_a_plain_file() {
     let mut reader = Reader::with_builds(&[]);
     reader.launch.copy("patch", "patch.bin");

@@ -3,12 +3,12 @@
 use std::fs;
 
 use patchswarm_runtime::files::read_key;
-use patchswarm_runtime::unix_ms;
-use patchswarm_trust::{Channel, ChannelGrant};
+use patchswarm_trust::{ChangeId, ChannelFile, Draft};
 
 use crate::channels::{assert_gives, pin, studio, update};
 use crate::following::{expect, origin};
 use crate::harness::{Launch, Process, free_port};
+use crate::promotions::{channel_file, ledger, live};
 use crate::updates::assert_holds;
 
 const WWW: &str = "www/live.channel";
@@ -18,11 +18,26 @@ fn promotion(number: u8, channel: &str) -> String {
     format!("{} --same-channel", crate::channels::promotion(number, channel))
 }
 
+/// Promotes in one folder, while the other is a cache or a checkout that the command cannot write. So are the
+/// releases' own folders, to which that one leads.
+fn promote_past(launch: &Launch, line: &str, stale: &str) {
+    let statements = (1..=3).map(|it| format!("r{it}/public/release.manifest.statement"));
+    let files = statements.chain([stale.into()]).map(|it| launch.path(&it));
+    let before = Vec::from_iter(files.map(|path| (fs::read(&path).ok(), path)));
+    launch.succeed(line);
+    for (bytes, path) in before {
+        match bytes {
+            Some(bytes) => fs::write(path, bytes).unwrap(),
+            None => _ = fs::remove_file(path),
+        }
+    }
+}
+
 /// The first release is live on both, and then the second on the copy alone.
 fn promote_on_a_copy(launch: &Launch) {
     launch.succeed(&promotion(1, WWW));
     launch.copy("www", "copy");
-    launch.succeed(&promotion(2, COPY));
+    promote_past(launch, &format!("{} --copy", promotion(2, COPY)), WWW);
 }
 
 fn serving_both(launch: &Launch, channels: &str) -> Process {
@@ -35,6 +50,7 @@ fn serving_both(launch: &Launch, channels: &str) -> Process {
 fn a_promotion_in_a_fresh_checkout_reaches_a_player_whose_copy_is_stale() {
     let launch = studio("--open");
     promote_on_a_copy(&launch);
+    launch.copy("copy/releases", "www/releases");
     let _origin = serving_both(&launch, COPY);
     update(&launch, WWW, "--ask-for 20s").expect_success();
     assert_holds(&launch, "game", "v2");
@@ -44,9 +60,14 @@ fn a_promotion_in_a_fresh_checkout_reaches_a_player_whose_copy_is_stale() {
 fn renew_refuses_a_copy_from_before_the_folder_moved() {
     let launch = studio("--open");
     promote_on_a_copy(&launch);
-    launch.succeed(&promotion(1, COPY));
     let _origin = serving_both(&launch, COPY);
     launch.fail(&format!("renew {WWW} --key r1/renewal.key"), 5, "old copy");
+
+    // After a rollback the old copy names the right release, and gets the latest ledger.
+    promote_past(&launch, &promotion(1, COPY), WWW);
+    let latest = ledger(&launch, COPY);
+    launch.succeed(&format!("renew {WWW} --key r1/renewal.key"));
+    assert!(ledger(&launch, WWW).follows(&latest));
 }
 
 #[test]
@@ -72,7 +93,7 @@ fn an_origin_behind_a_stale_cache_passes_on_a_rollback_that_it_had_from_another(
         let launch = studio(&format!("--open --origin localhost:{port}"));
         (1..=2).for_each(|it| _ = launch.succeed(&promotion(it, WWW)));
         launch.copy("www", "copy");
-        launch.succeed(&promotion(1, fresh));
+        promote_past(&launch, &promotion(1, fresh), stale);
         let ahead = serving_both(&launch, fresh);
         let line = format!("origin --follow {stale} --store other --key r1/origin-1.key --no-http");
         let options = format!("--json --listen 127.0.0.1:{port} {}", pin(&launch));
@@ -84,12 +105,17 @@ fn an_origin_behind_a_stale_cache_passes_on_a_rollback_that_it_had_from_another(
 }
 
 #[test]
-fn a_staging_site_that_is_no_longer_followed_speaks_for_no_other() {
+fn a_release_that_is_only_staged_leaves_the_live_one_to_its_players() {
+    const STAGING: &str = "copy/staging.channel";
     let launch = studio("--open");
-    promote_on_a_copy(&launch);
-    let mut both = origin(&launch, &format!("{WWW} {COPY}"), "");
-    both.expect("channel_failed");
-    (1..=2).for_each(|number| expect(&mut both, "progress", &launch, number));
+    launch.succeed(&promotion(1, WWW));
+    launch.copy("www", "copy");
+    launch.fail(&crate::channels::promotion(2, COPY), 2, "--same-channel");
+    launch.succeed(&crate::channels::promotion(2, STAGING));
+    assert_eq!(live(&launch, WWW), crate::following::id(&launch, 1));
+
+    let mut both = serving_both(&launch, &format!("{WWW} {STAGING}"));
+    assert_gives(&launch, WWW, "v1");
     both.terminate().expect_success();
     let _origin = origin(&launch, WWW, "");
     assert_gives(&launch, WWW, "v1");
@@ -100,25 +126,11 @@ fn a_hotfix_on_a_copy_leaves_the_staged_release_to_nobody() {
     let launch = studio("--open");
     launch.succeed(&promotion(1, WWW));
     ["copy", "cache"].iter().for_each(|it| launch.copy("www", it));
-    launch.succeed(&promotion(3, WWW));
-    launch.succeed(&promotion(2, COPY));
-    let mut origin = serving_both(&launch, &format!("{COPY} {WWW}"));
-    expect(&mut origin, "progress", &launch, 3);
+    promote_past(&launch, &promotion(3, WWW), COPY);
+    promote_past(&launch, &promotion(2, COPY), WWW);
+    let _origin = serving_both(&launch, &format!("{COPY} {WWW}"));
     update(&launch, "cache/live.channel", "--ask-for 1s").end();
     assert!(!launch.has("game/version") || launch.read("game/version") == [2]);
-}
-
-/// See journal/bugs/staging-stops-the-live-channel.md.
-#[test]
-#[should_panic(expected = "known issue: a staged release stops the live one")]
-fn a_release_that_is_only_staged_leaves_the_live_one_to_its_players() {
-    let launch = studio("--open");
-    launch.succeed(&promotion(1, COPY));
-    launch.copy("copy", "www");
-    launch.succeed(&promotion(2, COPY));
-    let _origin = serving_both(&launch, &format!("{WWW} {COPY}"));
-    let (code, _) = update(&launch, WWW, "--ask-for 1s").end();
-    assert_eq!(code, Some(0), "known issue: a staged release stops the live one");
 }
 
 /// Whether a game that has taken a rollback by the copy keeps it, once only the first place and its origin answer.
@@ -126,11 +138,12 @@ fn keeps_a_rollback(is_begun_anew: bool) -> bool {
     let launch = studio("--open");
     (1..=2).for_each(|it| _ = launch.succeed(&promotion(it, WWW)));
     (!is_begun_anew).then(|| launch.copy("www", "copy"));
-    launch.succeed(&promotion(1, COPY));
+    promote_past(&launch, &promotion(1, COPY), WWW);
     let mut fresh = origin(&launch, COPY, "");
     assert_gives(&launch, COPY, "v1");
     fresh.terminate().expect_success();
-    fs::remove_dir_all(launch.path("store/channels")).unwrap();
+    fs::remove_dir_all(launch.path("store")).unwrap();
+    launch.reboot();
     let _stale = serving_both(&launch, WWW);
     update(&launch, WWW, "--ask-for 20s").end();
     launch.read("game/version") == [1]
@@ -150,11 +163,12 @@ fn a_game_keeps_a_rollback_that_began_its_channel_anew() {
 fn update_beside_a_channel_named_as_a_manifest(number: u8) -> Option<i32> {
     let launch = studio("--open");
     (1..=2).for_each(|it| _ = launch.succeed(&promotion(it, WWW)));
-    let made = Channel::from_bytes(&launch.read(WWW)).unwrap();
-    let grant = ChannelGrant { name: "release.manifest".into(), ..made.grant().clone() };
+    let made = channel_file(&launch, WWW);
+    let mut draft = Draft::after(&made.ledger, ChangeId([1; 16]));
+    draft.set_channel("release.manifest", made.ledger.channel("live.channel").unwrap().clone());
     let key = read_key(&launch.path("r1/publisher.key")).unwrap();
-    let renamed = Channel::sign(made.lineage().clone(), grant, &key, unix_ms()).unwrap();
-    launch.write("www/release.manifest", renamed.to_bytes());
+    let ledger = draft.sign(&key, made.ledger.signed_ms()).unwrap();
+    launch.write("www/release.manifest", ChannelFile { ledger, ..made }.to_bytes().unwrap());
     let _origin = serving_both(&launch, "www/release.manifest");
     update(&launch, &format!("r{number}/public/release.manifest"), "").end().0
 }

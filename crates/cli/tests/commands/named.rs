@@ -43,7 +43,7 @@ impl Game {
     pub(crate) fn init_line(&self) -> String {
         let store = if self.bucket.is_some() { "s3://games/sky" } else { "www" };
         let (url, port) = (&self.url, self.launch.port);
-        format!("init --store {store} --product sky --url {url} --origin 127.0.0.1:{port} --open")
+        format!("init --store {store} --product sky --url {url} --origin localhost:{port} --open")
     }
 
     pub(crate) fn initialised(mut self) -> Self {
@@ -175,6 +175,9 @@ in_both_stores!(
     overlapping_pushes_all_land,
     a_restored_store_is_repaired_from_an_origin,
     the_next_command_brings_a_stale_channel_file_up_to_date,
+    a_damaged_ledger_is_made_again_from_its_copies,
+    an_origin_reboots_alone_and_players_update_while_it_is_down,
+    a_command_that_is_given_a_channel_goes_through_the_store,
 );
 
 fn a_game_is_pushed_promoted_and_rolled_back(game: &Game) {
@@ -270,6 +273,128 @@ fn the_next_command_brings_a_stale_channel_file_up_to_date(game: &Game) {
     }
 }
 
+fn a_damaged_ledger_is_made_again_from_its_copies(game: &Game) {
+    game.push("1.0", "live");
+    game.overwrite("ledger", &game.read("ledger")[..100]);
+    game.start(&game.push_line("1.1", "live")).expect_failure(3, "patchswarm repair");
+    game.start("repair").expect_failure(7, "does not answer");
+    assert_eq!(game.live("live"), "1.0");
+}
+
+fn an_origin_reboots_alone_and_players_update_while_it_is_down(game: &Game) {
+    game.push("1.0", "live");
+    let origin = game.origin(&["live"]);
+    game.push("1.1", "live");
+    drop(origin);
+    game.start("withdraw 1.1 --reason crashes").expect_failure(7, "no peer answered");
+    game.update("live").expect_failure(11, "crashes");
+    game.push("1.2", "live");
+    game.assert_gives("live", "1.2");
+
+    game.launch.reboot();
+    let _origin = game.origin(&["live"]);
+    game.succeed("withdraw 1.1");
+    assert_eq!(game.push("1.3", "live")["state"], "live");
+    game.assert_gives("live", "1.3");
+}
+
+fn a_command_that_is_given_a_channel_goes_through_the_store(game: &Game) {
+    game.push("1.0", "live");
+    let _origin = game.origin(&["live"]);
+    game.push("1.1", "live");
+    fs::remove_file(game.launch.path("patchswarm.toml")).unwrap();
+    let said = game.succeed(&format!("withdraw {}/live.channel --release 1.1", game.url));
+    assert!(said.contains("\nstore ") && !said.contains("to upload"), "{said}");
+    assert_eq!(Ledger::from_bytes(&game.read("ledger")).unwrap().withdrawals().count(), 1);
+    game.assert_copy_is_current("live");
+}
+
+#[test]
+fn a_withdrawal_reaches_the_origins_while_the_store_is_gone() {
+    let game = Game::in_a_folder();
+    game.push("1.0", "live");
+    let mut origin = game.origin(&["live"]);
+    game.assert_gives("live", "1.0");
+    fs::rename(game.launch.path("www"), game.launch.path("cache")).unwrap();
+    game.start("withdraw cache/live.channel --release 1.0")
+        .expect_failure(1, "1 origin(s) have taken it");
+    origin.expect("withdrawn");
+
+    fs::rename(game.launch.path("cache"), game.launch.path("www")).unwrap();
+    game.succeed("repair");
+    assert!(game.json("list")["releases"][0]["withdrawn"].is_string());
+}
+
+#[test]
+fn release_and_promote_still_work_in_a_folder_that_is_a_store() {
+    let game = Game::in_a_folder();
+    game.push("1.0", "live");
+    let _origin = game.origin(&["live"]);
+    game.push_line("1.1", "live");
+    let launch =
+        format!("--product sky --origin localhost:{} --open --keys keys", game.launch.port);
+    game.succeed(&format!("release v1.1 --name 1.1 {launch} --out out --force"));
+    game.succeed("promote out/public/release.manifest --channel www/live.channel --copy");
+    assert_eq!(game.live("live"), "1.1");
+    game.assert_gives("live", "1.1");
+    game.push("1.2", "live");
+    game.assert_gives("live", "1.2");
+}
+
+#[test]
+fn a_game_in_a_store_is_handed_over_to_a_new_key() {
+    let game = Game::in_a_folder();
+    game.push("1.0", "live");
+    let _origin = game.origin(&["live", "next"]);
+    game.succeed(&format!("{} --sealed", game.push_line("2.0", "next")));
+    game.succeed("identity --state new");
+    let new = "--publisher-key new/identity.key";
+    game.succeed(&format!("promote 1.0 --to live {new} --previous-key keys/publisher.key"));
+    let push = game.push_line("1.1", "live");
+    game.start(&push).expect_failure(4, "handed the game over");
+    game.succeed(&format!("{push} {new}"));
+    game.assert_gives("live", "1.1");
+    game.succeed(&format!("unlock 2.0 {new} --key keys/publisher.key"));
+    game.assert_gives("next", "2.0");
+}
+
+#[test]
+fn init_imports_a_site_of_the_last_release() {
+    let (game, stored) = (Game::before_init(None), crate::stored::unpacked("7b128498"));
+    game.launch.copy(stored.path("running").to_str().unwrap(), ".");
+    let key = "--publisher-key new-key/identity.key";
+    let init =
+        format!("init --store www --product sea --url {} {key} --origin 127.0.0.1:9402", game.url);
+    game.start(&init).expect_failure(2, "origins are 127.0.0.1:9400, 127.0.0.1:9402");
+    assert_eq!(
+        game.json(&format!("{init} 127.0.0.1:9400"))["imported"],
+        json!(["beta", "live", "next"])
+    );
+
+    assert_eq!([game.live("live"), game.live("beta")], ["v4", "v5"]);
+    game.start(&format!("promote v2 --to live {key}")).expect_failure(11, "withdrawn");
+    game.launch.copy("v4", "v7");
+    game.launch.write("v7/hotfix", "");
+    let push = format!("push v7 --to live --version v7 {key}");
+    game.start(&push).expect_failure(2, "--exclude");
+    let pushed = game.json(&format!("{push} --exclude *.pdb"));
+    assert_eq!(pushed["deltas"][0]["from"], "v4");
+    assert!(pushed["base_bytes"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn init_copies_in_a_release_that_lies_outside_the_site() {
+    let mut game = Game::before_init(None);
+    crate::channels::add_release(&game.launch, 1, "--product sky --open --name 1");
+    game.succeed(&crate::channels::promotion(1, "www/live.channel"));
+    let said = game.json(&format!("{} --publisher-key r1/publisher.key", game.init_line()));
+    game.pin = said["game"].as_str().unwrap().into();
+    fs::remove_dir_all(game.launch.path("r1/public")).unwrap();
+    game.launch.copy("r1", "keys");
+    let _origin = game.origin(&["live"]);
+    game.assert_gives("live", "1");
+}
+
 #[test]
 fn a_push_that_is_run_again_makes_no_second_release_and_undoes_no_later_one() {
     let game = Game::in_a_folder();
@@ -281,6 +406,15 @@ fn a_push_that_is_run_again_makes_no_second_release_and_undoes_no_later_one() {
     game.start("push v1.1 --to live --version 1.1").expect_failure(5, "another --version");
     assert_eq!(game.live("live"), "1.1");
     assert_eq!(game.json("list")["releases"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_push_follows_one_from_a_machine_whose_clock_is_ahead() {
+    let game = Game::in_a_folder();
+    let ahead = patchswarm_runtime::unix_ms() + 3_600_000;
+    game.succeed(&format!("{} --number {ahead}", game.push_line("1.0", "live")));
+    assert_eq!(game.push("1.1", "live")["number"], ahead + 1);
+    assert_eq!(game.live("live"), "1.1");
 }
 
 #[test]
@@ -329,9 +463,12 @@ fn a_sealed_push_is_unlocked_with_the_publishers_key_alone() {
     game.push("1.0", "live");
     let _origin = game.origin(&["live"]);
     game.succeed(&format!("{} --sealed", game.push_line("2.0", "live")));
-    game.update("live").expect_failure(13, "sealed");
+    let mut waiting = game.update("live");
+    waiting.expect_verified(300_000);
+    assert!(!game.launch.has("game/version"));
     game.succeed("unlock 2.0");
-    game.assert_gives("live", "2.0");
+    waiting.expect_success();
+    assert_holds(&game.launch, "game", "v2.0");
 }
 
 #[test]
@@ -364,7 +501,7 @@ fn a_channel_with_a_validity_is_renewed_in_the_store() {
     game.succeed("renew");
     assert!(expiry() > before);
     let renewed = Ledger::from_copy(&game.read("live.channel")).unwrap();
-    assert_eq!(renewed.expires_ms("live"), Some(expiry()));
+    assert_eq!(renewed.expires_ms("live.channel"), Some(expiry()));
 }
 
 #[test]
@@ -394,7 +531,7 @@ fn init_refuses_what_cannot_work_and_writes_nothing() {
         ("--open", "--direct http://example.test/a", "https://"),
         ("--open", &format!("--direct {cached}"), "new content at once"),
         ("--open", "--time-server time.test", "nts://"),
-        (&format!("--origin 127.0.0.1:{}", game.launch.port), "", "--origin"),
+        (&format!("--origin localhost:{}", game.launch.port), "", "--origin"),
     ] {
         game.start(&game.init_line().replace(from, to)).expect_failure(2, advice);
         let written = ["patchswarm.toml", "keys", "www/ledger", "gs:", "https:"];

@@ -51,6 +51,23 @@ fn missing_or_wrong_credentials_and_a_missing_bucket_are_named() {
 }
 
 #[test]
+fn init_imports_a_site_that_was_uploaded_to_the_bucket() {
+    let Some(server) = Server::minio() else { return };
+    let mut game = Game::before_init(Some(server));
+    crate::channels::add_release(&game.launch, 1, "--product sky --open --name 1");
+    game.succeed(&format!("{} --copy", crate::channels::promotion(1, "www/live.channel")));
+    for (path, file) in crate::folders::tree(&game.launch.path("www")) {
+        file.inspect(|(bytes, _)| game.overwrite(path.to_str().unwrap(), bytes));
+    }
+    let said = game.json(&format!("{} --publisher-key r1/publisher.key", game.init_line()));
+    game.pin = said["game"].as_str().unwrap().into();
+    game.launch.copy("r1", "keys");
+    assert!(game.push("2", "live")["base_bytes"].as_u64().unwrap() >= 300_000);
+    let _origin = game.origin(&["live"]);
+    game.assert_gives("live", "2");
+}
+
+#[test]
 fn caches_are_told_which_files_change() {
     let Some(game) = Game::in_a_bucket() else { return };
     let manifest = game.push("1.0", "live")["manifest"].as_str().unwrap().replace(&game.url, "sky");
@@ -87,9 +104,10 @@ fn a_write_whose_reply_is_lost_is_not_made_twice() {
     let puts = AtomicUsize::new(0);
     proxy(&game).set(move |method, path| {
         let is_swap = method == "PUT" && path.ends_with("/ledger");
-        match is_swap && puts.fetch_add(1, Ordering::Relaxed).is_multiple_of(2) {
-            true => Fate::LoseReply,
-            false => Fate::Pass,
+        match is_swap.then(|| puts.fetch_add(1, Ordering::Relaxed)) {
+            Some(0) => Fate::LoseReply,
+            Some(2) => Fate::HangUp,
+            _ => Fate::Pass,
         }
     });
     game.push("1.0", "live");

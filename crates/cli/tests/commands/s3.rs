@@ -139,6 +139,8 @@ pub(crate) enum Fate {
     Refuse(u16, &'static str),
     /// The server obeys, and the caller gets status 503.
     LoseReply,
+    /// The server obeys, and the caller's connection is closed.
+    HangUp,
 }
 
 type Judge = dyn Fn(&str, &str) -> Fate + Send + Sync;
@@ -191,6 +193,7 @@ fn relay(mut caller: TcpStream, port: u16, judge: &Judge) -> Option<()> {
     match fate {
         Fate::Pass => caller.write_all(&answer).ok()?,
         Fate::Refuse(status, code) => reply(&mut caller, status, error(code).as_bytes()),
+        Fate::HangUp => {}
         Fate::LoseReply => reply(&mut caller, 503, error("ServiceUnavailable").as_bytes()),
     }
     Some(())

@@ -1,18 +1,19 @@
 //! What a key's thief can still do, and what an install cannot know without a pin.
 
 use crate::channels::{add_release, origin, pin};
-use crate::harness::Process;
 use crate::promotions::{follower, promotion, releases};
+use crate::uploads::site;
 
 #[test]
-#[should_panic(expected = "known issue: a first install with no pin")]
 fn a_first_install_refuses_a_strangers_manifest_though_it_pins_no_key() {
     let launch = releases(1);
-    launch.succeed("identity --state stranger");
-    add_release(&launch, 2, "--open --keys r1 --publisher-key stranger/identity.key");
-    let _origin = origin(&launch, "r2/public", "");
-    let (code, _) = launch.start("update r2/public/release.manifest --install game").end();
-    assert_ne!(code, Some(0), "known issue: a first install with no pin takes any publisher");
+    add_release(&launch, 2, "--open");
+    let mut stranger =
+        launch.start("origin r2/public/release.manifest r2/public --key r2/origin-0.key --no-http");
+    stranger.expect("started");
+    let line = format!("update {}/r2/public/release.manifest --install game", site(&launch));
+    launch.start(&line).expect_failure(3, "--publisher");
+    assert!(!launch.has("game/version"));
 }
 
 #[test]
@@ -40,7 +41,6 @@ fn an_origins_key_that_has_been_replaced_confirms_no_earlier_release() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the old key still speaks")]
 fn a_key_that_has_been_handed_over_moves_no_origin_of_its_release() {
     let launch = releases(1);
     launch.copy("r1", "thief");
@@ -49,7 +49,6 @@ fn a_key_that_has_been_handed_over_moves_no_origin_of_its_release() {
     launch.succeed(&promotion(1).replace("--publisher-key", &format!("{new_key} --previous-key")));
     let _origin = follower(&launch, 1);
     let line = "amend thief/public/release.manifest --publisher-key thief/publisher.key";
-    let (code, _) =
-        Process::spawn(launch.command(&format!("{line} --move-origin 0=localhost:1"))).end();
-    assert_ne!(code, Some(0), "known issue: the old key still speaks for its releases");
+    launch.fail(&format!("{line} --move-origin 0=localhost:1"), 4, "handed");
+    crate::channels::assert_gives(&launch, crate::promotions::LIVE, "v1");
 }

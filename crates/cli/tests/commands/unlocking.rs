@@ -3,7 +3,6 @@
 use std::fs;
 
 use patchswarm_runtime::load_manifest;
-use patchswarm_trust::UnlockKey;
 
 use crate::channels::add_release;
 use crate::harness::{Launch, Process};
@@ -26,7 +25,7 @@ fn unlock(given: &str) -> String {
 }
 
 fn has_the_key(launch: &Launch, manifest: &str) -> bool {
-    load_manifest(&launch.path(manifest), None).unwrap().notice::<UnlockKey>().is_some()
+    load_manifest(&launch.path(manifest), None).unwrap().unlocking().is_some()
 }
 
 #[test]

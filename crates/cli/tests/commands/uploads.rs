@@ -4,8 +4,6 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use patchswarm_trust::Statement;
-
 use crate::harness::Launch;
 use crate::statements::{AS_PUBLISHER, STATEMENT};
 use crate::web::{reply, scripted};
@@ -19,10 +17,11 @@ pub(crate) fn site(launch: &Launch) -> String {
     })
 }
 
-/// Runs a command that no peer hears, and returns the statement's file.
+/// Runs a command that no peer hears, and returns the file that is to be uploaded.
 fn written_by(launch: &Launch, line: &str) -> String {
     let line = format!("{line} --publisher-key pub/publisher.key");
-    crate::harness::Process::spawn(launch.command(&line)).expect_line("public")
+    let upload = crate::harness::Process::spawn(launch.command(&line)).expect_line("to upload");
+    upload.split_once(" as ").unwrap().0.into()
 }
 
 #[test]
@@ -38,18 +37,6 @@ fn a_mirror_that_was_removed_is_named_for_each_upload() {
     }
     let said = launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
     assert!(["a", "b", "c"].iter().all(|it| said.contains(&format!("/{it}.statement"))), "{said}");
-}
-
-/// A launcher of version 1 takes a file of two statements for none.
-#[test]
-fn a_withdrawal_lies_alone_in_its_file_after_an_amendment_too() {
-    let launch = Launch::new(1, "--open");
-    let _origin = launch.origin();
-    launch.succeed(&format!("amend {AS_PUBLISHER} --add-mirror http://localhost:1/b"));
-    launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
-    let file = launch.read(STATEMENT);
-    assert!(Statement::begins_as_withdrawal(&file));
-    assert_eq!(Statement::from_file(&file).unwrap().len(), 1);
 }
 
 /// Not even root can read a folder as a file.

@@ -47,12 +47,14 @@ fn origin_where_listed(launch: &Launch, index: u8) -> (Process, u16) {
 fn it_is_confirmed_only_once_it_is_on_the_disk() {
     let launch = Launch::new(MIB, "--open");
     let mut origin = launch.origin();
-    let obstacle = launch.path(&format!("{}.new/in-the-way", kept_by_origin(&launch)));
-    fs::create_dir_all(&obstacle).unwrap();
-    launch.fail(WITHDRAW, 7, "no peer has confirmed");
+    let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
+    let memory = format!("pub/origin-0.key.state/games/{}", manifest.game().unwrap().id());
+    let drafts = ["new", "spare.new"].map(|it| launch.path(&format!("{memory}.{it}")));
+    drafts.iter().for_each(|it| fs::create_dir_all(it.join("in-the-way")).unwrap());
+    launch.fail(WITHDRAW, 7, "could not save");
     origin.expect("withdrawn");
 
-    fs::remove_dir_all(obstacle.parent().unwrap()).unwrap();
+    drafts.iter().for_each(|it| fs::remove_dir_all(it).unwrap());
     announce(&launch, "withdraw", "--reason crashes");
     origin.kill().end();
     let _origin = launch.origin();

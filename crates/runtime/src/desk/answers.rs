@@ -173,6 +173,9 @@ impl Session {
     }
 
     async fn receipt(&self, keeper: &GameKeeper, game: &Game, ledger: Option<&Ledger>) -> Receipt {
+        if self.is_studio {
+            keeper.retry_saving().await;
+        }
         let (round, began) = (self.keepers.ask_for_reads(), Instant::now());
         let mut lack = loop {
             let is_over = keeper.has_settled(round) || began.elapsed() > SETTLE_MAX;

@@ -276,6 +276,14 @@ impl GameKeeper {
         });
     }
 
+    /// Tries a failed save again at once, since the operator may just have mended the disk.
+    pub(crate) async fn retry_saving(&self) {
+        if lock(&self.kept.state).save_error.is_some() {
+            let kept = self.kept.clone();
+            crate::workers::joined(tokio::task::spawn_blocking(move || kept.save()).await);
+        }
+    }
+
     /// Why there is no receipt for this ledger now. With no ledger, only the saving counts.
     pub(crate) fn lack(&self, ledger: Option<&Ledger>) -> Option<Lack> {
         let state = lock(&self.kept.state);

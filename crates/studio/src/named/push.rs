@@ -109,7 +109,10 @@ impl Job<'_> {
         let version = &self.recipe.version.clone();
         let entered = change_with(&mut self.origins, store, &request, |draft, _| {
             ensure_version_is_free(draft, version)?;
-            ensure_no_step_back(draft, &self.file, version, self.recipe.number)?;
+            // Another push may have finished since this one started, on a machine whose clock is ahead.
+            let highest = draft.releases().map(|(_, it)| it.number).max().unwrap_or(0);
+            let number = push.recipe.number.unwrap_or(unix_ms().max(highest.saturating_add(1)));
+            ensure_no_step_back(draft, &self.file, version, number)?;
             // An earlier run of this push was killed, or is stuck and must not commit beside this one.
             let earlier = draft.open_pushes().filter(|(_, it)| it.version == *version);
             for stale in Vec::from_iter(earlier.map(|(id, _)| id)) {
@@ -117,9 +120,10 @@ impl Job<'_> {
             }
             let base = push.base.choose(draft, &self.file)?;
             draft.open_push(OpenPush { version: version.clone(), base, began_ms: unix_ms() });
-            Ok((draft.change(), base))
+            Ok((draft.change(), base, number))
         })?;
-        let (id, base) = entered.value;
+        let (id, base, number) = entered.value;
+        self.recipe.number = number;
         let (release, recipe) = self
             .upload(store, &entered.ledger, id, base)
             .inspect_err(|error| self.abandon(store, id, error))?;
