@@ -1,7 +1,7 @@
-//! An origin on a new machine says no yes until somebody who would know of a withdrawal has vouched.
+//! An origin that has only a copy of `public/` confirms nothing after a boot, until the studio has vouched.
 
 use std::fs;
-use std::path::PathBuf;
+use std::process::Command;
 
 use crate::harness::{Launch, Process, free_port};
 use crate::only_a_yes::waits;
@@ -49,19 +49,23 @@ fn a_lone_origin_on_a_new_machine_says_no_yes_to_what_the_last_one_was_told_is_w
 }
 
 #[test]
-fn the_publishers_vouch_outlasts_a_restart() {
+fn the_publishers_vouch_outlasts_a_restart_but_no_reboot() {
     let launch = imaged("");
     let mut origin = on_machine(&launch, "first", 0, launch.port);
     launch.fail(&format!("vouch {MANIFEST} --publisher-key first.key"), 4, "did not sign");
     launch.succeed(&format!("vouch {AS_PUBLISHER}"));
     origin.kill().end();
     launch.fail(&format!("vouch {AS_PUBLISHER}"), 7, &format!(":{}", launch.port));
-    let _origin = on_machine(&launch, "first", 0, launch.port);
+    let origin = on_machine(&launch, "first", 0, launch.port);
     update(&launch, "game", "").expect_success();
+    drop(origin);
+    launch.reboot();
+    let _origin = on_machine(&launch, "first", 0, launch.port);
+    assert_eq!(waits(update(&launch, "other", "--ask-for 1s")), "origin_unsure");
 }
 
 #[test]
-fn an_origin_vouches_for_another_only_if_it_says_yes_itself() {
+fn a_sure_origin_makes_no_other_sure() {
     let port = free_port();
     let launch = imaged(&format!("--origin localhost:{port}"));
     let first = on_machine(&launch, "first", 0, launch.port);
@@ -69,9 +73,53 @@ fn an_origin_vouches_for_another_only_if_it_says_yes_itself() {
     assert_eq!(waits(update(&launch, "game", "--ask-for 1s")), "origin_unsure");
     launch.succeed(&format!("vouch {AS_PUBLISHER}"));
     drop(second);
-    let mut third = on_machine(&launch, "third", 1, port);
-    third.wait_until(|_| vouch_note(&launch, "third").exists());
+    let _third = on_machine(&launch, "third", 1, port);
+    update(&launch, "game", "").expect_success();
     drop(first);
+    assert_eq!(waits(update(&launch, "other", "--ask-for 1s")), "origin_unsure");
+}
+
+#[test]
+fn an_origin_that_trusts_its_disk_needs_no_vouch_and_keeps_a_withdrawal() {
+    let launch = imaged("");
+    launch.copy("pub2/origin-0.key", "first.key");
+    let origin = start(&launch, "first", "first.key --trust-disk", launch.port);
+    update(&launch, "game", "").expect_success();
+    launch.succeed(&format!("withdraw {AS_PUBLISHER} --reason crashes"));
+    drop(origin);
+    launch.reboot();
+    let _origin = start(&launch, "first", "first.key --trust-disk", launch.port);
+    update(&launch, "other", "").expect_failure(11, "crashes");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_user_with_no_runtime_folder_stays_sure_across_a_restart_too() {
+    use std::os::unix::process::CommandExt;
+
+    const NOBODY: u32 = 65534;
+    if !rustix::process::geteuid().is_root() {
+        return crate::skip("only root can become another user");
+    }
+    let launch = imaged("");
+    launch.copy("image", "home/public");
+    launch.copy("pub2/origin-0.key", "home/key");
+    fs::copy(crate::harness::BINARY, launch.path("home/patchswarm")).unwrap();
+    let given = Command::new("chown").args(["-R", &NOBODY.to_string()]).arg(launch.path("")).status();
+    assert!(given.unwrap().success());
+    let start = || {
+        let mut command = Command::new(launch.path("home/patchswarm"));
+        command.current_dir(launch.path("home")).env_clear().uid(NOBODY).gid(NOBODY);
+        command.args("origin public/release.manifest public --key key --no-http --json --listen".split(' '));
+        command.arg(format!("127.0.0.1:{}", launch.port));
+        let mut origin = Process::spawn(command);
+        origin.expect("started");
+        origin
+    };
+    let origin = start();
+    launch.succeed(&format!("vouch {AS_PUBLISHER}"));
+    drop(origin);
+    let _origin = start();
     update(&launch, "game", "").expect_success();
 }
 
@@ -99,33 +147,8 @@ fn no_folder_stands_for_a_vouch_but_the_one_that_release_wrote_for_that_release(
     }
 }
 
-/// Returns the exit code of an update, once the origin runs from what `back_up` made before a withdrawal.
-fn after_a_restore(back_up: impl Fn(&Launch)) -> Option<i32> {
-    let launch = imaged("");
-    let origin = on_machine(&launch, "first", 0, launch.port);
-    launch.succeed(&format!("vouch {AS_PUBLISHER}"));
-    drop(origin);
-    back_up(&launch);
-    let origin = on_machine(&launch, "first", 0, launch.port);
-    launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
-    drop(origin);
-    let _origin = on_machine(&launch, "backup", 0, launch.port);
-    update(&launch, "game", "--ask-for 1s").end().0
-}
-
-fn vouch_note(launch: &Launch, machine: &str) -> PathBuf {
-    let id = patchswarm_runtime::files::read_manifest(&launch.path(MANIFEST)).unwrap().id();
-    launch.path(&format!("{machine}/state/{id}.vouched"))
-}
-
-#[test]
-fn a_lone_origin_that_is_restored_from_a_backup_says_no_yes() {
-    assert_eq!(after_a_restore(|it| copy(it, "first", "backup")), Some(13));
-}
-
-/// As `rsync --delete` does, which leaves alone a file that is as it was.
-#[test]
-fn nor_does_one_that_is_restored_in_place() {
+/// Checks that the origin waits once `restore` has put back its `backup` from before a withdrawal, on that `machine`.
+fn assert_waits_after_a_restore(machine: &str, restore: impl Fn(&Launch)) {
     let launch = imaged("");
     let origin = on_machine(&launch, "first", 0, launch.port);
     launch.succeed(&format!("vouch {AS_PUBLISHER}"));
@@ -134,9 +157,32 @@ fn nor_does_one_that_is_restored_in_place() {
     let origin = on_machine(&launch, "first", 0, launch.port);
     launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
     drop(origin);
-    fs::rename(vouch_note(&launch, "first"), vouch_note(&launch, "backup")).ok();
-    let _origin = on_machine(&launch, "backup", 0, launch.port);
+    restore(&launch);
+    let _origin = on_machine(&launch, machine, 0, launch.port);
     assert_eq!(waits(update(&launch, "game", "--ask-for 1s")), "origin_unsure");
+}
+
+fn put_the_backup_in_place(launch: &Launch) {
+    fs::remove_dir_all(launch.path("first")).unwrap();
+    fs::rename(launch.path("backup"), launch.path("first")).unwrap();
+}
+
+#[test]
+fn a_lone_origin_that_is_restored_from_a_backup_says_no_yes() {
+    assert_waits_after_a_restore("backup", |_| ());
+}
+
+#[test]
+fn nor_does_one_that_is_restored_in_place() {
+    assert_waits_after_a_restore("first", put_the_backup_in_place);
+}
+
+#[test]
+fn a_lone_origin_that_is_restored_from_a_snapshot_says_no_yes() {
+    assert_waits_after_a_restore("first", |launch| {
+        put_the_backup_in_place(launch);
+        launch.reboot();
+    });
 }
 
 #[test]
@@ -163,31 +209,4 @@ fn nor_does_one_that_goes_back_to_the_state_folder_that_it_had_before_it_followe
     drop(origin);
     let _origin = start(plain);
     assert_eq!(waits(update(&launch, "game", "--ask-for 1s")), "origin_unsure");
-}
-
-/// A crash leaves one, and a copy of it would be as good as the original.
-#[test]
-fn an_empty_note_of_a_vouch_counts_for_nothing() {
-    let launch = imaged("");
-    drop(on_machine(&launch, "first", 0, launch.port));
-    fs::write(vouch_note(&launch, "first"), []).unwrap();
-    let origin = on_machine(&launch, "first", 0, launch.port);
-    assert_eq!(waits(update(&launch, "game", "--ask-for 1s")), "origin_unsure");
-    launch.succeed(&format!("vouch {AS_PUBLISHER}"));
-    drop(origin);
-    let _origin = on_machine(&launch, "first", 0, launch.port);
-    update(&launch, "game", "").expect_success();
-}
-
-/// See journal/bugs/a-lone-origin-with-an-empty-disk-says-yes.md.
-#[test]
-#[should_panic(expected = "known issue: an old disk looks like a restart")]
-fn a_lone_origin_that_is_restored_from_a_snapshot_says_no_yes() {
-    let code = after_a_restore(|launch| {
-        copy(launch, "first", "backup");
-        // In a snapshot of a disk, it is the very same file.
-        let [own, copied] = ["first", "backup"].map(|it| vouch_note(launch, it));
-        fs::remove_file(&copied).and_then(|()| fs::hard_link(own, &copied)).unwrap();
-    });
-    assert_ne!(code, Some(0), "known issue: an old disk looks like a restart");
 }
