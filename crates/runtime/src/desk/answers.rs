@@ -59,7 +59,8 @@ pub(super) fn open(port: &Network, keepers: Keepers) -> impl Future<Output = ()>
                     tokio::spawn(session.run(asked));
                 }
                 Event::Frame { link, bytes, .. } => {
-                    if callers.get_mut(&link).is_some_and(|it| !it.take(&bytes)) {
+                    let is_in_order = callers.get_mut(&link).is_none_or(|it| it.take(&bytes));
+                    if !is_in_order {
                         callers.remove(&link);
                         network.close(link);
                     }

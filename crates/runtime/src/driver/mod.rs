@@ -144,8 +144,7 @@ impl Driver {
         let workers = Workers::start(&custody.patch().store, settings.role);
         let at = clock.read();
         let budget = Budget::new(state.resume().sent_bytes);
-        let mut keeper = Keeper::new(state, kept, custody.patch(), &settings, at.now);
-        keeper.statements.keeps_the_memory = options.keeper.is_none();
+        let keeper = Keeper::new(state, kept, custody.patch(), &settings, at.now);
         let (peer, role, listen) = (settings.identity.id(), settings.role, links.local_addr());
         let is_resumed = role == Role::Player
             && settings.stored == Stored::Unknown
@@ -161,10 +160,7 @@ impl Driver {
             goal: None,
             saving: Saving::new(custody, settings.stored, found, asker.clone()),
             asker,
-            confirmation: Confirmation {
-                is_needed: options.needs_confirmation,
-                is_given: is_confirmed,
-            },
+            confirmation: Confirmation::new(options, is_confirmed),
             game_keeper: KeeperLink::new(options.keeper.clone()),
             machine: build(settings, at.now, links.network()),
             links,

@@ -30,6 +30,12 @@ pub(super) struct Confirmation {
     pub(super) is_given: bool,
 }
 
+impl Confirmation {
+    pub(super) fn new(options: &Options, is_given: bool) -> Self {
+        Self { is_needed: options.needs_confirmation, is_given }
+    }
+}
+
 impl Driver {
     pub(super) fn ask(&mut self, (act, answer): Question) {
         if !self.machine.node().is_withdrawn() {
@@ -107,6 +113,7 @@ impl Driver {
 
     /// Gives the machine what an origin's word depends on, before its first link.
     pub(super) fn brief_statements(&mut self, options: &Options) {
+        self.keeper.statements.keeps_the_memory = options.keeper.is_none();
         self.inputs.extend(options.is_replaced.then_some(Input::Statements(Heard::Replaced)));
     }
 
