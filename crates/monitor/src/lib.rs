@@ -23,7 +23,7 @@ use std::time::Instant;
 
 use patchswarm_protocol::Role;
 use patchswarm_runtime::{Code, KeeperStatus, Options, Report, without_password};
-use patchswarm_trust::PatchId;
+use patchswarm_trust::{ChannelState, PatchId};
 
 use board::Board;
 pub use endpoint::{Endpoint, ListenError};
@@ -98,6 +98,15 @@ impl Monitor {
     /// The latest that is known of the channel at this place on the command line.
     pub fn note_channel(&self, place: usize, status: ChannelStatus) {
         self.0.lock().follow(place, status);
+    }
+
+    /// A ledger has changed the channel at this place, whatever has brought that.
+    pub fn note_channel_state(&self, place: usize, state: ChannelState) {
+        let mut launch = self.0.lock();
+        let known = launch.channels.get(&place).map(|it| &it.status);
+        if let Some(status) = known.filter(|it| it.state.as_ref() != Some(&state)).cloned() {
+            launch.follow(place, ChannelStatus { state: Some(state), ..status });
+        }
     }
 
     /// How the keeper of each game that the server carries is faring.

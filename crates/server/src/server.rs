@@ -22,6 +22,9 @@ use crate::{Config, Error, Event, import, lock, readers};
 /// How soon an order or a changed ledger is acted on.
 pub(crate) const TICK: Duration = Duration::from_millis(50);
 
+/// How often the copies of each game's memory are compared with what was saved.
+const SCRUB_EVERY: Duration = Duration::from_secs(10);
+
 /// Holds a state folder for each release, but for one that is given as MANIFEST.
 pub(crate) const INNER: &str = "also";
 
@@ -149,6 +152,7 @@ impl<'a> Server<'a> {
         scope: &'scope Scope<'scope, '_>,
         catalog: &'scope impl Catalog,
     ) {
+        self.spawn(scope, || self.scrub());
         let mut running = BTreeMap::<PatchId, (Arc<Serving>, ScopedJoinHandle<()>)>::new();
         loop {
             self.owner.copy_all_but_a_cancel_to(&self.controls);
@@ -175,6 +179,13 @@ impl<'a> Server<'a> {
             }
             catalog.tidy(&patches(&running));
             thread::sleep(if self.controls.is_stopped() { TICK / 10 } else { TICK });
+        }
+    }
+
+    fn scrub(&self) {
+        while !self.controls.is_stopped() {
+            self.keepers.all().iter().for_each(GameKeeper::scrub);
+            sleep(SCRUB_EVERY, &self.controls);
         }
     }
 

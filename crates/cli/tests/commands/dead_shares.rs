@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crate::channels::{add_release, origin, update};
 use crate::following::id;
-use crate::harness::Launch;
+use crate::harness::{Launch, Process};
 use crate::only_a_yes::waits;
 use crate::promotions::{LIVE, copy_of, follower, promotion, releases};
 use crate::uploads::site;
@@ -37,10 +37,21 @@ fn staged() -> Launch {
     launch
 }
 
+/// An origin with no source, on a machine of its own.
+fn far_origin(launch: &Launch) -> Process {
+    if !launch.has("far/away") {
+        launch.copy("r1/public", "far/away/public");
+        launch.copy("r1/origin-0.key", "far/away/key");
+    }
+    let line = "origin far/away/public/release.manifest far/away/public --key far/away/key --no-http --json";
+    let mut origin = Process::spawn(launch.command(&format!("{line} --listen 127.0.0.1:{}", launch.port)));
+    origin.expect("started");
+    origin
+}
+
 /// The origin that is told runs on a machine of its own, which is then lost.
 fn withdraw_apart(launch: &Launch, line: &str) {
-    launch.copy("r1/public", "far/away/public");
-    let _origin = origin(launch, "far/away/public", "--state far/state");
+    let _origin = far_origin(launch);
     launch.succeed(&format!("withdraw {line} --reason crashes"));
 }
 
@@ -58,7 +69,7 @@ fn a_release_is_not_promoted_past_a_share_that_may_hold_its_withdrawal() {
         let launch = withdrawn_on_the_share();
         lose(&launch, SHARE);
         launch.fail(&promotion(1), 7, "copies.txt");
-        let _told = origin(&launch, "far/away/public", "--state far/state");
+        let _told = far_origin(&launch);
         launch.fail(&promotion(1), 11, "crashes");
         assert!(!launch.has(LIVE) && !launch.has("www/objects"));
     }
@@ -82,7 +93,7 @@ fn vouch_says_what_to_do_about_a_dead_share() {
     spoil(&launch, SHARE);
     let vouch = format!("vouch {FIRST} --publisher-key r1/publisher.key");
     launch.fail(&vouch, 7, "copies.txt");
-    let _told = origin(&launch, "far/away/public", "--state far/state");
+    let _told = far_origin(&launch);
     launch.fail(&vouch, 11, "crashes");
 }
 
@@ -117,8 +128,7 @@ fn a_site_that_was_lost_is_made_again_with_no_origin() {
 fn a_share_that_missed_a_withdrawal_is_no_source_for_a_promotion() {
     let launch = staged();
     unmount(&launch, SHARE);
-    launch.copy("r1/public", "far/away/public");
-    let told = origin(&launch, "far/away/public", "--state far/state");
+    let told = far_origin(&launch);
     launch.fail(
         &format!("withdraw {FIRST} --publisher-key r1/publisher.key --reason crashes"),
         7,

@@ -63,10 +63,14 @@ impl Drill {
 
     /// A newcomer to each release.
     fn play(&self) {
+        self.play_with("");
+    }
+
+    fn play_with(&self, options: &str) {
         let players = RELEASES.map(|(release, _)| {
             fs::remove_dir_all(self.launch.path(&format!("{release}/game"))).ok();
             self.launch
-                .start(&format!("update {release}/copy/release.manifest --install {release}/game"))
+                .start(&format!("update {release}/copy/release.manifest --install {release}/game {options}"))
         });
         for (mut player, (release, build)) in players.into_iter().zip(RELEASES) {
             if self.is_withdrawn && release == "pub1" {
@@ -89,9 +93,9 @@ impl Drill {
 
 #[test]
 fn nobody_installs_the_withdrawn_release_and_everybody_finishes_the_other() {
-    let launch = released("--open --web-confirms");
+    let launch = released("--open");
     let Some(web) = Nginx::start(&launch) else { return };
-    release(&launch, "v1", "--out pub1 --open --web-confirms --keys pub2 --drop added");
+    release(&launch, "v1", "--out pub1 --open --keys pub2 --drop added");
     let [first, moved, added, moved_again] = [launch.port, free_port(), free_port(), free_port()];
     let mut drill =
         Drill { servers: Vec::new(), has_added_origin: false, is_withdrawn: false, launch };
@@ -130,7 +134,7 @@ fn nobody_installs_the_withdrawn_release_and_everybody_finishes_the_other() {
     }
     drill.play();
 
-    // Only the mirror is left.
+    // Only the mirror is left, which confirms nothing.
     drill.servers.clear();
-    drill.play();
+    drill.play_with("--unconfirmed");
 }

@@ -8,7 +8,7 @@ use std::process::Command;
 
 use patchswarm_runtime::files::{read_key, read_manifest, with_suffix};
 use patchswarm_runtime::unix_ms;
-use patchswarm_trust::{Channel, ChannelGrant};
+use patchswarm_trust::{ChangeId, ChannelFile, ChannelState, Draft, Hint};
 
 use crate::channels::{
     LIVE, add_release, assert_gives, let_eight_days_pass, pin, promote, replace, studio, update,
@@ -47,6 +47,24 @@ pub(crate) fn expect(server: &mut Process, event: &str, launch: &Launch, number:
     );
 }
 
+/// Signs a change to the live channel that `promote` would not make, at this Unix time.
+pub(crate) fn rewrite_channel(launch: &Launch, now_ms: u64, change: impl FnOnce(&mut ChannelState, &mut Vec<Hint>)) {
+    let ChannelFile { ledger, mut hints } = ChannelFile::from_bytes(&launch.read(LIVE)).unwrap();
+    let mut state = ledger.channel(LIVE).unwrap().clone();
+    change(&mut state, &mut hints);
+    let mut draft = Draft::after(&ledger, ChangeId::random(&mut rand::rng()));
+    draft.set_channel(LIVE, state);
+    let ledger = draft.sign(&read_key(&launch.path("r1/publisher.key")).unwrap(), now_ms).unwrap();
+    replace(launch, LIVE, &ChannelFile { ledger, hints }.to_bytes().unwrap());
+}
+
+/// Gives the game to `new/identity.key`, with the live release as it is.
+pub(crate) fn hand_over(launch: &Launch) {
+    launch.succeed("identity --state new");
+    let keys = "--publisher-key new/identity.key --previous-key r1/publisher.key";
+    launch.succeed(&format!("promote {LIVE} --channel {LIVE} {keys}"));
+}
+
 /// Those that hold a release's bytes.
 fn large_files(folder: PathBuf) -> Vec<PathBuf> {
     match fs::read_dir(&folder) {
@@ -81,7 +99,7 @@ fn an_origin_and_a_seeder_live_through_releases_a_rollback_and_a_new_key_with_no
     expect(&mut seeder, "matched", &launch, 1);
     assert_gives("v1");
 
-    launch.succeed("identity --state new");
+    hand_over(&launch);
     add_release(&launch, 4, "--keys r1 --publisher-key new/identity.key --block-size 64KiB");
     let by_new_key = |number: u8, options: &str| {
         let manifest = format!("r{number}/public/release.manifest");
@@ -89,7 +107,7 @@ fn an_origin_and_a_seeder_live_through_releases_a_rollback_and_a_new_key_with_no
             "promote {manifest} --channel {LIVE} --publisher-key new/identity.key {options}"
         ));
     };
-    by_new_key(4, "--previous-key r1/publisher.key");
+    by_new_key(4, "");
     expect(&mut seeder, "matched", &launch, 4);
     assert_gives("v4");
     by_new_key(1, "--earlier 0");
@@ -124,16 +142,13 @@ fn a_later_release_may_have_larger_blocks_and_its_files_go_once_it_is_dropped() 
 fn a_release_that_fails_stops_no_other_and_is_served_once_it_is_mended() {
     let launch = studio("--open");
     add_release(&launch, 4, "--open --publisher-key r1/publisher.key");
+    [1, 2].into_iter().for_each(|number| drop(promote(&launch, number, "")));
     // As an earlier program left it, which went on serving a release with other keys.
-    let read = |number| Channel::from_bytes(&promote(&launch, number, "")).unwrap();
-    let [first, stranger, last] = [1, 4, 2].map(read);
-    let releases = [&last, &stranger, &first].map(|it| it.live().clone()).to_vec();
-    let grant = ChannelGrant { releases, ..last.grant().clone() };
-    let key = read_key(&launch.path("r1/publisher.key")).unwrap();
-    launch.write(
-        LIVE,
-        Channel::sign(last.lineage().clone(), grant, &key, unix_ms()).unwrap().to_bytes(),
-    );
+    rewrite_channel(&launch, unix_ms(), |state, hints| {
+        let patch = id(&launch, 4).parse().unwrap();
+        state.earlier.insert(0, patch);
+        hints.push(Hint { patch, location: "r4/public/release.manifest".into() });
+    });
     let lost = large_files(launch.path("r2"));
     let manifest = launch.path("r2/public/release.manifest");
     let aside = |path: &PathBuf| with_suffix(path, ".aside");

@@ -41,8 +41,7 @@ struct Run {
     second_port: u16,
     rng: StdRng,
     servers: [Option<(Process, Site)>; 4],
-    /// For each release, the key that has signed it.
-    signers: Vec<String>,
+    releases: usize,
     key: String,
     live: usize,
     withdrawn: Vec<usize>,
@@ -85,7 +84,7 @@ impl Run {
             second_port: free_port(),
             rng: StdRng::seed_from_u64(52),
             servers: Default::default(),
-            signers: vec![String::new()],
+            releases: 0,
             key: "r1/publisher.key".into(),
             live: 0,
             withdrawn: Vec::new(),
@@ -137,8 +136,9 @@ impl Run {
         let folder = format!("key-{}", self.promotions);
         self.launch.succeed(&format!("identity --state {folder}"));
         let previous = std::mem::replace(&mut self.key, format!("{folder}/identity.key"));
+        self.promote(self.live, &format!("--previous-key {previous}"));
         let next = self.release();
-        self.promote(next, &format!("--previous-key {previous}"));
+        self.promote(next, "");
         self.restart(|_, _| ());
     }
 
@@ -187,7 +187,7 @@ impl Run {
     }
 
     fn release(&mut self) -> usize {
-        let (number, mut own) = (self.signers.len(), vec![0; 100_000]);
+        let (number, mut own) = (self.releases + 1, vec![0; 100_000]);
         self.rng.fill_bytes(&mut own);
         fs::create_dir(self.launch.path(&format!("v{number}"))).unwrap();
         self.launch.write(&format!("v{number}/pak"), &self.launch.bytes);
@@ -197,7 +197,7 @@ impl Run {
             options += &format!(" --keys r1 --base r1/public --publisher-key {}", self.key);
         }
         release(&self.launch, &format!("v{number}"), &format!("{options} --number {number}"));
-        self.signers.push(self.key.clone());
+        self.releases = number;
         number
     }
 
@@ -215,11 +215,12 @@ impl Run {
         last
     }
 
-    /// Only the origins hear of it.
+    /// Only the origins hear of it, and not their channel. The next promotion carries it there.
     fn withdraw(&mut self, number: usize) {
         let manifest = self.bare_manifest(number);
-        self.launch.copy(&self.signers[number], "bare/key");
-        self.launch.succeed(&format!("withdraw {manifest} --publisher-key bare/key"));
+        self.launch.copy(&self.key, "bare/key");
+        let line = format!("withdraw {manifest} --publisher-key bare/key");
+        self.launch.fail(&line, 7, "does not find the change");
         self.withdrawn.push(number);
         self.assert_is_told(number);
     }
@@ -269,9 +270,8 @@ impl Run {
     fn assert_all_is_well(&self) {
         let live = self.manifest(self.live);
         let whole = format!("patchswarm_verified_bytes {}\n", live.layout().size());
-        let channel = patchswarm_trust::Channel::from_bytes(&self.launch.read(LIVE)).unwrap();
-        let served = channel.grant().releases.iter().filter(|it| it.is_served);
-        let served = BTreeSet::from_iter(served.map(|it| it.patch.to_string()));
+        let ledger = crate::channels::ledger_in(&self.launch.read(LIVE));
+        let served = BTreeSet::from_iter(ledger.channel(LIVE).unwrap().served().map(|it| it.to_string()));
         for (server, name) in NAMES.iter().enumerate() {
             self.site(server).wait_until(|site| {
                 let metrics = String::from_utf8(site.request("GET", "/metrics").1).unwrap();

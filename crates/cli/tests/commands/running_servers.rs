@@ -42,12 +42,13 @@ fn seeders_link_for_a_new_release_though_the_origin_is_down() {
 }
 
 #[test]
-fn an_origin_writes_its_kept_statement_again_after_rot() {
+fn an_origin_writes_its_kept_ledger_again_after_rot() {
     let launch = releases(1);
     launch.succeed(&promotion(1));
     let _origin = follower(&launch, 1);
     launch.succeed(&format!("amend {LIVE} --publisher-key r1/publisher.key --deadline 2h"));
-    let kept = format!("store/state/also/{0:.16}/{0}.statement", id(&launch, 1));
+    let game = crate::channels::ledger_in(&launch.read(LIVE)).game().id();
+    let kept = format!("store/state/games/{game}");
     let sound = launch.read(&kept);
     launch.write(&kept, &sound[..sound.len() / 2]);
     wait_until(|| launch.read(&kept) == sound);

@@ -3,10 +3,11 @@
 use std::fs;
 use std::process::Command;
 
+use patchswarm_trust::ChannelFile;
 use serde_json::json;
 
 use crate::channels::{LIVE, add_release, promote, replace, studio};
-use crate::following::{expect, id, origin};
+use crate::following::{expect, id, origin, rewrite_channel};
 use crate::harness::{Launch, Process, ROOT, free_port};
 use crate::http::Site;
 
@@ -72,11 +73,13 @@ fn a_seeder_that_cannot_serve_the_live_release_fails_its_check() {
 #[test]
 fn an_origin_that_withholds_its_yes_says_so_until_that_ends() {
     let launch = studio("--open");
+    promote(&launch, 1, "");
     let line = "origin r1/public/release.manifest r1/public --key r1/origin-0.key";
     let options = format!("--json --http 127.0.0.1:0 --listen 127.0.0.1:{}", launch.port);
     let mut server = Process::spawn(launch.command(&format!("{line} {options}")));
     let (site, statement) = (Site::of(&mut server), "r1/public/release.manifest.statement");
     let sound = launch.read(statement);
+    site.wait_until(|it| it.json("/api/overview")["verdict"] == "fine");
     launch.write(statement, "");
     site.wait_until(|it| has_problem(it, "no_yes"));
     assert_alerts(&launch, &site);
@@ -174,12 +177,16 @@ fn an_origin_that_lacks_the_live_release_is_not_said_to_serve_another_patch() {
 #[test]
 fn an_expired_copy_of_the_channel_is_reported_though_a_renewal_was_seen() {
     let launch = studio("--open");
-    let unrenewed = promote(&launch, 1, "");
+    promote(&launch, 1, "");
+    rewrite_channel(&launch, 0, |_, _| ());
+    let expired = launch.read(LIVE);
+    let ChannelFile { ledger, hints } = ChannelFile::from_bytes(&expired).unwrap();
     let key = patchswarm_runtime::files::read_key(&launch.path("r1/publisher.key")).unwrap();
-    let expired = patchswarm_trust::Channel::from_bytes(&unrenewed).unwrap().renewed(&key, 0);
+    let ledger = ledger.renewed(&key, patchswarm_runtime::unix_ms()).unwrap();
+    replace(&launch, LIVE, &ChannelFile { ledger, hints }.to_bytes().unwrap());
     let mut server = origin(&launch, LIVE, "");
     expect(&mut server, "started", &launch, 1);
-    replace(&launch, LIVE, &expired.unwrap().to_bytes());
+    replace(&launch, LIVE, &expired);
     assert_eq!(server.expect("channel_failed")["message"], "it has expired");
 }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::channels::{self, LIVE, add_release, promote, studio};
 use crate::evidence::convict_in_release;
-use crate::following::{expect, id, origin};
+use crate::following::{expect, hand_over, id, origin};
 use crate::harness::{Launch, Process};
 use crate::only_a_yes::waits;
 use crate::web::{reply, scripted};
@@ -19,11 +19,12 @@ fn bare_manifest(launch: &Launch, number: u8, folder: &str) -> String {
     path
 }
 
-/// Only the origins hear of it.
+/// Only the origins hear of it, and not their sources. The command then fails, and the withdrawal holds all the same.
 fn withdraw(launch: &Launch, number: u8, key: &str) {
     let manifest = bare_manifest(launch, number, "far/office");
     launch.copy(key, "far/office/key");
-    launch.succeed(&format!("withdraw {manifest} --publisher-key far/office/key"));
+    let line = format!("withdraw {manifest} --publisher-key far/office/key");
+    launch.fail(&line, 7, "does not find the change");
 }
 
 fn update(launch: &Launch, number: u8, options: &str) -> Process {
@@ -90,13 +91,13 @@ fn either_the_state_folder_or_the_store_is_enough_to_know_of_a_withdrawal() {
 fn a_new_keys_withdrawal_is_told_after_a_restart_under_the_first_keys_pin() {
     let launch = studio("--open");
     promote(&launch, 1, "");
-    launch.succeed("identity --state new");
+    hand_over(&launch);
     add_release(&launch, 4, "--open --keys r1 --publisher-key new/identity.key");
     let by_new_key = |number: u8, options: &str| {
         let line = format!("promote r{number}/public/release.manifest --channel {LIVE}");
         launch.succeed(&format!("{line} --publisher-key new/identity.key {options}"));
     };
-    by_new_key(4, "--previous-key r1/publisher.key");
+    by_new_key(4, "");
     let mut first = following(&launch, 4, "");
     withdraw(&launch, 4, "new/identity.key");
     by_new_key(1, "--earlier 0");
@@ -124,13 +125,13 @@ fn an_origin_takes_the_withdrawal_of_a_release_that_it_has_dropped_or_never_had(
 fn a_withdrawal_that_only_a_releases_own_state_has_outlasts_the_release() {
     let launch = studio("--open");
     promote(&launch, 2, "");
-    let first = following(&launch, 2, "");
+    let mut first = following(&launch, 2, "");
     withdraw(&launch, 2, "r1/publisher.key");
+    expect(&mut first, "withdrawn", &launch, 2);
     drop(first);
-    for copy in ["store/withdrawn", "store/state/withdrawn"] {
-        fs::remove_dir_all(launch.path(copy)).ok();
+    for copy in ["store/games", "store/state/games"] {
+        fs::remove_dir_all(launch.path(copy)).unwrap();
     }
-    fs::remove_file(launch.path(&format!("store/releases/{}/withdrawn", id(&launch, 2)))).ok();
     promote(&launch, 1, "--earlier 0");
     fs::remove_dir_all(launch.path("store/channels")).unwrap();
     let _second = following(&launch, 1, "");
@@ -166,6 +167,7 @@ fn an_origin_says_no_yes_while_its_note_of_a_withdrawal_cannot_be_read() {
     let launch = studio("--open");
     let mut first = channels::origin(&launch, "r1/public", "--state first");
     withdraw(&launch, 1, "r1/publisher.key");
+    first.expect("withdrawn");
     first.terminate().expect_success();
     let notes = ["r1", "r1/public"].map(|it| format!("{it}/{:.16}.withdrawn", id(&launch, 1)));
     let sound = launch.read(&notes[0]);
@@ -193,45 +195,25 @@ fn an_origin_with_an_empty_disk_says_that_it_does_not_serve_a_release_that_was_r
 }
 
 #[test]
-fn an_origin_without_a_store_tells_of_another_releases_withdrawal_but_gives_no_receipt() {
+fn an_origin_without_a_store_keeps_another_releases_withdrawal() {
     let launch = studio("--open");
-    let _origin = channels::origin(&launch, "r2/public", "");
-    let manifest = bare_manifest(&launch, 1, "far/office");
-    launch.copy("r1/publisher.key", "far/office/key");
-    let ended = launch
-        .command(&format!("withdraw {manifest} --publisher-key far/office/key"))
-        .output()
-        .unwrap();
-    assert_eq!(ended.status.code(), Some(7));
+    let first = channels::origin(&launch, "r2/public", "");
+    withdraw(&launch, 1, "r1/publisher.key");
     assert_is_told(&launch, 1);
-}
-
-#[test]
-fn an_origin_that_cannot_copy_the_live_release_does_not_overrule_the_web() {
-    let (launch, site) = channels::mirrored_studio();
-    promote(&launch, 1, "");
-    let root = launch.path("");
-    let lacking = scripted(move |path, caller| match fs::read(root.join(&path[1..])) {
-        Ok(bytes) if !path.contains("r2/") => reply(caller, 200, &bytes),
-        _ => reply(caller, 404, b""),
-    });
-    let mut origin = origin(&launch, &format!("{lacking}/{LIVE}"), "");
-    expect(&mut origin, "started", &launch, 1);
-    promote(&launch, 2, "");
-    expect(&mut origin, "ended", &launch, 2);
-    let pin = channels::pin(&launch);
-    launch.succeed(&format!("update {site}/{LIVE} {pin} --install game --ask-for 15s"));
-    assert_eq!(launch.read("game/version"), [2]);
+    drop(first);
+    let _second = channels::origin(&launch, "r3/public", "");
+    assert_is_told(&launch, 1);
 }
 
 /// As an earlier program kept it, or this one before a crash.
 fn leave_only_the_releases_own_state(launch: &Launch, number: u8) {
     promote(launch, number, "");
-    let first = following(launch, number, "--state state");
+    let mut first = following(launch, number, "--state state");
     withdraw(launch, number, "r1/publisher.key");
+    expect(&mut first, "withdrawn", launch, number);
     drop(first);
     fs::remove_dir_all(launch.path("store")).unwrap();
-    fs::remove_dir_all(launch.path("state/withdrawn")).ok();
+    fs::remove_dir_all(launch.path("state/games")).unwrap();
 }
 
 #[test]
@@ -258,31 +240,44 @@ fn an_origin_that_can_write_nothing_tells_of_the_live_releases_withdrawal() {
     update(&launch, 1, &format!("{mirror} --unconfirmed")).expect_failure(11, "withdrawn");
 }
 
+/// Leaves a withdrawal where a program from before ledgers kept it, and nowhere else.
+fn archive_as_an_earlier_program(launch: &Launch, top: &str, number: u8) {
+    let manifest = format!("r{number}/public/release.manifest");
+    let folder = format!("{top}/withdrawn/{}", channels::pin(launch).replace("--publisher ", ""));
+    fs::create_dir_all(launch.path(&folder)).unwrap();
+    let withdrawal = crate::withdrawals::withdrawal_of(launch, &manifest, "r1/publisher.key");
+    launch.write(&format!("{folder}/{}.statement", id(launch, number)), withdrawal);
+}
+
 #[test]
-fn withdrawals_that_could_not_be_read_at_the_start_are_told_once_they_can() {
-    let archives = ["store/withdrawn", "store/state/withdrawn"];
-    for (unreadable, lost) in [(&archives[..], &[][..]), (&["store/state/also"], &archives)] {
+fn an_earlier_programs_withdrawals_are_taken_up_for_good() {
+    for top in ["store", "store/state", "r1/origin-0.key.state"] {
         let launch = studio("--open");
-        promote(&launch, 2, "");
-        let mut server = following(&launch, 2, "");
-        withdraw(&launch, 2, "r1/publisher.key");
-        promote(&launch, 1, "--earlier 0");
-        expect(&mut server, "dropped", &launch, 2);
-        server.terminate().end();
-        lost.iter().for_each(|it| fs::remove_dir_all(launch.path(it)).unwrap());
-        let folders = Vec::from_iter(unreadable.iter().map(|it| launch.path(it)));
-        for folder in &folders {
-            fs::rename(folder, folder.with_extension("away")).unwrap();
-            std::os::unix::fs::symlink(folder, folder).unwrap();
-        }
-        let mut server = origin(&launch, LIVE, "");
-        server.expect("ended");
-        for folder in &folders {
-            fs::remove_file(folder)
-                .and_then(|()| fs::rename(folder.with_extension("away"), folder))
-                .unwrap();
-        }
-        expect(&mut server, "started", &launch, 1);
+        promote(&launch, 1, "");
+        drop(following(&launch, 1, ""));
+        archive_as_an_earlier_program(&launch, top, 2);
+        let mut server = following(&launch, 1, "");
+        assert_is_told(&launch, 2);
+        server.terminate().expect_success();
+        fs::remove_dir_all(launch.path(&format!("{top}/withdrawn"))).unwrap();
+        let _server = following(&launch, 1, "");
         assert_is_told(&launch, 2);
     }
+}
+
+#[test]
+fn withdrawals_that_could_not_be_read_at_the_start_are_told_once_they_can() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    drop(following(&launch, 1, ""));
+    archive_as_an_earlier_program(&launch, "store", 2);
+    let folder = launch.path("store/withdrawn");
+    fs::rename(&folder, folder.with_extension("away")).unwrap();
+    std::os::unix::fs::symlink(&folder, &folder).unwrap();
+    let mut server = origin(&launch, LIVE, "");
+    assert!(server.expect("channel_failed")["message"].as_str().unwrap().contains("withdrawn"));
+    assert_eq!(server.count("started"), 0);
+    fs::remove_file(&folder).and_then(|()| fs::rename(folder.with_extension("away"), &folder)).unwrap();
+    expect(&mut server, "started", &launch, 1);
+    assert_is_told(&launch, 2);
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::Write;
 use std::path::Path;
 
-use crate::channels::{LIVE, add_release, pin, promote, replace, studio, withdraw};
+use crate::channels::{LIVE, add_release, pin, promote, replace, studio};
 use crate::following::{expect, id, origin};
 use crate::harness::{Launch, MIB, Process, free_port};
 use crate::http::Site;
@@ -118,26 +118,6 @@ fn a_dropped_release_leaves_nothing_in_the_state_folder() {
 
 #[test]
 fn a_restarted_origin_looks_for_withdrawals_where_the_channels_url_leads() {
-    finds_a_withdrawal_behind_a_redirect_after(|_| ());
-}
-
-#[test]
-fn and_so_it_does_if_its_note_of_that_is_damaged() {
-    finds_a_withdrawal_behind_a_redirect_after(|launch| {
-        let kept =
-            fs::read_dir(launch.path("store/channels")).unwrap().map(|it| it.unwrap().path());
-        let notes = kept.filter(|it| it.extension().is_some_and(|it| it == "found"));
-        assert_eq!(
-            notes
-                .map(|it| fs::write(&it, fs::read_to_string(&it)?.replace("/game/", "/gbme/")))
-                .filter(Result::is_ok)
-                .count(),
-            1
-        );
-    });
-}
-
-fn finds_a_withdrawal_behind_a_redirect_after(while_stopped: fn(&Launch)) {
     let launch = studio("--open");
     let root = launch.path("");
     let site = scripted(move |path, caller| match path.strip_prefix("/game/") {
@@ -156,10 +136,9 @@ fn finds_a_withdrawal_behind_a_redirect_after(while_stopped: fn(&Launch)) {
     });
     [1, 2].into_iter().for_each(|number| drop(promote(&launch, number, "")));
     expect(&mut origin(&launch, &format!("{site}/{LIVE}"), ""), "started", &launch, 1);
-    while_stopped(&launch);
     let mut second = origin(&launch, &format!("{site}/{LIVE}"), "");
     expect(&mut second, "started", &launch, 1);
-    withdraw(&launch, 1);
+    launch.succeed("withdraw r1/public/release.manifest --publisher-key r1/publisher.key");
     expect(&mut second, "withdrawn", &launch, 1);
 }
 

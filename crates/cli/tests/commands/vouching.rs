@@ -105,7 +105,8 @@ fn a_user_with_no_runtime_folder_stays_sure_across_a_restart_too() {
     launch.copy("image", "home/public");
     launch.copy("pub2/origin-0.key", "home/key");
     fs::copy(crate::harness::BINARY, launch.path("home/patchswarm")).unwrap();
-    let given = Command::new("chown").args(["-R", &NOBODY.to_string()]).arg(launch.path("")).status();
+    let given = Command::new("chown").args(["-R", &NOBODY.to_string()]).arg(launch.path("home")).status();
+    fs::set_permissions(launch.path(""), std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
     assert!(given.unwrap().success());
     let start = || {
         let mut command = Command::new(launch.path("home/patchswarm"));

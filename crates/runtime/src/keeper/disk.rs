@@ -68,6 +68,12 @@ impl Disk {
         Ok(Some(all))
     }
 
+    /// Whether a copy no longer has the memory that was last saved.
+    pub(super) fn has_rotted(&self) -> bool {
+        let is_sound = |path| files::read_own(path).is_ok_and(|it| Digest::of(&it.unwrap_or_default()) == self.digest);
+        !self.paths.iter().all(is_sound)
+    }
+
     pub(super) fn is_whole(&self) -> bool {
         self.is_whole
     }

@@ -195,6 +195,15 @@ impl GameKeeper {
         };
     }
 
+    /// Reads the memory's copies on the disk, and has them written again if one is damaged. Blocks.
+    pub fn scrub(&self) {
+        let disk = lock(&self.kept.disk);
+        if lock(&self.kept.state).saved.is_some() && disk.has_rotted() {
+            tracing::warn!("a copy of the game's ledger is damaged on the disk, and is written again");
+            self.kept.change(|state| state.saved = None);
+        }
+    }
+
     /// What an operator should know.
     pub fn status(&self) -> KeeperStatus {
         let state = lock(&self.kept.state);

@@ -146,17 +146,19 @@ impl Follower<'_> {
             Some(&channel.keeper),
         );
         lock(&self.channels).insert(place, channel);
-        self.tell_the_keepers();
+        self.announce_the_channels();
     }
 
     fn channels(&self) -> BTreeMap<usize, Channel> {
         lock(&self.channels).clone()
     }
 
-    /// The studio asks which channels an origin follows, and a player why a release is not served.
-    fn tell_the_keepers(&self) {
+    /// Tells the monitor what they list, and the keepers: the studio asks which channels an origin follows, and a
+    /// player why a release is not served.
+    fn announce_the_channels(&self) {
         let channels = self.channels();
-        for Channel { keeper, .. } in channels.values() {
+        for (&place, channel @ Channel { keeper, .. }) in &channels {
+            channel.state().into_iter().for_each(|it| self.server.monitor.note_channel_state(place, it));
             let is_its = |place: &usize| channels.get(place).is_none_or(|it| it.keeper.is(keeper));
             let places = Vec::from_iter((0..self.locations.len()).filter(is_its));
             let states = places.iter().filter_map(|it| channels.get(it)?.state());
@@ -245,6 +247,7 @@ impl Catalog for Follower<'_> {
             self.listing().into_iter().filter(is_due).min_by_key(|it| it.1.unwrap_or(usize::MAX));
         let next = Vec::from_iter(next.map(|it| it.0));
         on_first_fetch.extend(&next);
+        self.announce_the_channels();
         lock(&self.deleting).once_listed.extend(&next);
         next
     }
@@ -254,7 +257,6 @@ impl Catalog for Follower<'_> {
     }
 
     fn tidy(&self, running: &BTreeSet<PatchId>) {
-        self.tell_the_keepers();
         // Asked first, since a channel may be read at any moment.
         let knows_all = self.knows_all();
         let listed = self.listed();
