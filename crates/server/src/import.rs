@@ -10,10 +10,16 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::{Error, files};
+use patchswarm_runtime::{Error, Options, Part, files};
 use patchswarm_trust::{Game, PatchId, Statement};
 
 use crate::server::INNER;
+
+/// A seeder's default state folder once lay beside its first release's payloads.
+pub(crate) fn seeders_former_state(options: &Options) -> Option<PathBuf> {
+    let Part::Seeder { path, .. } = &options.part else { return None };
+    Some(files::with_suffix(path, ".seed-state"))
+}
 
 /// Those that any owner of the game has signed. Fails if one may lie where nothing can be read.
 pub(crate) fn withdrawals(

@@ -77,15 +77,15 @@ pub(crate) struct Folders {
     pub(crate) state: PathBuf,
     /// It gets a copy of each game's memory.
     pub(crate) store: Option<PathBuf>,
-    /// The state folder that the server would have with other options.
-    pub(crate) former_state: Option<PathBuf>,
+    /// The state folders that it would have had with other options, or under an earlier program.
+    pub(crate) former_states: Vec<PathBuf>,
 }
 
 impl<'a> Server<'a> {
     pub(crate) fn open(
         config: &'a Config,
         key: Option<Identity>,
-        Folders { state, store, former_state }: Folders,
+        Folders { state, store, former_states }: Folders,
         owner: &'a Controls,
         events: &'a (dyn Fn(Event) + Sync),
     ) -> Result<Self, Error> {
@@ -94,7 +94,7 @@ impl<'a> Server<'a> {
             // Each release reports any other fault.
             claimed => claimed.ok(),
         };
-        let earlier_folders = [Some(state.clone()), store.clone(), former_state];
+        let earlier_folders = [state.clone()].into_iter().chain(store.clone()).chain(former_states).collect();
         let origin = key.as_ref().map(Identity::id);
         let keepers = Keepers::open(KeeperSetup { state: state.clone(), spare: store, origin })?;
         let controls = Controls::default();
@@ -109,7 +109,7 @@ impl<'a> Server<'a> {
             sources: Sources::new(keepers.clone(), config.origin.as_ref())?,
             keepers,
             events,
-            earlier_folders: earlier_folders.into_iter().flatten().collect(),
+            earlier_folders,
             imported: Mutex::default(),
             failure: Mutex::default(),
             _claim: claim,

@@ -217,6 +217,25 @@ fn the_seeders_unit_leaves_an_origin_the_ports_for_its_dashboards() {
 }
 
 #[test]
+fn a_withdrawal_that_a_seeder_of_version_one_kept_still_stands() {
+    let launch = two_releases();
+    let seed = |options| {
+        launch.start(&format!("seed pub1/public/release.manifest pub1/public/objects {options}"))
+    };
+    let mut origin = origin(&launch, launch.port, &["pub1"]);
+    withdraw(&launch, "pub1", &mut origin);
+    seed("--state pub1/public/objects.seed-state").expect("withdrawn");
+    drop(origin);
+    // That version left no notes.
+    for folder in ["pub1", "pub1/public"] {
+        let paths = fs::read_dir(launch.path(folder)).unwrap().map(|it| it.unwrap().path());
+        let notes = paths.filter(|it| it.extension().is_some_and(|it| it == "withdrawn"));
+        notes.for_each(|note| fs::remove_file(note).unwrap());
+    }
+    seed("").expect("withdrawn");
+}
+
+#[test]
 fn the_first_releases_health_warns_when_another_has_ended() {
     assert_health_warns_of_an_end(&two_releases());
 }
@@ -250,6 +269,19 @@ fn assert_health_warns_of_an_end(launch: &Launch) {
     site.wait_until(|site| {
         String::from_utf8_lossy(&site.request("GET", "/health").1).contains("release_ended")
     });
+}
+
+#[test]
+fn a_withdrawal_that_a_seeder_of_version_one_kept_for_another_release_still_stands() {
+    let launch = two_releases();
+    let manifest = "pub1/public/release.manifest";
+    let id = files::read_manifest(&launch.path(manifest)).unwrap().id();
+    let state = format!("pub2/public/objects.seed-state/also/{id:.16}");
+    fs::create_dir_all(launch.path(&state)).unwrap();
+    let file = withdrawal_of(&launch, manifest, "pub2/publisher.key");
+    launch.write(&format!("{state}/{id}.statement"), file);
+    let line = "seed pub2/public/release.manifest pub2/public/objects --also pub1/public";
+    launch.start(line).expect("withdrawn");
 }
 
 #[test]

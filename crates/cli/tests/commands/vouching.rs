@@ -122,6 +122,7 @@ fn a_user_with_no_runtime_folder_stays_sure_across_a_restart_too() {
     drop(origin);
     let _origin = start();
     update(&launch, "game", "").expect_success();
+    fs::remove_dir_all(format!("/dev/shm/patchswarm-{NOBODY}")).unwrap();
 }
 
 #[test]

@@ -27,8 +27,10 @@ impl BootNote {
     /// `None` if the system has no place for one.
     pub(super) fn find(origin: PeerId, game: GameId, state: &Path) -> Option<Self> {
         let boot = std::fs::read(BOOT_ID).ok()?;
-        let folder = runtime_folders().find_map(|it| files::create_own_folder(it).ok())?;
-        Some(Self::at(folder.join(format!("{origin:.32}-{game:.32}.sure")), &boot, state))
+        let name = format!("{origin:.32}-{game:.32}.sure");
+        let places = runtime_folders().filter_map(|it| files::create_own_folder(it).ok());
+        let place = places.map(|it| it.join(&name)).find(is_writable)?;
+        Some(Self::at(place, &boot, state))
     }
 
     fn at(place: Place, boot: &[u8], state: &Path) -> Self {
@@ -53,6 +55,12 @@ impl BootNote {
     fn entry(&self, memory: Digest) -> [u8; 32] {
         Digest::of(&[&self.context[..], &memory.0].concat()).0
     }
+}
+
+/// Root may have made the folder.
+fn is_writable(note: &Place) -> bool {
+    let trial = note.with_suffix(".trial");
+    trial.open(files::Access::WriteOrCreate).is_ok() && trial.remove_file().is_ok()
 }
 
 /// A service's own, a logged-in user's, root's, and then one that any user may make.

@@ -31,6 +31,9 @@ type RuntimeError = patchswarm_runtime::Error;
 /// Between tries at deleting.
 const DELETE_EVERY: Duration = Duration::from_secs(1);
 
+/// How long a release waits for the file that says where its manifest lies.
+const HINT_WAIT_MAX: Duration = Duration::from_secs(2);
+
 struct Follower<'a> {
     server: &'a Server<'a>,
     /// The channels' paths and URLs. A channel is known by its place in this list.
@@ -42,6 +45,8 @@ struct Follower<'a> {
     read: Mutex<BTreeSet<usize>>,
     /// The releases that have yet to be whole, or to fail, for the first time.
     on_first_fetch: Mutex<BTreeSet<PatchId>>,
+    /// See [`Self::awaits_a_hint`].
+    unhinted: Mutex<BTreeMap<PatchId, Instant>>,
     /// Why players cannot load that live release, for each channel.
     unloadable: Mutex<BTreeMap<usize, (PatchId, String)>>,
     /// See [`Self::recall_seeders`].
@@ -79,10 +84,10 @@ pub(crate) fn run(
     let folders = Folders {
         state: config.state.clone().unwrap_or_else(|| root.join("state")),
         store: Some(root.into()),
-        former_state: config.origin.as_ref().map(|it| files::with_suffix(&it.key, ".state")),
+        former_states: config.origin.iter().map(|it| files::with_suffix(&it.key, ".state")).collect(),
     };
     let server = &Server::open(config, key, folders, controls, events)?;
-    let (channels, read, on_first_fetch, unloadable, seeders, port, deleting) = Default::default();
+    let (channels, read, on_first_fetch, unhinted, unloadable, seeders, port, deleting) = Default::default();
     let follower = &Follower {
         server,
         locations,
@@ -90,6 +95,7 @@ pub(crate) fn run(
         channels,
         read,
         on_first_fetch,
+        unhinted,
         unloadable,
         seeders,
         port,
@@ -114,6 +120,10 @@ impl Channel {
     /// The channel in the ledger that the server goes by, which may be later than the file's.
     fn state(&self) -> Option<ChannelState> {
         self.keeper.memory().ledger()?.channel(&self.copy.name).cloned()
+    }
+
+    fn lists_itself(&self, patch: PatchId) -> bool {
+        self.copy.ledger().channel(&self.copy.name).is_some_and(|it| it.serves(patch))
     }
 
     /// The file's hints, with that ledger.
@@ -222,11 +232,20 @@ impl Follower<'_> {
             .filter(|it| it.state().is_some_and(|it| it.serves(patch)));
         serving.min_by_key(|it| !it.lists_itself(patch))
     }
-}
 
-impl Channel {
-    fn lists_itself(&self, patch: PatchId) -> bool {
-        self.copy.ledger().channel(&self.copy.name).is_some_and(|it| it.serves(patch))
+    /// A neighbour, the store or another channel may bring the ledger that lists a release before its own channel's
+    /// file does. The channels are then read out of turn.
+    fn awaits_a_hint(&self, patch: PatchId) -> bool {
+        let mut unhinted = lock(&self.unhinted);
+        if self.store.is_whole(patch) || self.channel_for(patch).is_none_or(|it| it.lists_itself(patch)) {
+            unhinted.remove(&patch);
+            return false;
+        }
+        let since = unhinted.entry(patch).or_insert_with(|| {
+            self.server.keepers.ask_for_reads();
+            Instant::now()
+        });
+        since.elapsed() < HINT_WAIT_MAX
     }
 }
 
@@ -241,6 +260,7 @@ impl Catalog for Follower<'_> {
         on_first_fetch.retain(|it| running.contains(it));
         let is_due = |(patch, named_on): &(PatchId, Option<usize>)| {
             !running.contains(patch)
+                && !self.awaits_a_hint(*patch)
                 && (named_on.is_some() || on_first_fetch.is_empty() || self.store.is_whole(*patch))
         };
         let next =

@@ -53,8 +53,6 @@ pub(super) fn serve(follower: &Follower, serving: &Serving) {
     while !serving.controls.is_stopped() {
         // The channel that is about to be read may list a release whose port is free.
         let is_early = attempt.is_first && !follower.knows_all();
-        let lacks_a_hint = attempt.is_first
-            && follower.channel_for(patch).is_some_and(|it| !it.lists_itself(patch));
         let copying = Controls::default();
         serving.forget_the_steered();
         serving.also_steer(&copying);
@@ -75,13 +73,11 @@ pub(super) fn serve(follower: &Follower, serving: &Serving) {
                 server.monitor.forget(patch);
                 (pause * 2).min(PAUSES.1)
             }
-            // Another channel's file has brought the ledger, and this one's is about to be read.
-            Err(_) if lacks_a_hint => PAUSES.0 / 4,
             Err(error) => {
                 tracing::error!(%patch, reason = %error, "not served; trying again");
                 server.tell_of_an_end(patch, &error);
                 follower.store.mark(patch, false);
-                (pause * 2).clamp(PAUSES.0, PAUSES.1)
+                (pause * 2).min(PAUSES.1)
             }
         };
         sleep(pause, &serving.controls);

@@ -116,14 +116,9 @@ impl Watcher<'_> {
             Err(why) => return fail(why),
         };
         let (ledger, keeper) = (copy.ledger().clone(), channel.keeper.clone());
-        let before = keeper.memory();
         follower.hold(place, channel);
         let read = if is_cached { SourceRead::Cached(ledger) } else { SourceRead::Fresh(ledger) };
         server.sources.place_read(location, round, &read);
-        if keeper.memory().ledger() != before.ledger() {
-            // The other channels' files have the hints for what this ledger lists on them.
-            server.keepers.ask_for_reads();
-        }
         lock(&follower.read).insert(place);
         let kept = self.keep(&copy, keeper.memory().ledger()).err().map(|it| it.to_string());
         let refusal = match keeper.memory().relation_of(copy.ledger()) {

@@ -16,7 +16,7 @@ use patchswarm_trust::{Game, Identity, PatchId};
 use patchswarm_update::Release;
 
 use crate::server::{self, Catalog, Folders, Patch, Server, Serving, inner_state};
-use crate::{Config, Error, Event, Given, lock, readers};
+use crate::{Config, Error, Event, Given, import, lock, readers};
 
 type RuntimeError = patchswarm_runtime::Error;
 
@@ -41,7 +41,8 @@ pub(crate) fn run(
 ) -> Result<(), Error> {
     let key = server::read_key(config)?;
     let all = load(config, key.as_ref(), given, controls, events)?;
-    let folders = Folders { state: all[0].state.clone(), store: None, former_state: None };
+    let former_states = all.iter().filter_map(import::seeders_former_state).collect();
+    let folders = Folders { state: all[0].state.clone(), store: None, former_states };
     let server = &Server::open(config, key, folders, controls, events)?;
     let mut all = prepare(server, all)?;
     let places = places::name_sources(server, &mut all)?;
