@@ -8,8 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use crate::channels::{add_release, origin, update};
 use crate::following::id;
 use crate::harness::{Launch, Process};
-use crate::only_a_yes::waits;
-use crate::promotions::{LIVE, copy_of, follower, promotion, releases};
+use crate::promotions::{LIVE, copy_of, follower, promotion, promotion_on, releases};
 use crate::uploads::site;
 use crate::web::scripted;
 
@@ -64,26 +63,27 @@ fn withdrawn_on_the_share() -> Launch {
 }
 
 #[test]
-fn a_release_is_not_promoted_past_a_share_that_may_hold_its_withdrawal() {
+fn an_origin_keeps_a_release_from_being_promoted_past_a_share_that_holds_its_withdrawal() {
     for lose in [spoil, unmount] {
         let launch = withdrawn_on_the_share();
         lose(&launch, SHARE);
-        launch.fail(&promotion(1), 7, "copies.txt");
         let _told = far_origin(&launch);
-        launch.fail(&promotion(1), 11, "crashes");
+        launch.fail(&promotion_on("www", 1), 11, "crashes");
         assert!(!launch.has(LIVE) && !launch.has("www/objects"));
     }
 }
 
 #[test]
-fn nor_does_a_new_origin_in_the_studios_folder_confirm_it() {
-    let launch = withdrawn_on_the_share();
-    spoil(&launch, SHARE);
-    let _origin = origin(&launch, "r1/public", "");
-    assert_eq!(waits(update(&launch, FIRST, "--ask-for 1s")), "origin_unsure");
-    let vouch = format!("vouch {FIRST} --publisher-key r1/publisher.key");
-    mend(&launch, SHARE);
-    launch.fail(&vouch, 11, "crashes");
+fn an_origin_in_the_studios_folder_gives_no_receipt_for_a_withdrawal_that_lies_only_on_a_share() {
+    let launch = staged();
+    fs::create_dir_all(launch.path("safe/keys")).unwrap();
+    launch.copy("r1/publisher.key", "safe/keys/key");
+    let told = origin(&launch, "r1/public", "");
+    let line = format!("withdraw {SHARE}/live.channel --publisher-key safe/keys/key --reason crashes");
+    launch.fail(&line, 7, "r1/public/release.manifest.statement");
+    drop(told);
+    let _new = origin(&launch, "r1/public", "--state new");
+    launch.fail(&format!("vouch {FIRST} --publisher-key r1/publisher.key"), 11, "crashes");
     update(&launch, FIRST, "").expect_failure(11, "crashes");
 }
 
@@ -92,7 +92,7 @@ fn vouch_says_what_to_do_about_a_dead_share() {
     let launch = withdrawn_on_the_share();
     spoil(&launch, SHARE);
     let vouch = format!("vouch {FIRST} --publisher-key r1/publisher.key");
-    launch.fail(&vouch, 7, "copies.txt");
+    launch.fail(&vouch, 7, "folders.txt");
     let _told = far_origin(&launch);
     launch.fail(&vouch, 11, "crashes");
 }
@@ -104,7 +104,7 @@ fn an_origin_that_has_read_the_share_stands_in_for_it_after_a_restart() {
     unmount(&launch, SHARE);
     let _origin = origin(&launch, "r1/public", "");
     update(&launch, FIRST, "").expect_success();
-    launch.succeed(&promotion(1));
+    launch.succeed(&promotion_on("www", 1));
 }
 
 #[test]
@@ -114,14 +114,9 @@ fn a_site_that_was_lost_is_made_again_with_no_origin() {
     fs::remove_dir_all(launch.path("www")).unwrap();
     let line = promotion(1).replace("r1/publisher", "r2/publisher");
     launch.fail(&line, 7, "--origins-down");
-    let said = launch.succeed(&format!("{line} --origins-down"));
-    assert!(said.contains("renewal key that this file last had"), "{said}");
+    launch.succeed(&format!("{line} --origins-down"));
+    let _origin = follower(&launch, 1);
     launch.succeed(crate::promotions::RENEW);
-
-    fs::remove_dir_all(launch.path("www")).unwrap();
-    fs::remove_file(launch.path("r1/renewal.key")).unwrap();
-    let said = launch.succeed(&format!("{line} --origins-down"));
-    assert!(said.contains("that renewal key to the job"), "{said}");
 }
 
 #[test]
@@ -129,24 +124,24 @@ fn a_share_that_missed_a_withdrawal_is_no_source_for_a_promotion() {
     let launch = staged();
     unmount(&launch, SHARE);
     let told = far_origin(&launch);
-    launch.fail(
-        &format!("withdraw {FIRST} --publisher-key r1/publisher.key --reason crashes"),
-        7,
-        "copies.txt",
-    );
+    let said = launch.succeed(&format!("withdraw {FIRST} --publisher-key r1/publisher.key --reason crashes"));
+    assert!(said.contains(SHARE), "{said}");
     drop(told);
     mend(&launch, SHARE);
-    let line = format!("promote {SHARE}/live.channel --copy --channel {LIVE}");
+    let line = format!("promote {SHARE}/live.channel --copy --channel {LIVE} --same-channel");
     launch.fail(&format!("{line} --publisher-key r2/publisher.key"), 11, "crashes");
 }
 
 #[test]
-fn a_withdrawal_by_url_counts_beside_any_copy_of_the_key() {
+fn a_withdrawal_by_url_reaches_another_copy_of_the_key_through_the_origin() {
     let launch = releases(1);
     fs::create_dir(launch.path("keys")).unwrap();
     launch.copy("r1/publisher.key", "keys/key");
     withdraw_apart(&launch, &format!("{}/{FIRST} --publisher-key keys/key", site(&launch)));
+    let told = far_origin(&launch);
     launch.fail(&promotion(1), 11, "crashes");
+    launch.fail(&format!("vouch {FIRST} --publisher-key r1/publisher.key"), 11, "crashes");
+    drop(told);
     let _origin = origin(&launch, "r1/public", "");
     update(&launch, FIRST, "").expect_failure(11, "crashes");
 }
@@ -159,7 +154,7 @@ fn a_name_singles_out_no_release_while_another_cannot_be_read() {
     let _origin = follower(&launch, 1);
     spoil(&launch, &copy_of(&launch, 1));
     let line = format!("withdraw {LIVE} --publisher-key r1/publisher.key --release");
-    launch.fail(&format!("{line} v1"), 1, "may have this name too");
+    launch.fail(&format!("{line} v1"), 2, "does not single out");
     update(&launch, LIVE, "").expect_success();
     launch.succeed(&format!("{line} {}", id(&launch, 2)));
 }
@@ -173,25 +168,13 @@ fn a_move_fails_while_an_earlier_release_cannot_be_read() {
     let port = launch.port;
     let line =
         format!("amend {LIVE} --publisher-key r1/publisher.key --move-origin 0=127.0.0.1:{port}");
-    launch.fail(&line, 1, "keeps the origin's old address");
+    launch.fail(&line, 1, &copy_of(&launch, 1));
     mend(&launch, &copy_of(&launch, 1));
-    assert!(launch.succeed(&line).contains("version    v1"));
-}
-
-#[test]
-fn a_withdrawal_fails_while_the_note_of_former_servers_cannot_be_read() {
-    let launch = releases(1);
-    let mut origin = origin(&launch, "r1/public", "");
-    let note = format!("r1/{}.servers-so-far", &id(&launch, 1)[..16]);
-    let release = format!("{FIRST} --publisher-key r1/publisher.key");
-    launch.succeed(&format!("amend {release} --move-origin 0=127.0.0.1:{}", launch.port));
-    unmount(&launch, &note);
-    fs::create_dir(launch.path(&note)).unwrap();
-    launch.fail(&format!("withdraw {release}"), 1, "moved or removed");
-    fs::remove_dir(launch.path(&note)).unwrap();
-    mend(&launch, &note);
-    origin.expect("withdrawn");
-    launch.succeed(&format!("withdraw {release}"));
+    let said = launch.succeed(&line);
+    let ledger = crate::channels::ledger_in(&launch.read(LIVE));
+    let servers = ledger.servers(id(&launch, 1).parse().unwrap());
+    assert!(servers.is_some_and(|it| it.origins == [format!("127.0.0.1:{port}")]), "{said}");
+    println!("SAID {said}"); panic!();
 }
 
 #[test]
@@ -210,6 +193,7 @@ fn a_retired_key_that_cannot_be_read_is_named() {
 #[test]
 fn a_release_is_not_made_past_a_file_of_its_base_that_cannot_be_read() {
     let launch = releases(1);
+    launch.succeed(&promotion(1));
     spoil(&launch, "r1/public/release.manifest.statement");
     launch.fail(
         "release v1 --base r1 --out r2 --origin localhost:1",

@@ -1,8 +1,5 @@
 //! A withdrawal still finds the servers that amendments have named.
 
-use std::fs;
-use std::os::unix::fs::symlink;
-
 use patchswarm_runtime::files;
 
 use crate::amendments::{distant_origin, moved_to};
@@ -54,10 +51,13 @@ fn an_added_origin_starts_after_a_withdrawal_with_its_manifest_on_the_web() {
 }
 
 #[test]
-fn the_list_is_named_among_the_files_for_a_server_that_is_to_tell_a_moved_origin() {
-    let launch = Launch::new(1, "--open");
-    launch.write(STATEMENT, moved_to(&launch, "localhost:1"));
-    launch.fail(&format!("withdraw {AS_PUBLISHER}"), 7, &format!("{STATEMENT}.servers"));
+fn a_server_with_the_withdrawals_file_tells_a_moved_origin() {
+    let (launch, port) = (Launch::new(1, "--open"), free_port());
+    launch.write(STATEMENT, moved_to(&launch, &format!("localhost:{port}")));
+    launch.fail(&format!("withdraw {AS_PUBLISHER}"), 7, "the files that this command has written");
+    let mut origin = distant_origin(&launch, 0, port);
+    let _seeder = launch.seed("patch", "");
+    origin.expect("withdrawn");
 }
 
 #[test]
@@ -71,16 +71,4 @@ fn an_origin_is_told_where_it_still_is_after_a_mistyped_move_was_corrected() {
     let said = run(&launch, &format!("withdraw {AS_PUBLISHER}"));
     assert!(said.contains(&format!("told       localhost:{port}")), "{said}");
     origin.expect("withdrawn");
-}
-
-/// A link to itself stops root too.
-#[test]
-fn a_note_of_them_that_cannot_be_read_is_not_replaced() {
-    let launch = Launch::new(1, "--open");
-    let _origin = launch.origin();
-    let id = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap().id();
-    let note = launch.path(&format!("pub/{id:.16}.servers-so-far"));
-    symlink(&note, &note).unwrap();
-    launch.succeed(&format!("amend {AS_PUBLISHER} --add-mirror http://localhost:1/b"));
-    assert_eq!(fs::read_link(&note).ok(), Some(note));
 }

@@ -4,7 +4,7 @@ use std::fs;
 
 use crate::channels::{add_release, origin};
 use crate::harness::Launch;
-use crate::promotions::{LIVE, RENEW, channel, promotion, releases};
+use crate::promotions::{LIVE, RENEW, promotion, releases};
 use crate::release_keys::{key, origin_keys, studio};
 use crate::uploads::site;
 
@@ -157,15 +157,14 @@ fn the_key_of_an_origin_that_was_left_out_does_not_come_back() {
 }
 
 #[test]
-fn a_second_hotfix_must_choose_the_key_of_an_origin_that_a_live_beta_has_added() {
+fn a_second_hotfix_takes_the_key_of_an_origin_that_a_live_beta_has_added() {
     let launch = studio("localhost:1");
     release(&launch, 2, &[1, 2]);
     launch.succeed(&promotion(2).replace("live", "beta"));
     launch.succeed("release v1 --keys r1 --origin localhost:1 --out r3");
     let line = "release v1 --origin localhost:1 localhost:2 --out";
-    for advice in ["--new-origin-key 1", "only if no origin's key has been replaced since"] {
-        launch.fail(&format!("{line} r4 --keys r3"), 2, advice);
-    }
+    launch.succeed(&format!("{line} r6 --keys r3"));
+    assert_eq!(origin_keys(&launch, "r6"), origin_keys(&launch, "r2"));
     launch.succeed(&format!("{line} r4 --keys r3 --new-origin-key 1"));
     assert_ne!(origin_keys(&launch, "r4")[1], key(&launch, "r2/origin-1.key"));
     launch.succeed(&format!("{line} r5 --keys r2"));

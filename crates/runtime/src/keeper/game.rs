@@ -113,15 +113,6 @@ impl GameKeeper {
         });
     }
 
-    /// The same for a ledger that the server has once taken, and has kept on its own disk.
-    pub fn recall_ledger(&self, ledger: &Ledger) {
-        self.kept.change(|state| {
-            let mut memory = state.rules.memory().clone();
-            memory.take(ledger);
-            state.begin_again(memory);
-        });
-    }
-
     /// Whether any source has given a ledger in this run.
     pub fn has_read_a_source(&self) -> bool {
         lock(&self.kept.state).sources.iter().any(Watched::has_given_a_ledger)

@@ -174,7 +174,8 @@ fn either_copy_of_the_memory_is_enough_and_a_disk_that_has_lost_both_is_not_trus
     let rig = Rig::new();
     let (ledger, games) = (rig.withdraw(None, 1), rig.folder.path().join("state/games"));
     let keeper = rig.keeper("state");
-    keeper.recall_ledger(&ledger);
+    keeper.trust_disk();
+    keeper.offer(&ledger, true);
     keeper.keepers().finish();
     for copy in files_in(&games) {
         fs::write(copy, "rot").unwrap();

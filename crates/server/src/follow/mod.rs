@@ -143,7 +143,6 @@ impl Follower<'_> {
                 // The channel's reader tries again, and reports the error.
                 && let Ok(keeper) = self.server.keeper(copy.ledger().game())
             {
-                keeper.recall_ledger(copy.ledger());
                 self.hold(place, Channel { copy, keeper });
             }
         }

@@ -120,7 +120,7 @@ impl Watcher<'_> {
         let read = if is_cached { SourceRead::Cached(ledger) } else { SourceRead::Fresh(ledger) };
         server.sources.place_read(location, round, &read);
         lock(&follower.read).insert(place);
-        let kept = self.keep(&copy, keeper.memory().ledger()).err().map(|it| it.to_string());
+        let kept = self.keep(&copy).err().map(|it| it.to_string());
         let refusal = match keeper.memory().relation_of(copy.ledger()) {
             Relation::Forked => Some(FORKED),
             Relation::Foreign => Some(STOPPED),
@@ -169,12 +169,11 @@ impl Watcher<'_> {
         Ok(Channel { copy: ChannelCopy { file, ..read.clone() }, keeper })
     }
 
-    /// A copy is as good as the memory after a restart, so only one that the keeper has taken is kept.
-    fn keep(&mut self, read: &ChannelCopy, held: Option<&Ledger>) -> Result<(), Error> {
+    fn keep(&mut self, read: &ChannelCopy) -> Result<(), Error> {
         let follower = self.follower;
         let is_in_use =
             follower.channels().get(&self.place).is_some_and(|it| it.copy.file == read.file);
-        if !self.is_kept && is_in_use && held.is_some_and(|it| it.follows(read.ledger())) {
+        if !self.is_kept && is_in_use {
             follower.store.channels.keep(read)?;
             self.is_kept = true;
             if follower.channels().len() == follower.locations.len() {

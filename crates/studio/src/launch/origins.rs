@@ -177,7 +177,16 @@ impl OriginKeys<'_> {
         later.sort_by_key(|it| std::cmp::Reverse(it.0));
         let of_later =
             later.into_iter().flat_map(|it| it.1.terms().origins.clone().into_iter().enumerate());
-        self.earlier.known_origins().into_iter().enumerate().chain(of_later).collect()
+        let known = self.earlier.known_origins().into_iter().enumerate();
+        known.filter(|it| !self.was_added_only_to_the_withdrawn(&it.1)).chain(of_later).collect()
+    }
+
+    /// Its key may be the very reason for the withdrawal.
+    fn was_added_only_to_the_withdrawn(&self, origin: &Origin) -> bool {
+        let Some(ledger) = self.earlier.ledger() else { return false };
+        let lists_it = |patch| ledger.servers(patch).is_some_and(|it| it.origins.iter().any(|it| is_at(origin, it)));
+        ledger.withdrawals().any(|(patch, _)| lists_it(patch))
+            && !ledger.releases().any(|(patch, _)| ledger.withdrawal(patch).is_none() && lists_it(patch))
     }
 
     fn own_secret(&self, number: usize) -> Result<OriginSecret, Error> {
