@@ -1,6 +1,6 @@
 # A lone origin with an old disk says yes to a withdrawn release
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent attack on withdrawals.
 
@@ -10,18 +10,14 @@ Found as new. Severity S1. Partly mended.
 
 **Cause.** All that this origin can read or reach is just as if there had been no withdrawal.
 
-**Fix.** An origin that starts [asks the other origins, the mirrors and its manifest's place](../only-a-yes.md), and a server notes a withdrawal beside its patch as well as in its state folder. Where none of those knows, only
-an expiry can help. [A channel](../channels.md) has one. After it, an origin that follows the channel says no yes, and a player that came by it takes none.
-The tests are `a_lone_origin_with_an_empty_disk_says_no_yes_once_its_channel_has_expired` and `nor_are_they_if_the_channel_expires_during_the_download`.
+**Fix.** After each start an origin [confirms nothing until it has read its source](../an-origin-after-a-start.md), and it gives a receipt only for a change that its source has too. So either its disk or its source may lose a withdrawal.
+An origin with no source needs a `vouch` after each boot. A note outside the disk spares a mere restart.
 
-**Cost.** A channel that nobody renews stops all updates.
+Two earlier fixes fell short. An origin asked the other origins, the mirrors and its manifest's place, which helps only if one of those knows. And the note of a `vouch` held its own file's time of birth, which a snapshot keeps.
 
-An origin with an empty disk now [waits until somebody vouches](an-origin-with-an-empty-disk-says-yes.md). So does one whose state folder is a copy, as from a backup: the note of a vouch holds its own file's time of birth.
-The test is `a_lone_origin_that_is_restored_from_a_backup_says_no_yes`. Three cases are left.
+**Test.** `a_lone_origin_that_is_restored_from_a_snapshot_says_no_yes`, `a_restored_origin_behind_a_stale_channel_learns_of_a_withdrawal_from_the_store` and, for a channel's expiry, `a_lone_origin_with_an_empty_disk_says_no_yes_once_its_channel_has_expired`.
 
-- **A snapshot of a whole disk,** or an old copy of the folder that `release` wrote. That start has the same files and the same answers from the network as a plain restart. No fix is possible while an origin may restart with the studio out of reach.
-- **An empty disk under a stale channel,** if the web that the origin itself reads has lost the withdrawal too. That start reads the same bytes as a first deployment. So the only fix is for every first deployment to wait for the publisher, which would stop each studio that follows the manual. It has not been built. A follower that is restored from a backup is in the same state.
-- **`get`** needs no yes, so it saves a withdrawn patch from such an origin, as from any peer that has not heard.
+**Cost.** `withdraw` exits with 7 until the site has been uploaded. An origin that reboots while its source is down holds up updates.
 
-**Still open.** An origin that is restored from a snapshot of its disk, or whose new or old disk follows a stale copy of its channel, says yes to a release that was withdrawn meanwhile, if no other origin, seeder or web server that it reaches knows of that. Under a channel, that ends when the channel expires. Run `withdraw` again.
-The expected failures are `a_lone_origin_that_is_restored_from_a_snapshot_says_no_yes`, `a_lone_follower_with_a_new_disk_and_a_stale_channel_says_no_yes` and, for `get`, `a_lone_origin_with_an_empty_disk_and_nobody_to_ask_says_no_yes`.
+What no design can end is [a limit of the ledger](../../docs/protocol/ledger.md#what-the-rules-cannot-prevent): the origin's disk and its source may both lose the withdrawal, as when a new disk follows a cache that hides its age.
+And [`get` needs no confirmation](get-saves-a-withdrawn-patch.md), so a plain patch's origin trusts its disk.

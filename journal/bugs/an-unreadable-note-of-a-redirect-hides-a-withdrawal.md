@@ -12,4 +12,6 @@ Found as new. Severity S2. Mended.
 
 **Test.** `and_so_it_does_if_its_note_of_that_is_damaged` in `crates/cli/tests/commands/stores.rs`. Its first form, with a note that was no text, was seen to fail without the fix.
 
-**Cost.** Such an origin needs the web server to start. We put the right answer before that.
+**Cost.** Such an origin needed the web server to start.
+
+The note and its test have since gone. A channel's file holds the ledger, with every withdrawal, so an origin need not know where a redirect once led.

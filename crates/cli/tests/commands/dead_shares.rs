@@ -174,7 +174,6 @@ fn a_move_fails_while_an_earlier_release_cannot_be_read() {
     let ledger = crate::channels::ledger_in(&launch.read(LIVE));
     let servers = ledger.servers(id(&launch, 1).parse().unwrap());
     assert!(servers.is_some_and(|it| it.origins == [format!("127.0.0.1:{port}")]), "{said}");
-    println!("SAID {said}"); panic!();
 }
 
 #[test]
