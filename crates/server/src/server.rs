@@ -94,7 +94,8 @@ impl<'a> Server<'a> {
             // Each release reports any other fault.
             claimed => claimed.ok(),
         };
-        let earlier_folders = [state.clone()].into_iter().chain(store.clone()).chain(former_states).collect();
+        let earlier_folders =
+            [state.clone()].into_iter().chain(store.clone()).chain(former_states).collect();
         let origin = key.as_ref().map(Identity::id);
         let keepers = Keepers::open(KeeperSetup { state: state.clone(), spare: store, origin })?;
         let controls = Controls::default();

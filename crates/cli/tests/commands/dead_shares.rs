@@ -43,7 +43,8 @@ fn far_origin(launch: &Launch) -> Process {
         launch.copy("r1/origin-0.key", "far/away/key");
     }
     let line = "origin far/away/public/release.manifest far/away/public --key far/away/key --no-http --json";
-    let mut origin = Process::spawn(launch.command(&format!("{line} --listen 127.0.0.1:{}", launch.port)));
+    let mut origin =
+        Process::spawn(launch.command(&format!("{line} --listen 127.0.0.1:{}", launch.port)));
     origin.expect("started");
     origin
 }
@@ -79,7 +80,8 @@ fn an_origin_in_the_studios_folder_gives_no_receipt_for_a_withdrawal_that_lies_o
     fs::create_dir_all(launch.path("safe/keys")).unwrap();
     launch.copy("r1/publisher.key", "safe/keys/key");
     let told = origin(&launch, "r1/public", "");
-    let line = format!("withdraw {SHARE}/live.channel --publisher-key safe/keys/key --reason crashes");
+    let line =
+        format!("withdraw {SHARE}/live.channel --publisher-key safe/keys/key --reason crashes");
     launch.fail(&line, 7, "r1/public/release.manifest.statement");
     drop(told);
     let _new = origin(&launch, "r1/public", "--state new");
@@ -124,7 +126,8 @@ fn a_share_that_missed_a_withdrawal_is_no_source_for_a_promotion() {
     let launch = staged();
     unmount(&launch, SHARE);
     let told = far_origin(&launch);
-    let said = launch.succeed(&format!("withdraw {FIRST} --publisher-key r1/publisher.key --reason crashes"));
+    let said = launch
+        .succeed(&format!("withdraw {FIRST} --publisher-key r1/publisher.key --reason crashes"));
     assert!(said.contains(SHARE), "{said}");
     drop(told);
     mend(&launch, SHARE);

@@ -69,8 +69,9 @@ impl Drill {
     fn play_with(&self, options: &str) {
         let players = RELEASES.map(|(release, _)| {
             fs::remove_dir_all(self.launch.path(&format!("{release}/game"))).ok();
-            self.launch
-                .start(&format!("update {release}/copy/release.manifest --install {release}/game {options}"))
+            self.launch.start(&format!(
+                "update {release}/copy/release.manifest --install {release}/game {options}"
+            ))
         });
         for (mut player, (release, build)) in players.into_iter().zip(RELEASES) {
             if self.is_withdrawn && release == "pub1" {

@@ -48,7 +48,11 @@ pub(crate) fn expect(server: &mut Process, event: &str, launch: &Launch, number:
 }
 
 /// Signs a change to the live channel that `promote` would not make, at this Unix time.
-pub(crate) fn rewrite_channel(launch: &Launch, now_ms: u64, change: impl FnOnce(&mut ChannelState, &mut Vec<Hint>)) {
+pub(crate) fn rewrite_channel(
+    launch: &Launch,
+    now_ms: u64,
+    change: impl FnOnce(&mut ChannelState, &mut Vec<Hint>),
+) {
     let ChannelFile { ledger, mut hints } = ChannelFile::from_bytes(&launch.read(LIVE)).unwrap();
     let mut state = ledger.channel(LIVE).unwrap().clone();
     change(&mut state, &mut hints);

@@ -271,7 +271,8 @@ impl Run {
         let live = self.manifest(self.live);
         let whole = format!("patchswarm_verified_bytes {}\n", live.layout().size());
         let ledger = crate::channels::ledger_in(&self.launch.read(LIVE));
-        let served = BTreeSet::from_iter(ledger.channel(LIVE).unwrap().served().map(|it| it.to_string()));
+        let served =
+            BTreeSet::from_iter(ledger.channel(LIVE).unwrap().served().map(|it| it.to_string()));
         for (server, name) in NAMES.iter().enumerate() {
             self.site(server).wait_until(|site| {
                 let metrics = String::from_utf8(site.request("GET", "/metrics").1).unwrap();

@@ -35,7 +35,8 @@ impl Hosted {
         });
         game.url = format!("{site}/www");
         let direct = if has_direct_url { format!("--direct {}", game.url) } else { String::new() };
-        game.pin = game.json(&format!("{} {direct}", game.init_line()))["game"].as_str().unwrap().into();
+        game.pin =
+            game.json(&format!("{} {direct}", game.init_line()))["game"].as_str().unwrap().into();
         game.push("1", "live");
         Self { game, is_down }
     }
@@ -78,7 +79,9 @@ fn warnings(site: &Site) -> Vec<Value> {
 /// Waits until this is the only warning about the ledger, and checks that the dashboard names the same cause.
 #[track_caller]
 fn assert_warns(site: &Site, name: &str, cause: &str) {
-    site.wait_until(|it| warnings(it) == [name] && it.json("/health")["reasons"].to_string().contains(cause));
+    site.wait_until(|it| {
+        warnings(it) == [name] && it.json("/health")["reasons"].to_string().contains(cause)
+    });
     let problems = site.json("/api/overview")["problems"].take();
     let is_it = |it: &Value| it["kind"] == name && it["text"].as_str().unwrap().contains(cause);
     assert!(problems.as_array().unwrap().iter().any(is_it), "{problems}");
@@ -131,6 +134,19 @@ fn an_origin_with_the_settings_reads_the_store_itself() {
 }
 
 #[test]
+fn another_games_settings_end_an_origin() {
+    let (ours, other) = (Hosted::new(true), Hosted::new(true));
+    let Game { launch, url, pin, .. } = &ours.game;
+    let follow = format!(
+        "origin --follow {url}/{LIVE} --store origin --key keys/origin-0.key --publisher {pin}"
+    );
+    let settings = other.game.launch.path("patchswarm.toml");
+    launch
+        .start(&format!("{follow} --no-http --config {}", settings.display()))
+        .expect_failure(2, "another game");
+}
+
+#[test]
 fn a_restored_origin_behind_a_stale_channel_learns_of_a_withdrawal_from_the_store() {
     let hosted = Hosted::new(true);
     let launch = &hosted.game.launch;
@@ -139,7 +155,9 @@ fn a_restored_origin_behind_a_stale_channel_learns_of_a_withdrawal_from_the_stor
     let origin = hosted.origin(&stale, "");
     hosted.update("stale", "").expect_success();
     launch.copy("origin", "backup");
-    hosted.game.succeed(&format!("withdraw www/{LIVE} --publisher-key keys/publisher.key --reason crashes"));
+    hosted.game.succeed(&format!(
+        "withdraw www/{LIVE} --publisher-key keys/publisher.key --reason crashes"
+    ));
     drop(origin);
     fs::remove_dir_all(launch.path("origin")).unwrap();
     fs::rename(launch.path("backup"), launch.path("origin")).unwrap();
@@ -177,12 +195,17 @@ fn a_cache_that_admits_to_its_copy_makes_no_origin_sure() {
     let launch = studio("--open");
     promote(&launch, 1, "");
     let root = launch.path("");
-    let cache = scripted(move |path, caller| match fs::read(root.join(path[1..].split('?').next().unwrap())) {
-        Ok(bytes) => {
-            let head = format!("HTTP/1.1 200 \r\nAge: 600\r\nContent-Length: {}\r\nConnection: close\r\n\r\n", bytes.len());
-            std::io::Write::write_all(caller, &[head.as_bytes(), &bytes].concat()).ok();
+    let cache = scripted(move |path, caller| {
+        match fs::read(root.join(path[1..].split('?').next().unwrap())) {
+            Ok(bytes) => {
+                let head = format!(
+                    "HTTP/1.1 200 \r\nAge: 600\r\nContent-Length: {}\r\nConnection: close\r\n\r\n",
+                    bytes.len()
+                );
+                std::io::Write::write_all(caller, &[head.as_bytes(), &bytes].concat()).ok();
+            }
+            Err(_) => reply(caller, 404, b""),
         }
-        Err(_) => reply(caller, 404, b""),
     });
     let mut origin = following::origin(&launch, &format!("{cache}/{LIVE}"), "");
     assert_warns(&Site::of(&mut origin), "unsure", "cache");
@@ -199,12 +222,17 @@ fn a_large_channel_is_fetched_again_only_when_it_has_changed() {
     let mut draft = Draft::after(&small.ledger, ChangeId::random(&mut rand::rng()));
     for number in 0..20 {
         let former = (0..100).map(|it| PatchId([it; 32])).collect();
-        draft.set_channel(&format!("{number}.channel"), ChannelState { former, ..Default::default() });
+        draft.set_channel(
+            &format!("{number}.channel"),
+            ChannelState { former, ..Default::default() },
+        );
     }
     let owner = read_key(&launch.path("r1/publisher.key")).unwrap();
     let ledger = draft.sign(&owner, patchswarm_runtime::unix_ms()).unwrap();
     replace(&launch, LIVE, &ChannelFile { ledger, ..small }.to_bytes().unwrap());
-    let Some(nginx) = Nginx::with(&launch, &format!("root {};", launch.path("").display())) else { return };
+    let Some(nginx) = Nginx::with(&launch, &format!("root {};", launch.path("").display())) else {
+        return;
+    };
 
     let mut origin = following::origin(&launch, &nginx.http(LIVE), "");
     (0..6).for_each(|_| _ = origin.expect("progress"));
@@ -216,6 +244,7 @@ fn a_large_channel_is_fetched_again_only_when_it_has_changed() {
 
 fn count_requests(launch: &Launch, status: &str) -> usize {
     let log = String::from_utf8(launch.read("access.log")).unwrap();
-    let is_of_the_channel = |line: &&str| [' ', '?'].iter().any(|end| line.contains(&format!("/{LIVE}{end}")));
+    let is_of_the_channel =
+        |line: &&str| [' ', '?'].iter().any(|end| line.contains(&format!("/{LIVE}{end}")));
     log.lines().filter(is_of_the_channel).filter(|it| it.contains(status)).count()
 }

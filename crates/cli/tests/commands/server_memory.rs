@@ -277,7 +277,9 @@ fn withdrawals_that_could_not_be_read_at_the_start_are_told_once_they_can() {
     let mut server = origin(&launch, LIVE, "");
     assert!(server.expect("channel_failed")["message"].as_str().unwrap().contains("withdrawn"));
     assert_eq!(server.count("started"), 0);
-    fs::remove_file(&folder).and_then(|()| fs::rename(folder.with_extension("away"), &folder)).unwrap();
+    fs::remove_file(&folder)
+        .and_then(|()| fs::rename(folder.with_extension("away"), &folder))
+        .unwrap();
     expect(&mut server, "started", &launch, 1);
     assert_is_told(&launch, 2);
 }

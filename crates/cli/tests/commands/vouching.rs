@@ -105,13 +105,17 @@ fn a_user_with_no_runtime_folder_stays_sure_across_a_restart_too() {
     launch.copy("image", "home/public");
     launch.copy("pub2/origin-0.key", "home/key");
     fs::copy(crate::harness::BINARY, launch.path("home/patchswarm")).unwrap();
-    let given = Command::new("chown").args(["-R", &NOBODY.to_string()]).arg(launch.path("home")).status();
-    fs::set_permissions(launch.path(""), std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    let given =
+        Command::new("chown").args(["-R", &NOBODY.to_string()]).arg(launch.path("home")).status();
+    fs::set_permissions(launch.path(""), std::os::unix::fs::PermissionsExt::from_mode(0o755))
+        .unwrap();
     assert!(given.unwrap().success());
     let start = || {
         let mut command = Command::new(launch.path("home/patchswarm"));
         command.current_dir(launch.path("home")).env_clear().uid(NOBODY).gid(NOBODY);
-        command.args("origin public/release.manifest public --key key --no-http --json --listen".split(' '));
+        command.args(
+            "origin public/release.manifest public --key key --no-http --json --listen".split(' '),
+        );
         command.arg(format!("127.0.0.1:{}", launch.port));
         let mut origin = Process::spawn(command);
         origin.expect("started");

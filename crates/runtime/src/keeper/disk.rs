@@ -70,7 +70,9 @@ impl Disk {
 
     /// Whether a copy no longer has the memory that was last saved.
     pub(super) fn has_rotted(&self) -> bool {
-        let is_sound = |path| files::read_own(path).is_ok_and(|it| Digest::of(&it.unwrap_or_default()) == self.digest);
+        let is_sound = |path| {
+            files::read_own(path).is_ok_and(|it| Digest::of(&it.unwrap_or_default()) == self.digest)
+        };
         !self.paths.iter().all(is_sound)
     }
 

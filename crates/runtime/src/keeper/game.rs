@@ -190,7 +190,9 @@ impl GameKeeper {
     pub fn scrub(&self) {
         let disk = lock(&self.kept.disk);
         if lock(&self.kept.state).saved.is_some() && disk.has_rotted() {
-            tracing::warn!("a copy of the game's ledger is damaged on the disk, and is written again");
+            tracing::warn!(
+                "a copy of the game's ledger is damaged on the disk, and is written again"
+            );
             self.kept.change(|state| state.saved = None);
         }
     }

@@ -84,10 +84,15 @@ pub(crate) fn run(
     let folders = Folders {
         state: config.state.clone().unwrap_or_else(|| root.join("state")),
         store: Some(root.into()),
-        former_states: config.origin.iter().map(|it| files::with_suffix(&it.key, ".state")).collect(),
+        former_states: config
+            .origin
+            .iter()
+            .map(|it| files::with_suffix(&it.key, ".state"))
+            .collect(),
     };
     let server = &Server::open(config, key, folders, controls, events)?;
-    let (channels, read, on_first_fetch, unhinted, unloadable, seeders, port, deleting) = Default::default();
+    let (channels, read, on_first_fetch, unhinted, unloadable, seeders, port, deleting) =
+        Default::default();
     let follower = &Follower {
         server,
         locations,
@@ -167,7 +172,10 @@ impl Follower<'_> {
     fn announce_the_channels(&self) {
         let channels = self.channels();
         for (&place, channel @ Channel { keeper, .. }) in &channels {
-            channel.state().into_iter().for_each(|it| self.server.monitor.note_channel_state(place, it));
+            channel
+                .state()
+                .into_iter()
+                .for_each(|it| self.server.monitor.note_channel_state(place, it));
             let is_its = |place: &usize| channels.get(place).is_none_or(|it| it.keeper.is(keeper));
             let places = Vec::from_iter((0..self.locations.len()).filter(is_its));
             let states = places.iter().filter_map(|it| channels.get(it)?.state());
@@ -236,7 +244,9 @@ impl Follower<'_> {
     /// file does. The channels are then read out of turn.
     fn awaits_a_hint(&self, patch: PatchId) -> bool {
         let mut unhinted = lock(&self.unhinted);
-        if self.store.is_whole(patch) || self.channel_for(patch).is_none_or(|it| it.lists_itself(patch)) {
+        if self.store.is_whole(patch)
+            || self.channel_for(patch).is_none_or(|it| it.lists_itself(patch))
+        {
             unhinted.remove(&patch);
             return false;
         }
@@ -278,6 +288,12 @@ impl Catalog for Follower<'_> {
     fn tidy(&self, running: &BTreeSet<PatchId>) {
         // Asked first, since a channel may be read at any moment.
         let knows_all = self.knows_all();
+        if lock(&self.read).len() == self.locations.len()
+            && !self.channels().is_empty()
+            && let Err(error) = self.server.sources.check_settings()
+        {
+            return self.server.fail(error);
+        }
         let listed = self.listed();
         let wanted = &listed | running;
         let mut deleting = lock(&self.deleting);

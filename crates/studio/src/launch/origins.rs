@@ -184,9 +184,13 @@ impl OriginKeys<'_> {
     /// Its key may be the very reason for the withdrawal.
     fn was_added_only_to_the_withdrawn(&self, origin: &Origin) -> bool {
         let Some(ledger) = self.earlier.ledger() else { return false };
-        let lists_it = |patch| ledger.servers(patch).is_some_and(|it| it.origins.iter().any(|it| is_at(origin, it)));
+        let lists_it = |patch| {
+            ledger.servers(patch).is_some_and(|it| it.origins.iter().any(|it| is_at(origin, it)))
+        };
         ledger.withdrawals().any(|(patch, _)| lists_it(patch))
-            && !ledger.releases().any(|(patch, _)| ledger.withdrawal(patch).is_none() && lists_it(patch))
+            && !ledger
+                .releases()
+                .any(|(patch, _)| ledger.withdrawal(patch).is_none() && lists_it(patch))
     }
 
     fn own_secret(&self, number: usize) -> Result<OriginSecret, Error> {
