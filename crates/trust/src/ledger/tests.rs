@@ -146,8 +146,9 @@ fn a_renewal_puts_off_the_expiry_and_changes_nothing_else() {
 
 #[test]
 fn a_fold_takes_each_entry_from_the_branch_that_changed_it() {
-    let base =
-        after(&first(), 2, PUBLISHER, |it| it.open_push(OpenPush { base: None, began_ms: 0 }));
+    let base = after(&first(), 2, PUBLISHER, |it| {
+        it.open_push(OpenPush { version: "1".into(), base: None, began_ms: 0 })
+    });
     let left = after(&base, 3, GRANTED, |draft| {
         promote(draft, LIVE, &release(2), 3000);
         assert!(draft.close_push(change(2)));
