@@ -1,6 +1,6 @@
 # A manifest passes for a channel whose name has no suffix
 
-Found as B70. Severity S1. Partly mended.
+Found as B70. Severity S1. Mended.
 
 **Found by.** An independent review of the manual's caveats.
 
@@ -19,5 +19,7 @@ Found as B70. Severity S1. Partly mended.
 Without such an origin, a first install has the same options, bytes and answers as one that was rightly given that manifest at that URL, so it cannot tell.
 To refuse both would bar every manifest whose URL does not end in `.manifest`, and a channel may have that ending too. So no fix is possible on the player's side.
 
-**Still open.** If an existing channel's name does not end in `.channel`, and no origin in reach follows it, a web server can put an old manifest in its place, and a new player installs that release. Move launchers to a channel that has the suffix.
+**What the first fix left.** If an existing channel's name does not end in `.channel`, and no origin in reach follows it, a web server can put an old manifest in its place, and a new player installs that release. Move launchers to a channel that has the suffix.
 The expected failure is `nor_can_it_if_no_origin_follows_it`.
+
+**With the ledger.** The ledger has every channel's name, and an origin gives it to the player whether or not it follows that channel. A manifest that lies under such a name is refused. `nor_can_it_if_no_origin_follows_it` was an expected failure, and now passes.

@@ -1,6 +1,6 @@
 # Renewing an old copy of a channel undoes a promotion
 
-Found as B75. Severity S1. Partly mended.
+Found as B75. Severity S1. Mended.
 
 **Found by.** An independent review of the manual's caveats.
 
@@ -18,6 +18,8 @@ If no origin answers, `renew` needs another witness: the channel on a mirror or 
 
 **Cost.** `renew` takes 8 s while an origin is down. A job that has only the channel's file needs `--live-at`. With every origin down and no witness it exits with 7, unless it has `--origins-down`. The tests of stored channels, which run no origin at that point, now give that option.
 
-**Still open.** If two machines each promote their own copy of a channel, and neither an origin that follows it nor a copy on the web answers, the first machine still renews its old copy. Uploading that puts the replaced release back. Give the job `--live-at`. The expected failure is `a_channel_that_another_machine_has_promoted_since_is_not_renewed_while_nothing_answers`.
+**What the first fix left.** If two machines each promote their own copy of a channel, and neither an origin that follows it nor a copy on the web answers, the first machine still renews its old copy. Uploading that puts the replaced release back. Give the job `--live-at`.
 
 **Why it stays.** The first machine has the same files and hears the same silence as on the day before a first launch, when `renew` must work, so no check can tell the two apart.
+
+**With the ledger.** `renew` signs nothing until a sure origin has shown which ledger is the latest, and an origin never goes back to an earlier one. `a_channel_that_another_machine_has_promoted_since_is_not_renewed_while_nothing_answers` was an expected failure, and now passes. The cost is that a channel expires if every origin is down for all of its validity; `renew` exits with 7 from half way on.

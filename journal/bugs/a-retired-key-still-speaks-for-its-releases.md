@@ -1,6 +1,6 @@
 # A retired key still speaks for its releases
 
-Found as B82. Severity S1. Partly mended.
+Found as B82. Severity S1. Mended.
 
 **Found by.** An independent review of the manual's caveats.
 
@@ -20,6 +20,8 @@ Statements that carry the handover were weighed, and not built. They need a new 
 
 Nor would it help if only following origins refused the old key's amendments. The manifest names spare origins whose keys come from the old key, and every peer accepts those with no statement at all.
 
-**Still open.** After a handover, only the old key can sign for its releases, so its thief can still withdraw or amend them. A release of the new key ends that. The thief also deceives any install that has not seen the handover. Pinning the new key ends it. The expected failure is `a_key_that_has_been_handed_over_moves_no_origin_of_its_release`.
+**What the first fix left.** After a handover, only the old key can sign for its releases, so its thief can still withdraw or amend them. A release of the new key ends that. The thief also deceives any install that has not seen the handover. Pinning the new key ends it.
 
 **Why it stays.** For an install that has not seen the handover no fix is possible: it is shown the very bytes that it would see if there had been no theft.
+
+**With the ledger.** Amendments are entries of the ledger, which only the present key can sign, and a retired key's new withdrawal is void. The test is `a_retired_key_can_neither_withdraw_nor_amend_its_releases`. A new player who reaches only the thief cannot know of the handover, which is one of [the ledger's limits](../../docs/protocol/ledger.md#what-the-rules-cannot-prevent).

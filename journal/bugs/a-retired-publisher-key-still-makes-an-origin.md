@@ -1,6 +1,6 @@
 # A retired publisher's key still makes an origin
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent test of keys and handovers.
 
@@ -16,6 +16,8 @@ Found as new. Severity S1. Partly mended.
 
 **Cost.** That origin must be restarted with its new key.
 
-**Still open.** Whoever has a retired publisher's key can work out the key of an origin that `amend` added under it. `release` does not notice such a key if an earlier version of patchswarm carried it on, and the release to which it was added no longer lies beside `--keys`. Replace it with `--new-origin-key` when you change the publisher's key. The expected failure is `a_derived_key_is_refused_though_the_release_to_which_it_was_added_is_gone`.
+**What the first fix left.** Whoever has a retired publisher's key can work out the key of an origin that `amend` added under it. `release` does not notice such a key if an earlier version of patchswarm carried it on, and the release to which it was added no longer lies beside `--keys`. Replace it with `--new-origin-key` when you change the publisher's key.
 
 **Why it stays.** Such a key is a hash over the release to which it was added, and without it looks like any other, so no check is possible.
+
+**With the ledger.** A release's spare keys are random. Any origin's key that comes from a release from before ledgers is marked as if it were derived, and a later publisher's `release` refuses it. The tests are `an_origins_key_from_before_ledgers_goes_into_no_release_of_a_later_publisher` and `the_key_of_an_added_origin_does_not_follow_from_the_publishers_and_outlasts_a_handover`. The cost is one more secret file, and new keys for all origins at an old studio's next handover.
