@@ -1,6 +1,6 @@
 # A hotfix draws a second key for an origin that the beta has added
 
-Found as new. Severity S2. Partly mended.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent test of the operator's commands, on real processes.
 
@@ -16,4 +16,6 @@ Found as new. Severity S2. Partly mended.
 
 **Cost.** If that key's file is gone, `release` needs `--new-origin-key`.
 
-**Still open.** `release` makes a second key for an origin that only a beta has, if that beta is older than `--keys` and `promote --copy` has not made it live on a site that is in reach. Such an origin looks just like [a retired one](release-revives-a-retired-origins-key.md), whose key must not come back. Only `promote` then says so. The expected failure is `a_second_hotfix_takes_the_key_of_an_origin_that_a_beta_has_added`.
+**What the first fix left.** `release` made a second key for an origin that only a beta has, if that beta is older than `--keys` and `promote --copy` has not made it live on a site that is in reach. Such an origin looks just like [a retired one](release-revives-a-retired-origins-key.md), whose key must not come back. Only `promote` then says so.
+
+**With the ledger.** The roster binds each address to its key once a release has been promoted, so `release` no longer asks. For a beta that never was, the first hotfix names the beta's key as a spare, which a retired key never is. `a_second_hotfix_takes_the_key_of_an_origin_that_a_beta_has_added` now passes.

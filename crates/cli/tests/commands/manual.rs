@@ -175,7 +175,7 @@ fn the_manuals_commands_hand_over_to_a_new_key() {
     let mut reader = Reader::with_builds(&["game-1.1", "game-1.2"]);
     reader.run("patchswarm release game-1.1 --out 1.1 ...");
     reader.go_live("1.1");
-    reader.run_all(&commands::<3>("docs/channels.md", "A new key"));
+    reader.run_all(&commands::<2>("docs/channels.md", "A new key"));
     reader.run("patchswarm renew www/beta.channel --key new-key/renewal.key");
     let key = "--publisher-key new-key/identity.key";
     reader.run(&format!("patchswarm release game-1.2 --keys 1.1 {key} --out 1.2 ..."));

@@ -171,14 +171,11 @@ fn a_second_hotfix_takes_the_key_of_an_origin_that_a_live_beta_has_added() {
     assert_eq!(origin_keys(&launch, "r5"), origin_keys(&launch, "r2"));
 }
 
-/// See journal/bugs/a-hotfix-gets-a-second-key-for-an-origin.md.
 #[test]
-#[should_panic(expected = "known issue: an origin gets a second key")]
 fn a_second_hotfix_takes_the_key_of_an_origin_that_a_beta_has_added() {
     let launch = studio("localhost:1");
     release(&launch, 2, &[1, 2]);
     launch.succeed("release v1 --keys r1 --origin localhost:1 --out r3");
     launch.succeed("release v1 --keys r3 --origin localhost:1 localhost:2 --out r4");
-    let is_the_same = origin_keys(&launch, "r4") == origin_keys(&launch, "r2");
-    assert!(is_the_same, "known issue: an origin gets a second key");
+    assert_eq!(origin_keys(&launch, "r4"), origin_keys(&launch, "r2"));
 }

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use patchswarm_runtime::files;
 use patchswarm_trust::{Identity, Manifest, ORIGINS_MAX, Origin, PeerId};
+use patchswarm_update::Release;
 
 use super::earlier::Earlier;
 use crate::Error;
@@ -80,6 +81,9 @@ impl OriginKeys<'_> {
     }
 
     /// The folder's spare keys that have never run under its release, and new ones to fill the list.
+    ///
+    /// The key of an origin that a later release has added is a spare too. A release that is made from this one can
+    /// then tell that origin from a retired one.
     pub(super) fn spares(&self, origins: &[NewOrigin]) -> Result<Vec<Identity>, Error> {
         let has_run = |key: PeerId| {
             let running = self.earlier.own.iter().flat_map(|it| it.terms().origins.clone());
@@ -90,7 +94,15 @@ impl OriginKeys<'_> {
                 || origins.iter().any(|it| it.secret.key.id() == key)
                 || self.earlier.ledger().is_some_and(|it| it.keys().revoked.contains(&key))
         };
-        let kept = spares_in(self.folder)?.into_iter().filter(|it| !has_run(it.id()));
+        let mut kept = spares_in(self.folder)?;
+        for added in self.relatives().0.iter().flat_map(|it| &it.terms().origins) {
+            let is_new = origins.iter().all(|it| !is_at(added, &it.address));
+            if is_new && kept.iter().all(|it| it.id() != added.key) {
+                let secret = OriginSecret::find(added.key, &self.earlier.folders())?;
+                kept.splice(..0, secret.filter(|it| it.derived_from.is_none()).map(|it| it.key));
+            }
+        }
+        let kept = kept.into_iter().filter(|it| !has_run(it.id()));
         Ok(kept
             .chain(std::iter::repeat_with(draw))
             .take(ORIGINS_MAX.saturating_sub(origins.len()))
@@ -163,34 +175,48 @@ impl OriginKeys<'_> {
         bindings
     }
 
-    /// The origins of the ledger, of the base, and of releases that were made later than the folder's own, each with
-    /// its place in its list. An origin that only an earlier release lists has been retired.
+    /// The origins of the ledger, of the base, and of the game's other releases, each with its place in its list.
+    ///
+    /// An origin that only an earlier release lists has been retired, unless the folder's own has its key as a spare.
     fn listed_elsewhere(&self) -> Vec<(usize, Origin)> {
-        let number = |it: &Manifest| {
-            patchswarm_update::Release::maybe_sealed(it.clone(), None)
-                .map_or(0, |it| it.index().number)
-        };
-        let own = self.earlier.own.as_ref().map_or(0, number);
-        let mut later =
-            Vec::from_iter(self.earlier.relatives().into_iter().map(|it| (number(&it), it)));
-        later.retain(|it| it.0 > own);
-        later.sort_by_key(|it| std::cmp::Reverse(it.0));
-        let of_later =
-            later.into_iter().flat_map(|it| it.1.terms().origins.clone().into_iter().enumerate());
+        let is_a_spare =
+            |key| self.earlier.own.as_ref().is_some_and(|it| it.origin_index(&key).is_some());
+        let places = |it: &Manifest| it.terms().origins.clone().into_iter().enumerate();
+        let (later, older) = self.relatives();
+        let of_older = older.iter().flat_map(places).filter(|it| is_a_spare(it.1.key));
         let known = self.earlier.known_origins().into_iter().enumerate();
-        known.filter(|it| !self.was_added_only_to_the_withdrawn(&it.1)).chain(of_later).collect()
+        let known = known.filter(|it| !self.was_added_only_to_the_withdrawn(&it.1));
+        known.chain(later.iter().flat_map(places)).chain(of_older).collect()
     }
 
-    /// Its key may be the very reason for the withdrawal.
+    /// The releases that were made after the folder's own, and then the others, each the latest first.
+    fn relatives(&self) -> (Vec<Manifest>, Vec<Manifest>) {
+        let number = |it: &Manifest| {
+            Release::maybe_sealed(it.clone(), None).map_or(0, |it| it.index().number)
+        };
+        let own = self.earlier.own.as_ref().map_or(0, number);
+        let mut all =
+            Vec::from_iter(self.earlier.relatives().into_iter().map(|it| (number(&it), it)));
+        all.sort_by_key(|it| std::cmp::Reverse(it.0));
+        let later = all.iter().filter(|it| it.0 > own).count();
+        let mut all = Vec::from_iter(all.into_iter().map(|it| it.1));
+        let older = all.split_off(later);
+        (all, older)
+    }
+
+    /// Such an origin's key may be the very reason for the withdrawal.
     fn was_added_only_to_the_withdrawn(&self, origin: &Origin) -> bool {
         let Some(ledger) = self.earlier.ledger() else { return false };
         let lists_it = |patch| {
             ledger.servers(patch).is_some_and(|it| it.origins.iter().any(|it| is_at(origin, it)))
         };
+        let is_standing_with_it =
+            |it: &Manifest| it.withdrawal().is_none() && it.terms().origins.contains(origin);
         ledger.withdrawals().any(|(patch, _)| lists_it(patch))
             && !ledger
                 .releases()
                 .any(|(patch, _)| ledger.withdrawal(patch).is_none() && lists_it(patch))
+            && !self.earlier.relatives().iter().chain(&self.earlier.base).any(is_standing_with_it)
     }
 
     fn own_secret(&self, number: usize) -> Result<OriginSecret, Error> {
