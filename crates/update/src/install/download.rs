@@ -166,7 +166,8 @@ impl Download {
         Ok(self.objects.iter().all(|&it| found.contains(&Self::path_of(disk, it))))
     }
 
-    /// Those of this release that have come, for it or for another. Partial ones are hashed to tell.
+    /// Those of this release that have come, for it or for another. Partial ones are hashed to tell, and one that
+    /// a disk has cut short does not count.
     pub(super) fn generations_held(
         disk: &Disk,
         manifest: &Manifest,
@@ -177,7 +178,9 @@ impl Download {
             pace.go_on()?;
             let path = Self::path_of(disk, object);
             let partial = disk.place(&with_suffix(&path, PARTIAL));
-            let mut is_whole = found.contains(&path);
+            let has_its_len = |it: std::fs::Metadata| it.len() == u64::from(object.len);
+            let mut is_whole =
+                found.contains(&path) && reading::metadata(&path)?.is_some_and(has_its_len);
             if found.contains(&*partial) {
                 let mut bytes = vec![0; object.len as usize];
                 reading::read_from(&partial, 0, &mut bytes).to("read", &partial)?;

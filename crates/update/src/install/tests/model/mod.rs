@@ -304,10 +304,9 @@ fn another_release_does_not_call_a_game_ready_with_a_killed_updates_empty_files(
 
 /// See journal/bugs/a-short-disk-plans-twice-after-a-power-cut.md.
 #[test]
-#[should_panic(expected = "known issue: \"planned again for no reason")]
 fn a_short_disk_needs_one_plan_after_a_power_cut_in_a_change_of_release() {
     let scope = Scope { links: false, paks: true, late_losses: false };
-    Story::new(7_110_118, scope).tell().expect("known issue");
+    Story::new(7_110_118, scope).tell().unwrap();
 }
 
 #[test]
