@@ -47,3 +47,6 @@ With such a ticket the label was cut short, and the evidence was lost at a resta
 
 Longer labels in the same place would have made every stored unfinished generation unreadable. So the first 304 bytes of each label stay where they were, and the other 144 lie in a second table behind them.
 That table is written only for a game's ticket, which costs such a block one more small write. The copies of waiting blocks, which follow the labels, have moved, so those of an earlier program are fetched again.
+
+The longer labels also showed a gap in the updater. It skipped weighing a game's parts together if the disk had three times the game's size, which left out the peer's own files.
+A tiny game on a nearly full disk then got its first part and had no room for the second, as a seed of the model of installs found. The shortcut now counts those files.

@@ -91,7 +91,7 @@ pub use patch::{PARTIAL, Selected, cancel_download, ensure_room};
 pub use patchswarm_mirror::{Miss, Reason as MirrorReason, without_password};
 pub use patchswarm_net::{abort_on_fatal_panics, is_contained_panic, raise_descriptor_limit};
 pub use patchswarm_protocol::statements::{Act, Cleared, Exchange, Why as UnconfirmedReason};
-pub use patchswarm_protocol::store::LABEL_LEN;
+pub use patchswarm_protocol::store::{LABEL_LEN, label_bytes};
 pub use patchswarm_protocol::{ClockPolicy, Goal};
 pub use patchswarm_trust::{Manifest, PeerId, Ticket};
 pub use paths::is_url;

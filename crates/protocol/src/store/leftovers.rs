@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, encode};
-use patchswarm_trust::{BatchSignature, Block, Digest, PeerId, SignedHeader, Ticket};
+use patchswarm_trust::{BatchSignature, Block, Digest, Manifest, PeerId, SignedHeader, Ticket};
 
 use super::{Disk, Scratch, Store, sized};
 
@@ -27,6 +27,11 @@ pub const LABEL_LEN: usize = 448;
 /// tail, so the labels that earlier programs wrote are heads.
 const HEAD_LEN: usize = 304;
 const TAIL_LEN: usize = LABEL_LEN - HEAD_LEN;
+
+/// The disk that a label takes in this patch's swarm. An open patch's tickets need no tails, which stay a hole.
+pub fn label_bytes(manifest: &Manifest) -> usize {
+    if manifest.terms().open { HEAD_LEN } else { LABEL_LEN }
+}
 
 /// Who answers for a block. Nothing convicts an origin, so its blocks have none.
 type Word = Option<(PeerId, Ticket, BatchSignature)>;

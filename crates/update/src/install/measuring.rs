@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
-use patchswarm_runtime::LABEL_LEN;
 use patchswarm_runtime::files::FileContext;
+use patchswarm_runtime::label_bytes;
 
 use super::download::Download;
 use super::notes::note_len;
@@ -107,15 +107,27 @@ impl Job<'_> {
         Ok(generations)
     }
 
+    /// What [`bytes_of_the_peer`](Self::bytes_of_the_peer) comes to at most, whatever the plan.
+    pub(super) fn most_bytes_of_the_peer(&self) -> u64 {
+        let generations = self.release.manifest().layout().generations() as usize;
+        STATE_BYTES
+            + generations as u64 * (self.bytes_of_labels() + self.file_overhead())
+            + generations.min(OBJECT_FOLDERS) as u64 * self.grain().bytes
+    }
+
+    /// Of one generation.
+    fn bytes_of_labels(&self) -> u64 {
+        let layout = self.release.manifest().layout();
+        layout.stride() / layout.block_len() as u64 * label_bytes(self.release.manifest()) as u64
+    }
+
     /// Its state folder, with a label for each block that is still to come, and the folders of those objects.
     fn bytes_of_the_peer(&self, plan: &Plan, held: &[u32]) -> Result<u64, Error> {
         if plan.generations.is_empty() {
             return Ok(0);
         }
-        let layout = self.release.manifest().layout();
         let to_come =
             Vec::from_iter(plan.generations.iter().filter(|it| held.binary_search(it).is_err()));
-        let blocks = to_come.len() as u64 * (layout.stride() / layout.block_len() as u64);
         // The file of labels has holes between its rows.
         let rows = to_come.chunk_by(|&a, &b| a + 1 == *b).count() as u64;
         // An earlier run or stage has taken some of this already. A folder that cannot be read counts as empty.
@@ -124,7 +136,7 @@ impl Job<'_> {
         let made = reading::children(&Download::folder(self.disk))?.len();
         let folders = to_come.len().min(OBJECT_FOLDERS.saturating_sub(made)) as u64;
         Ok(STATE_BYTES.saturating_sub(state)
-            + blocks * LABEL_LEN as u64
+            + to_come.len() as u64 * self.bytes_of_labels()
             + rows * self.file_overhead()
             + folders * self.grain().bytes)
     }

@@ -200,9 +200,9 @@ impl Job<'_> {
         }
         self.check_way_by_the_record()?;
         let build = &self.release.index().build;
-        // A copy, a download and their notes take less than this, so the game need not be read to know.
+        // A copy, a download and their notes take less than this, besides the peer's files, so the game need not be read to know.
         let plenty = 3 * (build.size() + build.entries().len() as u64 * self.file_overhead());
-        if plenty <= self.free_bytes()? {
+        if plenty + self.most_bytes_of_the_peer() <= self.free_bytes()? {
             return Ok(());
         }
         self.disk.sync_aside()?;
