@@ -83,6 +83,7 @@ fn the_wrong_key() {
     launch.start(origin).expect_failure(4, "origin-N.key");
 
     launch.write("out.state/identity.key", "rubbish");
+    launch.write("out.state/identity-spare.key", "rubbish");
     launch.get("out", "").expect_failure(4, "restore it from a backup");
     assert_eq!(launch.read("out.state/identity.key"), b"rubbish");
 }
