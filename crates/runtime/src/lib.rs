@@ -51,6 +51,7 @@ mod error;
 pub mod files;
 mod host;
 mod keeper;
+mod listen;
 pub mod listing;
 mod location;
 mod opened;
@@ -76,12 +77,15 @@ mod workers;
 pub use code::Code;
 pub use controls::{Controls, on_stop_signal};
 pub use copying::{copy_patch, count_beside_copies};
-pub use desk::{Answer, Lack, Offer, OriginCalls, OriginReport, Receipt};
+pub use desk::{Answer, OriginCalls};
 pub use driver::backlog::Backlog;
 pub use driver::{ask_without_a_peer, exchange_statements, open_port, report_failure};
 pub use error::Error;
 pub use host::Host;
-pub use keeper::{GameKeeper, KeeperSetup, KeeperStatus, Keepers, Source, SourceKind, SourceRead};
+pub use keeper::{
+    GameKeeper, KeeperSetup, KeeperStatus, Keepers, Lack, Offer, OriginReport, Receipt, Source,
+    SourceKind, SourceRead,
+};
 pub use location::{
     ChannelCopy, Loaded, Loader, Trust, file_name_of, load_manifest, load_manifest_as_published,
     load_manifest_unless_stopped, resolve_hint,

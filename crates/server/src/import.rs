@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use patchswarm_runtime::{Error, Options, Part, files};
 use patchswarm_trust::{Game, PatchId, Statement};
 
-use crate::server::INNER;
+use crate::state::INNER;
 
 /// A seeder's default state folder once lay beside its first release's payloads.
 pub(crate) fn seeders_former_state(options: &Options) -> Option<PathBuf> {

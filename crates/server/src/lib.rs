@@ -8,7 +8,7 @@
 //! | `server` | starts and stops a peer for each listed release |
 //! | `given` | the list, and the files, of a server that is given manifests |
 //! | `follow` | those of a server that follows channels, and fetches and deletes releases |
-//! | `sources` | reads each game's ledger for its [keeper](patchswarm_runtime::GameKeeper) |
+//! | `sources`, `readers` | read each game's ledger for its [keeper](patchswarm_runtime::GameKeeper) |
 //! | `import` | takes up the withdrawals that earlier programs have kept |
 
 mod config;
@@ -19,6 +19,7 @@ mod import;
 mod readers;
 mod server;
 mod sources;
+mod state;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

@@ -7,8 +7,7 @@ use patchswarm_runtime::{Controls, Error, SourceRead, WatchedFile};
 use patchswarm_store::{Polled, Store};
 use patchswarm_trust::{Ledger, Statement};
 
-use crate::server::Server;
-use crate::sources::StoreAt;
+use crate::sources::{Sources, StoreAt};
 
 /// Between an origin's reads of a source.
 pub(crate) const READ_EVERY: Duration = Duration::from_secs(1);
@@ -20,27 +19,27 @@ struct LedgerFile {
 }
 
 /// Keeps reading a channel or a copy.
-pub(crate) fn watch_place(server: &Server, location: &Path) {
+pub(crate) fn watch_place(sources: &Sources, location: &Path, controls: &Controls) {
     let mut file = LedgerFile::new(location);
-    server.keep_reading(READ_EVERY, |round| {
-        let read = file.read(&server.controls);
-        read.map(|it| server.sources.place_read(location, round, &it)).is_some()
+    sources.keep_reading(controls, READ_EVERY, |round| {
+        let read = file.read(controls);
+        read.map(|it| sources.place_read(location, round, &it)).is_some()
     });
 }
 
 /// Keeps reading a named store's ledger, for as long as that is a source.
-pub(crate) fn watch_store(server: &Server, store: &StoreAt) {
-    let deliver = |round, read: &_| server.sources.store_read(store, round, read);
-    match (store, &server.sources.configured) {
+pub(crate) fn watch_store(sources: &Sources, store: &StoreAt, controls: &Controls) {
+    let deliver = |round, read: &_| sources.store_read(store, round, read);
+    match (store, &sources.configured) {
         (StoreAt::Url(url), _) => {
             let mut file = LedgerFile::new(url);
-            server.keep_reading(READ_EVERY, |round| {
-                file.read(&server.controls).is_some_and(|it| deliver(round, &it))
+            sources.keep_reading(controls, READ_EVERY, |round| {
+                file.read(controls).is_some_and(|it| deliver(round, &it))
             });
         }
         (StoreAt::Configured, Some((_, store))) => {
             let mut last = None;
-            server.keep_reading(READ_EVERY, |round| {
+            sources.keep_reading(controls, READ_EVERY, |round| {
                 let read = match store
                     .read_if_changed(Store::LEDGER, last.as_ref().map(|(version, _)| version))
                 {

@@ -14,9 +14,10 @@ use patchswarm_runtime::{
     Controls, GameKeeper, KeeperSetup, Keepers, Loaded, Loader, Options, Part, Peer, Report,
     amended_manifest, claim_state, move_records,
 };
-use patchswarm_trust::{Game, Identity, Manifest, PatchId};
+use patchswarm_trust::{Game, Identity, PatchId};
 
 use crate::sources::Sources;
+use crate::state::inner_state;
 use crate::{Config, Error, Event, import, lock, readers};
 
 /// How soon an order or a changed ledger is acted on.
@@ -24,9 +25,6 @@ pub(crate) const TICK: Duration = Duration::from_millis(50);
 
 /// How often the copies of each game's memory are compared with what was saved.
 const SCRUB_EVERY: Duration = Duration::from_secs(10);
-
-/// Holds a state folder for each release, but for one that is given as MANIFEST.
-pub(crate) const INNER: &str = "also";
 
 /// Which releases a server carries, and how each gets its files.
 pub(crate) trait Catalog: Sync {
@@ -162,7 +160,9 @@ impl<'a> Server<'a> {
                 return;
             }
             for store in self.sources.stores_to_read() {
-                self.spawn(scope, move || readers::watch_store(self, &store));
+                self.spawn(scope, move || {
+                    readers::watch_store(&self.sources, &store, &self.controls)
+                });
             }
             self.sources.report(&self.monitor);
             let listed = catalog.listed();
@@ -246,24 +246,6 @@ impl<'a> Server<'a> {
         loader(self.config, controls)
     }
 
-    /// Calls `read` with the present [round](Keepers::round), until the server stops or `read` returns false. The
-    /// pause between two calls ends early if the studio awaits a receipt.
-    pub(crate) fn keep_reading(&self, pause: Duration, mut read: impl FnMut(u64) -> bool) {
-        while !self.controls.is_stopped() {
-            let round = self.keepers.round();
-            if !read(round) {
-                return;
-            }
-            let since = Instant::now();
-            while since.elapsed() < pause
-                && !self.controls.is_stopped()
-                && self.keepers.round() == round
-            {
-                thread::sleep(TICK / 2);
-            }
-        }
-    }
-
     pub(crate) fn spawn<'scope>(
         &self,
         scope: &'scope Scope<'scope, '_>,
@@ -341,10 +323,6 @@ pub(crate) fn options(
     };
     let options = (config.options)(location, loaded, part, state.clone())?;
     Ok(Options { state, surveys: config.http.wants_surveys(config.role()), ..options })
-}
-
-pub(crate) fn inner_state(top: &Path, manifest: &Manifest) -> PathBuf {
-    top.join(INNER).join(format!("{:.16}", manifest.id()))
 }
 
 /// Ends early at a stop.

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use patchswarm_monitor::Monitor;
 use patchswarm_runtime::{
-    GameKeeper, KeeperStatus, Keepers, Source, SourceKind, SourceRead, without_password,
+    Controls, GameKeeper, KeeperStatus, Keepers, Source, SourceKind, SourceRead, without_password,
 };
 use patchswarm_store::{Settings, Store};
 use patchswarm_trust::{Game, Ledger, WebUrl};
@@ -24,6 +24,9 @@ use crate::{Error, OriginConfig, lock};
 
 /// An origin is unsure for a moment after each start, which is no news.
 const DOUBT_UNLOGGED_MAX: Duration = Duration::from_secs(1);
+
+/// How soon a reader notices that a read is wanted out of turn.
+const ROUND_CHECK: Duration = Duration::from_millis(25);
 
 pub(crate) struct Sources {
     keepers: Keepers,
@@ -134,6 +137,27 @@ impl Sources {
         self.refresh(state);
         for game in state.games.iter().filter(|it| is_meant(it)) {
             game.keeper.source_read(name, round, read);
+        }
+    }
+
+    /// Calls `read` with the present [round](Keepers::round), until the `controls` are stopped or `read` returns false. The
+    /// pause between two calls ends early if the studio awaits a receipt.
+    pub(crate) fn keep_reading(
+        &self,
+        controls: &Controls,
+        pause: Duration,
+        mut read: impl FnMut(u64) -> bool,
+    ) {
+        while !controls.is_stopped() {
+            let round = self.keepers.round();
+            if !read(round) {
+                return;
+            }
+            let since = Instant::now();
+            while since.elapsed() < pause && !controls.is_stopped() && self.keepers.round() == round
+            {
+                std::thread::sleep(ROUND_CHECK);
+            }
         }
     }
 

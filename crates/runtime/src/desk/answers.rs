@@ -10,10 +10,10 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::wire::{self, Ask, Inbox, LedgerCopy, Receipt, Reply, Request};
+use super::wire::{self, Ask, Inbox, LedgerCopy, Reply, Request};
 use crate::keeper::Handed;
 use crate::workers::joined;
-use crate::{GameKeeper, Keepers, OriginReport};
+use crate::{GameKeeper, Keepers, Lack, OriginReport, Receipt};
 
 /// Each may hold a ledger in memory. The oldest link of its kind makes room for a new one, and a studio's command
 /// that loses its link dials again.
@@ -187,7 +187,7 @@ impl Session {
         };
         let OriginReport { is_sure, sources, channels, served, .. } =
             self.report_for_this_caller(keeper, game);
-        if let Some(wire::Lack::NotInSource(names)) = &mut lack {
+        if let Some(Lack::NotInSource(names)) = &mut lack {
             *names = sources;
         }
         Receipt { lack, is_sure, channels, served }

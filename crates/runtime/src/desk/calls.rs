@@ -1,19 +1,18 @@
 //! The studio's calls to the desks of a game's origins.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use patchswarm_net::Network;
-use patchswarm_trust::{Digest, Game, Identity, Ledger, Origin, PatchId, Statement};
+use patchswarm_trust::{Digest, Game, Identity, Ledger, Origin};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 use super::line::{self, Link, Reach, Unanswered};
-use super::wire::{Ask, LedgerCopy, Offer, Receipt, Reply, Request};
-use crate::Error;
+use super::wire::{Ask, LedgerCopy, Reply, Request};
+use crate::{Error, Offer, OriginReport, Receipt};
 
 /// Links to a game's origins. Every method blocks, and asks all the origins at once; not for asynchronous code.
 ///
@@ -38,23 +37,6 @@ pub enum Answer<T> {
     OtherVersion,
     /// It knows nothing of this game.
     OtherGame,
-}
-
-/// All that an origin holds of a game.
-#[derive(Clone, Debug)]
-pub struct OriginReport {
-    /// The one that it goes by first, and then any forks, and what its sources have last given.
-    pub ledgers: Vec<Ledger>,
-    /// The withdrawals that it keeps besides those in its own ledger. They are unchecked.
-    pub withdrawals: Vec<(PatchId, Statement)>,
-    /// Whether it confirms releases.
-    pub is_sure: bool,
-    /// The paths and URLs at which it reads the ledger. A caller that has no key of the game is told none.
-    pub sources: Vec<String>,
-    /// The names of the channels whose releases it serves. Those are not told to such a caller either.
-    pub channels: Vec<String>,
-    /// The releases that it has whole, and is serving.
-    pub served: BTreeSet<PatchId>,
 }
 
 struct Call {

@@ -202,7 +202,7 @@ pub(super) fn config(origin: &Origin, secret: [u8; 32]) -> Config {
     Config {
         secret,
         alpn: wire::PROTOCOL.into(),
-        listen: crate::driver::default_listen(None, std::slice::from_ref(origin)),
+        listen: crate::listen::default_listen(None, std::slice::from_ref(origin)),
         up_limit: None,
         down_limit: None,
         frame_max: wire::FRAME_MAX,

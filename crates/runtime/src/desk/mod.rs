@@ -15,8 +15,7 @@ mod wire;
 
 use patchswarm_net::{Config, Network};
 
-pub use self::calls::{Answer, OriginCalls, OriginReport};
-pub use self::wire::{Lack, Offer, Receipt};
+pub use self::calls::{Answer, OriginCalls};
 use crate::Keepers;
 
 /// From now on the port takes those calls, on the present runtime. `config` is that of any one patch.

@@ -11,6 +11,8 @@ use patchswarm_trust::{Digest, Game, Ledger, PatchId, Statement};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::{Offer, Receipt};
+
 /// The name of such a call. Any change to these messages needs a new number.
 pub(super) const PROTOCOL: &[u8] = b"patchswarm/desk/1";
 
@@ -64,53 +66,6 @@ pub(super) enum Reply {
 pub(super) enum LedgerCopy {
     Known(Digest),
     Whole(Bytes),
-}
-
-/// When an origin is to take a ledger that it is offered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Offer {
-    /// At once.
-    Now,
-    /// An origin that follows a channel waits until its source has the ledger, so that uploading is what
-    /// publishes a release. Any other takes it at once.
-    OnceUploaded,
-}
-
-/// An origin's answer to a ledger.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Receipt {
-    /// `None` if the origin has synced the ledger, goes by it, and has seen it at its source.
-    pub lack: Option<Lack>,
-    /// Whether it confirms releases.
-    pub is_sure: bool,
-    /// The names of the game's channels whose releases it serves.
-    pub channels: Vec<String>,
-    /// The game's releases that it has whole, and is serving.
-    pub served: BTreeSet<PatchId>,
-}
-
-/// Why an origin's answer is no receipt.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Lack {
-    /// It has not taken the ledger.
-    #[error("it has not taken the ledger")]
-    NotHeld,
-    /// It goes by the ledger, but a restart would lose that.
-    #[error("it cannot save the ledger; see to its disk")]
-    NotSaved,
-    /// What it holds neither follows the ledger nor is followed by it.
-    #[error("it holds a change that this ledger lacks; run the command again")]
-    Forked,
-    /// It may have lost changes with its disk.
-    #[error("it has not read its source since it started, and nobody has run `patchswarm vouch`")]
-    Unsure,
-    /// None of these sources has the ledger. A caller that has no key of the game is not told their names.
-    #[error("its source does not have the ledger yet{}", listed(.0))]
-    NotInSource(Vec<String>),
-}
-
-fn listed(sources: &[String]) -> String {
-    if sources.is_empty() { String::new() } else { format!(": {}", sources.join(", ")) }
 }
 
 /// Returns once all of it is queued, or the link has closed.

@@ -1,6 +1,6 @@
 //! Where the origins are, and from which socket they can be reached.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use patchswarm_net::{Address, Network};
@@ -51,15 +51,6 @@ pub(super) async fn look_up(origin: Origin, network: Network, turn: usize) -> (P
 fn in_turn(mut found: Vec<SocketAddr>, turn: usize) -> Option<SocketAddr> {
     found.sort_unstable();
     turn.checked_rem(found.len()).map(|at| found[at])
-}
-
-/// `own` is this peer's entry in the manifest. IPv6 is used if the origins have nothing else.
-pub(crate) fn default_listen(own: Option<&Origin>, origins: &[Origin]) -> SocketAddr {
-    let port = own.and_then(|origin| origin.address.rsplit_once(':')?.1.parse().ok()).unwrap_or(0);
-    match origins.iter().all(Origin::is_ipv6) {
-        true => (Ipv6Addr::UNSPECIFIED, port).into(),
-        false => (Ipv4Addr::UNSPECIFIED, port).into(),
-    }
 }
 
 #[cfg(test)]

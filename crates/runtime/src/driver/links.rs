@@ -13,11 +13,12 @@ use patchswarm_protocol::{Event, Input, LinkId, Role, Settings};
 use patchswarm_trust::{Identity, Manifest, PeerId};
 use tokio::task::JoinSet;
 
-use super::addresses::{Dials, default_listen, look_up};
+use super::addresses::{Dials, look_up};
 use super::backlog::Backlog;
 use super::frames::Frames;
 use super::seeders::{homes, is_seeder};
 use super::{BATCH_MAX, joined};
+use crate::listen::default_listen;
 use crate::workers::cores;
 use crate::{Error, GameKeeper, Host, Keepers, Options, Part, host, places};
 

@@ -49,7 +49,6 @@ use crate::report::{Reports, Speedometer};
 use crate::statements::{Asker, Lookups};
 use crate::workers::{Workers, joined};
 use crate::{Controls, Ending, Error, Options, Report, Status, Totals};
-pub(crate) use addresses::default_listen;
 use budget::Budget;
 pub use caller::{ask_without_a_peer, exchange_statements};
 pub use farewell::report_failure;

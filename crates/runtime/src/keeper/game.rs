@@ -9,10 +9,10 @@ use patchswarm_trust::{
 };
 use tokio::sync::watch;
 
+use super::answers::{Lack, Offer, OriginReport};
 use super::disk::Disk;
 use super::sources::{Source, SourceRead, Watched};
 use super::{KeeperSetup, Keepers, lock};
-use crate::{Lack, Offer, OriginReport};
 
 /// A full disk is no reason to stop, and may not stay full.
 const RETRY_EVERY: Duration = Duration::from_secs(1);

@@ -3,6 +3,7 @@
 //! The rules are [`patchswarm_trust::Keeper`]'s. This module adds the disk, and tells the game's peers. Whoever runs
 //! the server reads the sources, and hands each read to [`GameKeeper::source_read`].
 
+mod answers;
 mod boot_note;
 mod disk;
 mod game;
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use patchswarm_trust::{Game, GameId, Memory, PeerId};
 
+pub use self::answers::{Lack, Offer, OriginReport, Receipt};
 use self::disk::Disk;
 pub use self::game::{GameKeeper, KeeperStatus};
 pub(crate) use self::game::{Handed, KeeperView, Kept};

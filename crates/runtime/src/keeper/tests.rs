@@ -268,7 +268,7 @@ fn strangers_do_not_crowd_out_the_studio_and_another_game_is_named_so() {
     // An attestation goes over the first link or not at all.
     assert!(only(owner.attest(None)).is_sure);
     let other = Game::new(rig.owner.id(), "sea");
-    let mut calls = OriginCalls::open(&other, &[running.origin.clone()], None).unwrap();
+    let mut calls = OriginCalls::open(&other, std::slice::from_ref(&running.origin), None).unwrap();
     assert!(matches!(calls.reports(&[])[0].1, Answer::OtherGame));
 }
 

@@ -23,7 +23,8 @@ use patchswarm_trust::{ChannelState, PatchId};
 
 use self::port::Port;
 use self::store::Store;
-use crate::server::{self, Catalog, Folders, INNER, Server, Serving};
+use crate::server::{self, Catalog, Folders, Server, Serving};
+use crate::state::INNER;
 use crate::{Config, Error, Event, lock};
 
 type RuntimeError = patchswarm_runtime::Error;

@@ -13,7 +13,8 @@ use patchswarm_trust::{Followed, Manifest, SeederList};
 
 use super::fetching::{Copier, stall_max};
 use super::{Channel, DELETE_EVERY, Follower, RuntimeError};
-use crate::server::{self, Patch, Serving, inner_state, sleep};
+use crate::server::{self, Patch, Serving, sleep};
+use crate::state::inner_state;
 use crate::{Error, lock};
 
 /// The pause after a failure doubles within these bounds.

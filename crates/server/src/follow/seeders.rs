@@ -6,7 +6,7 @@ use patchswarm_runtime::remembered_contacts;
 
 use super::Follower;
 use crate::lock;
-use crate::server::inner_state;
+use crate::state::inner_state;
 
 /// Any one that answers names more.
 const FROM_EACH_RELEASE: usize = 16;

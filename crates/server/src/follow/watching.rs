@@ -48,7 +48,8 @@ impl Follower<'_> {
         let (channel, mut told) = (&name_of(location), None);
         watcher.tell_the_monitor(None);
         let is_one_of_many = server.key.is_none() && is_url(location);
-        server.keep_reading(if is_one_of_many { SEEDERS_ASK_EVERY } else { READ_EVERY }, |round| {
+        let pause = if is_one_of_many { SEEDERS_ASK_EVERY } else { READ_EVERY };
+        server.sources.keep_reading(&server.controls, pause, |round| {
             let trouble = watcher.read(round);
             if server.controls.is_stopped() {
                 return false;

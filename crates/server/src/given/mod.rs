@@ -15,7 +15,8 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Game, Identity, PatchId};
 use patchswarm_update::Release;
 
-use crate::server::{self, Catalog, Folders, Patch, Server, Serving, inner_state};
+use crate::server::{self, Catalog, Folders, Patch, Server, Serving};
+use crate::state::inner_state;
 use crate::{Config, Error, Event, Given, import, lock, readers};
 
 type RuntimeError = patchswarm_runtime::Error;
@@ -51,7 +52,8 @@ pub(crate) fn run(
     let catalog = GivenReleases { server, all, unstarted };
     thread::scope(|scope| {
         for location in &places {
-            server.spawn(scope, || readers::watch_place(server, location));
+            server
+                .spawn(scope, || readers::watch_place(&server.sources, location, &server.controls));
         }
         server.supervise(scope, &catalog);
     });
