@@ -21,6 +21,8 @@ pub(super) struct Disk {
     digest: Digest,
     /// Whether every copy has that memory.
     is_whole: bool,
+    /// Whether there were copies at the start, and none could be read.
+    is_lost: bool,
 }
 
 /// The games of which these folders hold a memory.
@@ -41,6 +43,7 @@ impl Disk {
             note: setup.origin.and_then(|origin| BootNote::find(origin, name, &setup.state)),
             digest: Digest::of(&[]),
             is_whole: true,
+            is_lost: false,
         }
     }
 
@@ -49,6 +52,7 @@ impl Disk {
         let mut sound = Vec::<Memory>::new();
         for path in &self.paths {
             let read = files::persistently(|| files::read_own(path)).to("read", path);
+            self.is_lost |= !matches!(read, Ok(None));
             match read.map(|bytes| bytes.map(|it| Memory::from_bytes(&it))) {
                 Ok(None) => {}
                 Ok(Some(Ok(memory))) => sound.push(memory),
@@ -62,6 +66,7 @@ impl Disk {
             }
         }
         let Some(mut all) = sound.first().cloned() else { return Ok(None) };
+        self.is_lost = false;
         sound[1..].iter().for_each(|it| all.merge(it));
         self.is_whole = sound.len() == self.paths.len() && sound.iter().all(|it| *it == all);
         self.digest = Digest::of(&all.to_bytes());
@@ -74,6 +79,10 @@ impl Disk {
             files::read_own(path).is_ok_and(|it| Digest::of(&it.unwrap_or_default()) == self.digest)
         };
         !self.paths.iter().all(is_sound)
+    }
+
+    pub(super) fn is_lost(&self) -> bool {
+        self.is_lost
     }
 
     pub(super) fn is_whole(&self) -> bool {

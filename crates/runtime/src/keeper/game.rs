@@ -345,8 +345,8 @@ impl Handed<'_> {
 }
 
 impl Kept {
-    pub(super) fn new(setup: &KeeperSetup, memory: Memory, disk: Disk, is_lost: bool) -> Arc<Self> {
-        let is_origin = setup.origin.is_some();
+    pub(super) fn new(setup: &KeeperSetup, memory: Memory, disk: Disk) -> Arc<Self> {
+        let (is_origin, is_lost) = (setup.origin.is_some(), disk.is_lost());
         let mut rules = Keeper::new(memory.clone(), 0);
         if !is_origin || (disk.was_sure() && !is_lost) {
             rules.trust_disk();

@@ -9,12 +9,11 @@ mod disk;
 mod game;
 mod sources;
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use patchswarm_trust::{Game, GameId, Memory, PeerId};
+use patchswarm_trust::{Game, Memory, PeerId};
 
 pub use self::answers::{Lack, Offer, OriginReport, Receipt};
 use self::disk::Disk;
@@ -45,8 +44,6 @@ pub struct Keepers(Arc<Shared>);
 struct Shared {
     setup: KeeperSetup,
     games: Mutex<Vec<Arc<Kept>>>,
-    /// The games of which the disk has a memory that cannot be read.
-    lost: BTreeSet<GameId>,
     /// The number of the latest round of reads that was asked for, and when it is due.
     round: Mutex<(u64, Instant)>,
 }
@@ -54,25 +51,22 @@ struct Shared {
 impl Keepers {
     /// Takes up every game that the folders hold.
     pub fn open(setup: KeeperSetup) -> Result<Self, Error> {
-        let (mut games, mut lost) = (Vec::new(), BTreeSet::new());
+        let mut games = Vec::new();
         for name in disk::names(&setup) {
             let mut disk = Disk::new(&setup, name);
-            match disk.load()? {
-                Some(memory) => games.push(Kept::new(&setup, memory, disk, false)),
-                None => _ = lost.insert(name),
-            }
+            games.extend(disk.load()?.map(|memory| Kept::new(&setup, memory, disk)));
         }
         let round = Mutex::new((0, Instant::now()));
-        Ok(Self(Arc::new(Shared { setup, games: games.into(), lost, round })))
+        Ok(Self(Arc::new(Shared { setup, games: games.into(), round })))
     }
 
     /// The keeper of this game, which is made if the game is new.
     pub fn keeper(&self, game: &Game) -> GameKeeper {
         let mut games = lock(&self.0.games);
         let kept = find(&games, game).unwrap_or_else(|| {
-            let Shared { setup, lost, .. } = &*self.0;
-            let (memory, disk) = (Memory::new(game.clone()), Disk::new(setup, game.id()));
-            games.push(Kept::new(setup, memory, disk, lost.contains(&game.id())));
+            let mut disk = Disk::new(&self.0.setup, game.id());
+            let memory = disk.load().ok().flatten().unwrap_or_else(|| Memory::new(game.clone()));
+            games.push(Kept::new(&self.0.setup, memory, disk));
             games[games.len() - 1].clone()
         });
         GameKeeper { keepers: self.clone(), kept }

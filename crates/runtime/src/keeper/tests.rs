@@ -1,5 +1,6 @@
 //! The keeper's driver on real folders, and its desk on loopback.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::{Duration, Instant};
 
