@@ -30,7 +30,7 @@ groups:
         expr: patchswarm_clock_doubted == 1
         for: 1m
         annotations:
-          summary: "The neighbours of {{ $labels.instance }} say that its clock is wrong"
+          summary: "The time servers of {{ $labels.instance }} say that its clock is wrong"
       - alert: ManyClocksRefused
         # Attackers may be 5% of the peers, and all claim to be refused.
         expr: patchswarm_swarm_refused_peers > 0.1 * patchswarm_swarm_players

@@ -15,7 +15,7 @@ Ten bug pages shared one argument: add the same amount to every clock, and no pe
 | Origins ask time servers | It would send packets to hosts that the operator never named to us, and repeat what the system does |
 | **Ask the kernel whether a time service keeps the clock** | Chosen. It is one call that sends nothing, and no neighbour can change its answer |
 
-That answer is the input that tells the two histories apart. [The rule](../docs/protocol/clocks.md#whose-word-counts) is that a synchronised clock outranks every other.
+That answer is the input that tells the two histories apart. The rule is that a synchronised clock outranks every other.
 Votes are left for an origin whose clock nothing keeps, which is the one that is likely to be wrong.
 
 The kernel's bound on its error grows by 0.5 ms a second between checks, so with a usual service it passes `S` while the true error is a few milliseconds.

@@ -44,6 +44,21 @@ with_apt() {
     flock --close /run/lock/patchswarm-apt sh -c 'apt-get update -qq; exec "$@"' sh "$@"
 }
 
+# Unpacks Debian's chronyd among the tools. Installing the package would start a service that sets this machine's clock.
+unpack_chronyd() {
+    has_programs chronyd && return
+    if ((EUID != 0)) || ! command -v apt-get >/dev/null; then
+        echo "Install chrony, and run this again" >&2
+        return 1
+    fi
+    local folder
+    folder=$(mktemp -d)
+    (cd "$folder" && with_apt apt-get download -qq chrony && dpkg -x chrony_*.deb . &&
+        install -D usr/sbin/chronyd "$CONDA_TOOLS/bin/chronyd")
+    rm -rf "$folder"
+    has_programs chronyd
+}
+
 # install_from_conda_forge "PROGRAM..." PACKAGE...: the same for what Debian lacks. It needs micromamba, and no root.
 install_from_conda_forge() {
     local programs=$1 verb=create

@@ -81,6 +81,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         tagged(KEY_TEXT, LAUNCH.ticket(2).to_string()),
         tagged(KEY_TEXT, identity(2).to_text()),
         tagged(KEY_TEXT, id(2).to_string()),
+        tagged(KEY_TEXT, "nts://[::1]:4460"),
     ];
 
     let mut rig = Rig::new(&LAUNCH, Role::Player);
@@ -231,6 +232,7 @@ fn channel(bytes: &[u8]) {
 fn key_text(text: &str) {
     round_trip::<Ticket>(text);
     round_trip::<PeerId>(text);
+    round_trip::<patchswarm_time::Server>(text);
     if let Ok(identity) = Identity::from_text(text) {
         assert_eq!(Identity::from_text(&identity.to_text()).unwrap().id(), identity.id());
     }

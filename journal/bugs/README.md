@@ -22,12 +22,10 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
 | S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | partly mended |
 | S1 | [`withdraw` with a key in a folder of its own misses the release's other sites](withdraw-with-the-new-key-misses-copies.md) | new | partly mended |
-| S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | partly mended |
 | S2 | [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) | B9 | partly mended |
 | S2 | [A hotfix draws a second key for an origin that the beta has added](a-hotfix-gets-a-second-key-for-an-origin.md) | new | partly mended |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
 | S2 | [A large beta that exchanges a small program cannot be left](a-beta-that-swaps-a-helper-cannot-be-left.md) | new | open |
-| S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | partly mended |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
 | S2 | [A path around a cut, which honest peers could have found, was found late or never](a-path-was-found-late.md) | K14 | partly mended |
 | S2 | [A path whose address is only hearsay is not tried for ever](a-path-known-only-by-hearsay.md) | K14 | no fix is possible |
@@ -40,8 +38,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A slow bridge sent everyone every proof](a-bridge-sent-everyone-every-proof.md) | new | partly mended |
 | S2 | [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) | K19f | open |
 | S2 | [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) | new | no fix is possible |
-| S2 | [An origin that is paused twice refuses lone right players, though it has been outvoted](an-origin-paused-twice-refuses-lone-right-players.md) | new | open |
-| S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7, B39 | partly mended |
 | S2 | [Answers to audits waited behind the tag pages that they stand in for](reviews-waited-behind-tag-pages.md) | B94 | partly mended |
 | S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | partly mended |
 | S2 | [Evidence is late across a chain of players that has only just formed](a-cold-chain-of-players-expels-late.md) | new | open |
@@ -49,7 +45,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [On a machine with no processor time to spare, a newcomer learns of old culprits late](newcomers-start-late-on-a-full-machine.md) | R1, R2, H5 | no fix is possible |
 | S2 | [On an open patch, proofs filled disks without limit](proofs-filled-disks-on-an-open-patch.md) | K19i | partly mended |
 | S2 | [On slow lines, or among colluders, a bad block can take too long to reach a holder](evidence-is-late-to-reach-a-holder.md) | K15, H3 | partly mended |
-| S2 | [One origin whose clock went wrong got right clocks refused](one-wrong-origin-refuses-right-clocks.md) | H4, C7, B41, B105 | partly mended |
 | S2 | [Players that are short of processor time collect proofs at full speed](starved-players-collect-proofs-at-full-speed.md) | B16, B87 | partly mended |
 | S2 | [Some faults of real runs were seen once, and not traced](some-faults-of-real-runs-never-came-again.md) | B89, B97, B98, B104, B110 | open |
 | S2 | [Some stress launches miss a deadline, for causes that have not been traced](some-late-launches-are-untraced.md) | B17, B93, B95, B100, B101 | open |
@@ -77,9 +72,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
 | S3 | [A stale channel is passed over, and not refused](a-stale-channel-is-passed-over-and-not-refused.md) | new | no fix is possible |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
-| S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | B45 | partly mended |
-| S3 | [A wrong clock passes if it is left alone with an origin that was outvoted](a-wrong-clock-alone-with-a-doubted-origin.md) | B46 | partly mended |
-| S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | B47 | partly mended |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
 | S3 | [After a hotfix, a pre-load with the default number was refused as older](a-hotfix-makes-a-pre-load-older.md) | B113 | partly mended |
 | S3 | [After a power cut, an update on a short disk may fetch its objects again](a-short-disk-plans-twice-after-a-power-cut.md) | new | open |
@@ -87,15 +79,11 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) | new | no fix is possible |
 | S3 | [An obstacle in a later part was met only after the game had been changed](a-later-parts-obstacle-is-met-after-the-change.md) | new | partly mended |
 | S3 | [An origin of a very large patch needs more memory than was promised](an-origin-of-a-very-large-patch-needs-more-memory.md) | B115 | open |
-| S3 | [An origin whose clock is wrong is not refused](a-wrong-origin-goes-on-serving.md) | B50 | partly mended |
-| S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | B51 | partly mended |
-| S3 | [An origin whose system wrongly calls its clock synchronised is believed](a-time-service-does-not-notice-a-freeze.md) | new | partly mended |
 | S3 | [An update gave no `progress` between two downloads](no-progress-between-an-updates-downloads.md) | new | open |
 | S3 | [Attackers that make a limited line seem full leave the player almost nothing](teasers-starve-a-limited-player.md) | new | partly mended |
 | S3 | [Attackers that really download can take much more than their share of the seeders' uplink](attackers-that-download-take-a-third.md) | K19 (j) | partly mended |
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | B94 | partly mended |
 | S3 | [Jitter is taken for a full line](jitter-is-taken-for-a-full-line.md) | new | partly mended |
-| S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5, B52 | partly mended |
 | S3 | [Playing mode held a mirror to 4 Mbit/s](playing-mode-holds-a-mirror-to-4-mbit.md) | new | partly mended |
 | S3 | [Slow senders' own queues pass for the downlink's](slow-senders-queues-pass-for-the-downlinks.md) | new | open |
 | S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | partly mended |
@@ -404,6 +392,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A change of release made a player forget its seeders](a-hotfix-makes-a-player-forget-its-seeders.md) | new | mended |
 | S2 | [A channel on an absent share stranded a half updated game](an-absent-share-strands-a-half-updated-game.md) | new | mended |
 | S2 | [A check of a beta deleted the live release that had been fetched beside it, and took its parts](a-check-of-a-beta-deletes-a-fetched-step-back.md) | new | mended |
+| S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | B4 | mended |
 | S2 | [A clock that was wrongly called synchronised outranked all evidence](a-synchronised-clock-was-trusted-too-far.md) | new | mended |
 | S2 | [A colluder could keep a witness from every holder, by giving a forwarder the case first](a-planted-case-swallowed-the-true-one.md) | J9 | mended |
 | S2 | [A copy that could not end kept a following server off the swarm](a-copy-that-cannot-end-keeps-a-follower-off-the-swarm.md) | new | mended |
@@ -452,6 +441,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A large server that was killed in a repair took its other rot for an edit](unfound-rot-stopped-a-killed-server.md) | new | mended |
 | S2 | [A late origin made players drop their deltas](a-late-origin-makes-players-drop-their-delta.md) | new | mended |
 | S2 | [A lawful answer from the router aborted a player that maps a port](a-pcp-option-aborted-a-player.md) | A3 | mended |
+| S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | B34 | mended |
 | S2 | [A lost delta stalled an update although the whole build was there](a-lost-delta-stalls-an-update-beside-the-whole-build.md) | new | mended |
 | S2 | [A mirror that had lost a delta was asked for it for ever](a-mirror-that-lost-a-delta-is-asked-for-ever.md) | new | mended |
 | S2 | [A mirror that was slow on each connection was never given a second](a-slow-mirror-kept-one-connection.md) | new | mended |
@@ -578,11 +568,13 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An origin disputes a promotion with itself](an-origin-disputes-a-promotion-with-itself.md) | new | mended |
 | S2 | [An origin lost a player's question](an-origin-loses-a-players-question.md) | new | mended |
 | S2 | [An origin or a seeder that found rot while its disk was full ended, and could not start again](source-that-found-rot-on-a-full-disk-ended.md) | new | mended |
+| S2 | [An origin that is paused twice refuses lone right players, though it has been outvoted](an-origin-paused-twice-refuses-lone-right-players.md) | new | mended |
 | S2 | [An origin that starts to follow forgets its culprits](an-origin-that-starts-to-follow-forgets-its-culprits.md) | new | mended |
 | S2 | [An origin that went back from `--follow` forgot a withdrawal](going-back-from-follow-forgets-a-withdrawal.md) | new | mended |
 | S2 | [An origin whose clock drifted refused lone right players, though it had been outvoted](a-drifting-origin-refused-lone-right-players.md) | new | mended |
 | S2 | [An origin with `--also` went back to the port of a withdrawn release](also-listened-on-a-withdrawn-releases-port.md) | new | mended |
 | S2 | [An origin's full disk stopped updates from the mirror](an-origins-full-disk-stops-updates-from-the-mirror.md) | new | mended |
+| S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7, B39 | mended |
 | S2 | [An unlock by the manifest is lost with the origin's disk](an-unlock-by-the-manifest-is-lost-with-the-origins-disk.md) | B109 | mended |
 | S2 | [An unreadable note of a redirect hid a withdrawal](an-unreadable-note-of-a-redirect-hides-a-withdrawal.md) | new | mended |
 | S2 | [An unsigned manifest or statement made a pinned player take 1.6 GB](unsigned-bytes-filled-memory.md) | O8 | mended |
@@ -637,6 +629,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [One line of HTTP from a stranger aborted any origin or seeder](one-request-aborted-a-source.md) | T1 | mended |
 | S2 | [One neighbour could make players fetch every proof, ahead of those that they owed](one-request-fetched-every-proof.md) | J5 | mended |
 | S2 | [One neighbour's audits could make a player ban an honest holder](audits-got-a-holder-banned.md) | new | mended |
+| S2 | [One origin whose clock went wrong got right clocks refused](one-wrong-origin-refuses-right-clocks.md) | H4, C7, B41, B105 | mended |
 | S2 | [One read-only file made `get` fail, and after rot the game's folder stayed away](a-read-only-file-stopped-get.md) | W11 | mended |
 | S2 | [One release's repair ends another](one-releases-repair-ends-another.md) | new | mended |
 | S2 | [One release's repair looks like an edit to another](one-releases-repair-looks-like-an-edit-to-another.md) | new | mended |
@@ -849,6 +842,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A withdrawn release's download stayed for a month](a-withdrawn-download-stays.md) | new | mended |
 | S3 | [A wrong beta fails every server's health](a-wrong-beta-fails-every-servers-health.md) | new | mended |
 | S3 | [A wrong clock deleted a pre-load](a-wrong-clock-deletes-a-pre-load.md) | new | mended |
+| S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | B45 | mended |
+| S3 | [A wrong clock passes if it is left alone with an origin that was outvoted](a-wrong-clock-alone-with-a-doubted-origin.md) | B46 | mended |
+| S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | B47 | mended |
 | S3 | [Acknowledgements pass a low upload limit](acknowledgements-pass-a-low-upload-limit.md) | new | mended |
 | S3 | [After a hotfix, an update reported a stall and blamed the origins](a-hotfix-makes-a-false-stall.md) | new | mended |
 | S3 | [After a moment of jitter, playing mode filled the line](after-a-moment-of-jitter-playing-mode-fills-the-line.md) | new | mended |
@@ -873,6 +869,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An origin that is added on two sites gets two keys](an-origin-added-on-two-sites-gets-two-keys.md) | new | mended |
 | S3 | [An origin that was still copying had the live manifest called out of date](a-copying-origin-calls-the-live-manifest-out-of-date.md) | new | mended |
 | S3 | [An origin went on handing out a rotten proof over HTTP](a-rotten-proof-was-served-over-http.md) | new | mended |
+| S3 | [An origin whose clock is wrong is not refused](a-wrong-origin-goes-on-serving.md) | B50 | mended |
+| S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | B51 | mended |
+| S3 | [An origin whose system wrongly calls its clock synchronised is believed](a-time-service-does-not-notice-a-freeze.md) | new | mended |
 | S3 | [An origin with a new key reported that a release had ended](a-new-origin-key-reports-an-ended-release.md) | new | mended |
 | S3 | [An update said `saved` and then failed, and `saved` left bytes out](an-update-failed-after-saved.md) | new | mended |
 | S3 | [An update that has a mirror did not say that the origins speak another version](an-update-with-a-mirror-hides-another-version.md) | new | mended |
@@ -907,6 +906,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [In Node, an undefined `publisher` meant no pin](node-took-undefined-for-no-pin.md) | O16 | mended |
 | S3 | [In a flood of throwaway proofs, honest peers banned each other](honest-peers-banned-each-other-in-a-flood-of-proofs.md) | new | mended |
 | S3 | [In a sandbox, the library forked its launcher](the-library-forked-its-launcher.md) | new | mended |
+| S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5, B52 | mended |
 | S3 | [Links that hold just under the memory mark may slow a seeder](links-just-under-the-memory-mark-may-slow-a-seeder.md) | B84 | mended |
 | S3 | [Looks for statements passed `--down-mbit`](looks-for-statements-pass-the-limit.md) | new | mended |
 | S3 | [Moving an origin fails on the second channel](moving-an-origin-fails-on-the-second-channel.md) | new | mended |

@@ -1,6 +1,6 @@
 # A wrong clock passes if most of an origin's neighbours lean its way
 
-Found as B47. Severity S3. Partly mended.
+Found as B47. Severity S3. Mended.
 
 **Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
 
@@ -24,5 +24,4 @@ That is tested by `no_crowd_moves_a_synchronised_origins_time` in `crates/protoc
 
 **Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md).
 
-**Still open.** If no time service keeps an origin's clock, and most of its neighbours share a wrong time, or lie, clocks that agree with them are served. No bad block passes for it.
-The expected failure is `a_wrong_clock_is_refused_though_most_others_lean_its_way`.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. `a_wrong_clock_is_refused_though_most_others_lean_its_way` in `lab/sim/tests/wrong_origins.rs` now passes.

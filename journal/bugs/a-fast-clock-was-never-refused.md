@@ -1,6 +1,6 @@
 # A clock that ran fast was never refused
 
-Found as B4. Severity S2. Partly mended.
+Found as B4. Severity S2. Mended.
 
 **Found by.** An independent tester of the core.
 
@@ -31,5 +31,4 @@ An independent tester saw clocks that ran 1%, 8% and 15% fast refused, and broke
 After the second fix those four refused nobody, the first case was still refused in 3.6 s, and a fast clock with fewer than two players beside it was
 served, as the page says.
 
-**Still open.** With no synchronised origin in reach, a player whose clock runs fast is not refused if fewer than two of its neighbours are players, or a neighbour's clock drifts with it. The player sees just what it would if all the servers' clocks ran slow. No bad block passes because of this.
-The expected failure is `a_clock_that_runs_fast_is_refused_though_an_origin_is_its_only_neighbour`.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. A peer no longer holds an origin to an earlier time. `a_clock_that_drifts_is_refused_whoever_its_neighbours_are_and_stays_so_when_it_runs_true_again` in `crates/protocol/tests/rules/drifting_clocks.rs` shows it.

@@ -1,6 +1,6 @@
 # A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way
 
-Found as B34. Severity S2. Partly mended.
+Found as B34. Severity S2. Mended.
 
 **Found by.** An independent tester of the fixes, on real processes.
 
@@ -21,5 +21,4 @@ That is tested by `only_a_synchronised_origin_refuses_a_synchronised_newcomer` a
 
 **Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md).
 
-**Still open.** If an origin's clock is wrong, and most of its neighbours share another wrong time, players with right clocks are refused, unless they or another origin are synchronised. That lasts until they outnumber by two those who agree with the origin. Such a player says why it waits, and `--correct-clock` lets it go on.
-The expected failure is `one_right_clock_finishes_beside_a_wrong_origin_and_a_crowd_that_is_wrong_in_another_way`.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. `one_right_clock_finishes_beside_a_wrong_origin_and_a_crowd_that_is_wrong_in_another_way` in `lab/sim/tests/wrong_origins.rs` now passes. An origin that names no time server is believed, which is [a stated limit](../../docs/protocol/clocks.md#limits): by default its right players correct themselves and finish.

@@ -11,7 +11,7 @@ In six of ten later histories, seeders and older players were refused too, for u
 **Cause.** The origin stamped seals before it had read the votes that make it doubt, and peers acted on the first such stamp. An older peer should have known
 better, but a seal that had waited out the freeze fitted both times, and replaced the time that the peer remembered. And it remembered none for an origin that was new to it.
 
-**Fix.** 5e allows an interval to notice a wrong clock, and 5f no time to refuse a right one, so [part of that interval](../../docs/protocol/clocks.md#recounts) goes on gathering evidence.
+**Fix.** 5e allows an interval to notice a wrong clock, and 5f no time to refuse a right one, so part of that interval goes on gathering evidence.
 An origin asks its neighbours again before it answers a new dissenter. A forwarder keeps back a stamp whose time has just gone back. A peer asks again before a slow or doubted stamp
 refuses it for being ahead, keeps the time that it remembers, and holds a new origin to it for a moment.
 

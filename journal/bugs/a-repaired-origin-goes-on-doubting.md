@@ -1,6 +1,6 @@
 # An origin whose clock was put right doubts it, if its only neighbour is still wrong
 
-Found as B51. Severity S3. Partly mended.
+Found as B51. Severity S3. Mended.
 
 **Found by.** A developer, in fresh stress launches with wrong origins (seeds 32006744 and 33001387).
 
@@ -16,7 +16,7 @@ Found as B51. Severity S3. Partly mended.
 **Fix.** With no other source of time, none can keep both, and the second matters more.
 
 **Seen since.** In seed 5101553 an origin thawed behind a cut, and read the votes that had waited for it. Those of its three seeders, whose clocks were right, were as old as the freeze and so agreed with
-the time that it had lost. Its clock was put right 0.03 s later, and it began to doubt. No message reached it after that, and [a doubt stands](../../docs/protocol/clocks.md#recounts) while the silent voters all dissent.
+the time that it had lost. Its clock was put right 0.03 s later, and it began to doubt. No message reached it after that, and a doubt stands while the silent voters all dissent.
 It ended when their links were closed, after 1.28 s, where 1.24 s are allowed. The argument above does not cover those 0.04 s, and no fix was tried for them.
 
 For a while the doubt ended as soon as the system called the clock [synchronised](../whose-word-on-the-time.md). But a time service can make a wrong step too, which then [stopped every download](a-frozen-origin-outranks-a-synchronised-one.md).
@@ -25,5 +25,4 @@ For a while the doubt ended as soon as the system called the clock [synchronised
 
 **Cost.** None.
 
-**Still open.** An origin whose clock has been put right reports a doubt until more neighbours agree with the new time than with the old, or, if it is cut off, until its silent links are closed. It refuses no right clock for that.
-The expected failures are `a_repaired_origin_does_not_doubt_its_clock_for_one_neighbour_that_is_still_wrong` and `a_repaired_origin_that_is_cut_off_stops_doubting_within_an_interval`.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. A doubt ends at the next query. `a_repaired_origin_that_is_cut_off_stops_doubting_within_an_interval` in `lab/sim/tests/wrong_origins.rs` now passes.

@@ -10,7 +10,7 @@ was put right. In the last two that was by under 0.1 s. No player was stranded.
 **Cause.** To the origin a freeze takes no time, so the last votes of those that left meanwhile still look fresh. It dropped them after `5T/4` of
 silence, and the promises allow `T` and a round trip.
 
-**Fix.** At a new dissent, or a step of its own clock, the origin [asks for new votes](../../docs/protocol/clocks.md#recounts). One that stays silent
+**Fix.** At a new dissent, or a step of its own clock, the origin asks for new votes. One that stays silent
 for `T/3` and its round trip no longer counts. A player had the same fault with its seeders' votes (seed 41000000), and now heeds only those that still speak.
 
 **Test.** `a_thawed_origin_doubts_its_clock_within_an_interval_whoever_has_gone` and `a_doubt_ends_soon_after_a_repair_though_those_that_backed_the_old_time_have_gone`

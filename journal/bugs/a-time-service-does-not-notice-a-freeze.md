@@ -1,6 +1,6 @@
 # An origin whose system wrongly calls its clock synchronised is believed
 
-Found as new. Severity S3. Partly mended.
+Found as new. Severity S3. Mended.
 
 **Found by.** A developer, in 100 stress launches with `--wrong-origins --time-service`, and an independent test on real processes. It is the cost of [trusting a synchronised clock](../whose-word-on-the-time.md).
 
@@ -24,5 +24,4 @@ and `one_old_vote_does_not_have_a_thawed_origin_refuse_a_newcomer` in `crates/pr
 
 **Cost.** About 40 KB at an origin. Liars that are an origin's only players can now get a slow clock served, and not only a fast one. An independent test found that a second origin with any wrong time lets honest players do so too. Requiring that the sign tell the winning time has not been tried.
 
-**Still open.** If an origin's time service is wrong, or has not yet noticed a freeze of its machine, the origin can refuse newcomers with right clocks. That lasts until two of its neighbours dispute it, of which one is synchronised, is an origin or saw the freeze, and no player agrees with it. Liars that are an origin's only players can feign such a dispute, and so get a wrong clock served. If another origin's clock is wrong, two players that are wrong alike do the same, until a right one calls.
-The expected failures are `a_wrong_second_origin_does_not_let_in_a_pair_with_a_third_time`, `nor_does_it_if_the_origin_is_then_restarted`, `a_synchronised_origin_that_was_frozen_doubts_its_clock_among_newcomers` and `a_synchronised_origin_ignores_liars_that_are_its_only_players`.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. The kernel's flag now only feeds a warning. `a_long_freeze_of_an_origin_strands_nobody` in `lab/sim/tests/clocks.rs` has the restart too. An origin that names no time server is believed, which is [a stated limit](../../docs/protocol/clocks.md#limits): by default its right players correct themselves and finish.

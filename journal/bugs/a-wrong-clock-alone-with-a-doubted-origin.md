@@ -1,6 +1,6 @@
 # A wrong clock passes if it is left alone with an origin that was outvoted
 
-Found as B46. Severity S3. Partly mended.
+Found as B46. Severity S3. Mended.
 
 **Found by.** A developer, in fresh stress launches with every attack.
 
@@ -32,5 +32,4 @@ Their word [fades with time](a-drifting-origin-refused-lone-right-players.md). T
 
 **Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md). [A lone right clock](a-lone-right-clock-beside-a-wrong-crowd.md) that a wrong origin would refuse beside a wrong crowd is now refused after that crowd has left, too.
 
-**Still open.** If no time service keeps an origin's clock, peers that lie or have wrong clocks can make it doubt its own right clock, even through its only neighbour, unless the players that have left refute that one. It then serves players with those wrong clocks, and may go on reporting the doubt, until some neighbour agrees with it. No bad block passes because of this.
-The expected failures are `a_wrong_clock_is_refused_by_a_right_origin_that_only_wrong_ones_have_called` and `a_right_origin_stops_doubting_once_only_one_liar_is_left`.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. `no_crowd_moves_an_origins_time_or_its_doubt` in `crates/protocol/tests/rules/origin_clocks.rs` and `liars_raise_no_doubt_at_a_right_origin` in `lab/sim/tests/wrong_origins.rs` show it.

@@ -1,6 +1,6 @@
 # A wrong clock passes beside a right origin, if it fits another that doubts itself
 
-Found as B45. Severity S3. Partly mended.
+Found as B45. Severity S3. Mended.
 
 **Found by.** A developer, in fresh stress launches with wrong origins (seeds 33001755 and 33001808).
 
@@ -23,5 +23,4 @@ That is tested by `a_synchronised_origin_decides_whatever_seeders_and_another_or
 
 **Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md).
 
-**Still open.** With no synchronised origin in reach, a player with a wrong clock is not refused if its time fits that of an origin which doubts its own clock, and its seeders agree or it has none. No bad block passes because of this.
-The expected failure is `a_wrong_clock_is_refused_though_its_seeders_and_an_origin_in_doubt_share_its_time`.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. No stamp states two times any more. `the_origin_that_tells_the_time_decides_whatever_seeders_players_and_an_abstainer_say` in `crates/protocol/tests/rules/whose_clock.rs` shows it.

@@ -1,6 +1,6 @@
 # An origin whose clock is wrong is not refused
 
-Found as B50. Severity S3. Partly mended.
+Found as B50. Severity S3. Mended.
 
 **Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
 
@@ -18,7 +18,7 @@ More evidence does not part them. Seeders and other origins that agree with the 
 own clock is a fault in one history and the repair of a wrong clock in the other, and it would then stop for having been put right.
 
 **Fix.** With no other source of time, none can keep both. It serves, because finishing comes first: if it stopped, a few attackers could switch off every origin, and a lone origin with a wrong
-clock would strand every player. The rest of 5e is kept. [While it doubts](../../docs/protocol/clocks.md#origins) it raises an alert, its stamps state both times and set no clock, and no
+clock would strand every player. The rest of 5e is kept. While it doubts it raises an alert, its stamps state both times and set no clock, and no
 check of a block rests on its own.
 
 Since then, [a synchronised clock now outranks all others](../whose-word-on-the-time.md). Nobody who hears such an origin heeds the wrong one's time. But the wrong one still serves: that no time service keeps its clock fits both histories.
@@ -28,5 +28,4 @@ That is tested by `a_synchronised_origin_decides_whatever_seeders_and_another_or
 
 **Cost.** [A synchronised origin that is wrong is believed](a-time-service-does-not-notice-a-freeze.md).
 
-**Still open.** An origin whose clock is too far off goes on serving, and only reports that it doubts its clock. The expected failure is
-`an_origin_whose_clock_is_shown_to_be_wrong_stops_serving`.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. Such an origin still serves, and reports its clock, but its stamps no longer rest on that clock, and the checker holds it to every promise. `an_idle_origin_reports_a_wrong_clock_and_its_repair_within_an_interval_and_goes_on_serving` in `crates/protocol/tests/rules/origin_clocks.rs` shows it. An origin that names no time server is believed, which is [a stated limit](../../docs/protocol/clocks.md#limits): by default its right players correct themselves and finish.

@@ -1,6 +1,6 @@
 # An origin that is paused twice refuses lone right players, though it has been outvoted
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent test of [the rules on former neighbours](a-wrong-clock-alone-with-a-doubted-origin.md), on real processes. Those rules caused it.
 
@@ -18,5 +18,4 @@ So it did when, in place of the second pause, two players that were an hour ahea
 
 **Cost.** None.
 
-**Still open.** If no time service keeps an origin's clock, and the players that outvoted it have left, it may refuse a player with a right clock who comes alone. That happens if the origin has been paused again since, or was last outvoted by clocks that were wrong too. Such a player says why it waits, and `--correct-clock` lets it go on. Setting the origin's clock ends it.
-The expected failure is `an_outvoted_origin_that_is_frozen_again_still_takes_a_lone_clocks_word`.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. `the_first_stamp_after_any_change_of_an_origins_clock_is_true` in `crates/protocol/tests/rules/origin_clocks.rs` has two freezes in a row. An origin that names no time server is believed, which is [a stated limit](../../docs/protocol/clocks.md#limits): by default its right players correct themselves and finish.

@@ -1,6 +1,6 @@
 # Liars that outvote two origins, one of them wrong, get right clocks refused
 
-Found as K5, B52. Severity S3. Partly mended.
+Found as K5, B52. Severity S3. Mended.
 
 **Found by.** The independent review of what the documents admitted.
 
@@ -34,5 +34,4 @@ A peer with no link to A does not learn which end of A's span is A's own time. I
 **Independent check.** Two lying seeders among 40 peers, beside a wrong origin and a right one, stranded nobody in ten simulated launches.
 A second developer undid the rule for a player with no seeder, and its test then failed.
 
-**Still open.** If no origin in reach is synchronised, one's clock is wrong, and most neighbours of every origin and a peer's own seeders tell that same time, a right clock is refused
-while that lasts. The expected failure is `a_right_clock_is_served_though_liars_outvote_both_origins_and_its_seeders_lie`.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. `the_origin_that_tells_the_time_decides_whatever_seeders_players_and_an_abstainer_say` in `crates/protocol/tests/rules/whose_clock.rs` shows it.

@@ -1,6 +1,6 @@
 # One origin whose clock went wrong got right clocks refused
 
-Found as H4, C7, B41, B105. Severity S2. Partly mended.
+Found as H4, C7, B41, B105. Severity S2. Mended.
 
 **Found by.** The independent reviews of the whole cluster under faults; and of the checker and the tests.
 
@@ -42,6 +42,4 @@ That looks like this case, with an origin that had not yet heard from any other 
 **Independent check.** [Liars beside an origin that was stepped](origins-share-a-wrong-time.md) once, twice or by degrees got no right clock
 refused, if that origin had been right at its start.
 
-**Still open.** An origin whose clock is wrong refuses its first and only player, unless another origin is synchronised, or that player is and the wrong origin is not. Only Linux is asked. That lasts until a second one comes, or most of the player's own neighbours agree with the player, or it uses `--correct-clock`. This is probably why an origin that was cut off, and had just woken from a freeze, once refused a newcomer for 0.7 s.
-The expected failure is `one_player_finishes_beside_an_origin_that_was_wrong_from_the_start`.
-Origins that were frozen together likewise refused right clocks for up to 0.3 s, and a seeder that woke from a sleep was once refused for 0.06 s.
+**The rest.** The account above is of the votes, which are gone with their tests. [Origins now quote time servers](../clocks-by-true-time.md), and neighbours' clocks decide nothing. `one_player_finishes_beside_an_origin_that_was_wrong_from_the_start` in `lab/sim/tests/wrong_origins.rs` now passes. An origin that names no time server is believed, which is [a stated limit](../../docs/protocol/clocks.md#limits): by default its right players correct themselves and finish.

@@ -4,7 +4,7 @@ Found as B17, B93, B95, B100, B101. Severity S2. Open.
 
 **Found by.** A developer, in a sweep of 20,000 fresh stress launches from seed 44000000.
 
-**Promises.** 3b, 4a, 4c, 5e, 5f.
+**Promises.** 3b, 4a, 4c.
 
 **How it showed.** At `4c31069c`, 87 of the first 16,400 or so launches to end broke a promise: 3b, 4a, 4c, 5e or 5f. In the end 106 of the 20,000 did, and none broke 1, 2, 3a or 5a. The draw had 19 of the lab's 28 attacks:
 
@@ -31,10 +31,12 @@ Seed 120002537, in which colluders pose as near seeders, is late under three sal
 
 **Fix.** Only 44001082 has since been [traced and mended](../seeds-after-tripwires.md). [A later sweep](../short-ids.md#late-stress-launches) sorts 26 more by their slow steps, and has eight trials that did little.
 
-**Test.** The expected failures below, in `lab/sim/tests/untraced/main.rs`. 44010982 runs as it was drawn. 44001082 runs with its wrong clocks only 20 s ahead, since a slow stamp still puts off their refusal.
+The failures on clocks ended with [the votes](../clocks-by-true-time.md), but for those that [find an origin late](a-wrong-clock-finds-an-origin-late.md).
+
+**Test.** 44010982 and 44001082 now pass, in `lab/sim/tests/untraced/main.rs`.
 44011744 is [traced and mended](a-full-downlink-fetched-each-proof-many-times.md), and its 200 streams stay as a test that passes.
 
 **Cost.** None.
 
-**Still open.** Of [10,000 of the simulator's harshest random launches](../ten-thousand-launches.md), 19 were late with an expulsion or a proof, at times by several key intervals, and 36 judged a clock late or wrongly. Seven of the 36 have since been mended. Most of the others are sorted by cause, but few are traced, and in one of them some players never finished. With a long list of seeders it is 4 of 120. No bad block passed in those launches, and no honest peer was expelled.
-The expected failures are `whole_blocks_and_copies_of_proofs_leave_a_bridge_room_for_evidence`, `a_wrong_clock_that_gets_stamps_is_refused_in_time` and `an_outvoted_origin_doubts_its_wrong_clock_in_time`.
+**Still open.** Of [10,000 of the simulator's harshest random launches](../ten-thousand-launches.md), 19 were late with an expulsion or a proof, at times by several key intervals. Most are sorted by cause, but few are traced, and in one of them some players never finished. With a long list of seeders it is 4 of 120. No bad block passed in those launches, and no honest peer was expelled.
+The expected failure is `whole_blocks_and_copies_of_proofs_leave_a_bridge_room_for_evidence`.

@@ -37,5 +37,7 @@ It hears the same in both, so it is served. We went through the evidence that is
 could be found at any moment of the time allowed, so the two histories above apply.
 A second developer let a refusal end for want of neighbours, and that test then failed.
 
-**Still open.** With no origin in reach, a wrong clock is refused only if it has gone back, or was refused before and no neighbour shares it.
-No bad block passes for it. The expected failure is `a_wrong_clock_is_refused_with_no_origin_in_reach`.
+**Since then.** [A refusal stands until a stamp ends it](../clocks-by-true-time.md), whoever agrees with the clock, and an addition to promise 5e names what is left.
+`a_refusal_outlasts_its_stamps_whoever_agrees_with_us_or_has_left` and `neighbours_refuse_no_clock_with_no_origin_in_reach_and_its_first_stamp_does` in `crates/protocol/tests/rules/whose_clock.rs` replace the tests above.
+
+**Still open.** While no origin that knows the time can be found, a wrong clock is refused only if earlier stamps or keys show it. Promise 5e allows that, and no bad block passes for it.

@@ -192,6 +192,7 @@ impl OriginArgs {
     }
 
     pub(crate) fn key_and_relay_limit(&self) -> Result<(Identity, u64), Error> {
+        patchswarm_runtime::check_time_servers(&self.time_servers)?;
         Ok((files::read_key(&self.key)?, self.relay_mbit.unwrap_or(Options::RELAY_LIMIT)))
     }
 }

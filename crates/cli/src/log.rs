@@ -105,8 +105,19 @@ pub(crate) fn report(report: &Report) {
         Report::Refused { error_ms } => {
             error!(error_ms, "refused; set this machine's clock right");
         }
+        Report::Corrected { by_ms: 0 } => info!("using the system's time again"),
         Report::Corrected { by_ms } => warn!(by_ms, "using the origins' time instead"),
-        Report::Doubted { error_ms } => warn!(error_ms, "neighbours doubt this clock; check it"),
+        Report::Doubted { error_ms } => {
+            warn!(error_ms, "the time servers show that this machine's clock is wrong; set it");
+        }
+        Report::Abstaining { is_abstaining: true } => {
+            warn!("most time servers fail or disagree, so stamps tell no time; check them");
+        }
+        Report::Abstaining { is_abstaining: false } => info!("stamps tell the time again"),
+        Report::OwnClock { is_synchronised: false } => {
+            warn!("stamps state this machine's clock, which nothing keeps; give --time-server");
+        }
+        Report::OwnClock { is_synchronised: true } => info!("a time service keeps this clock"),
         Report::Admitted => info!("the clock is right again"),
         Report::TurnedAway { expelled } => {
             error!(expelled, "an origin turned this peer away; it needs a new ticket");

@@ -203,6 +203,7 @@ impl Screen {
             Report::Stalled { message, .. } => format!("stalled: {message}"),
             // Origins and seeders have no screen, but a log.
             Report::Census(_) | Report::Matched | Report::Doubted { .. } => return None,
+            Report::Abstaining { .. } | Report::OwnClock { .. } => return None,
             Report::Surroundings(_) => return None,
             Report::Decoded { .. } | Report::Suspended { .. } => return None,
             Report::Started { peer, listen, .. } => format!("listening on {listen} as {peer}"),
@@ -234,6 +235,7 @@ impl Screen {
                 error_ms.unsigned_abs() as f64 / 1000.0,
                 if *error_ms < 0 { "behind" } else { "ahead" },
             ),
+            Report::Corrected { by_ms: 0 } => "using this computer's time again".into(),
             Report::Corrected { by_ms } => format!(
                 "using the origins' time, which is {:+.1} s from this computer's; the system's \
                  clock is unchanged",

@@ -51,8 +51,12 @@ pub(crate) struct Board {
     /// When the count of disclosed keys last rose.
     disclosed_at: Option<Instant>,
     pub(crate) saved: bool,
-    /// How far ahead an origin's neighbours put its clock, while they do.
+    /// How far ahead an origin's time servers put its clock, while they do.
     pub(crate) doubted_ms: Option<i64>,
+    /// An origin's stamps tell no time, since most of its time servers fail.
+    pub(crate) is_abstaining: bool,
+    /// An origin's stamps state its own clock, which no time service keeps.
+    pub(crate) is_unsynchronised: bool,
     pub(crate) turned_away: bool,
     pub(crate) withdrawn: bool,
     pub(crate) swarm: Option<Estimate>,
@@ -90,6 +94,8 @@ impl Board {
             disclosed_at: None,
             saved: false,
             doubted_ms: None,
+            is_abstaining: false,
+            is_unsynchronised: false,
             turned_away: false,
             withdrawn: false,
             swarm: None,
@@ -104,6 +110,7 @@ impl Board {
         match report {
             Report::Started { peer, listen, .. } => {
                 (self.peer, self.port.1) = (Some(*peer), Some(listen.port()));
+                (self.doubted_ms, self.is_abstaining, self.is_unsynchronised) = Default::default();
                 self.earlier = self.totals();
                 self.status.iter_mut().for_each(|(status, _)| status.totals = Totals::default());
                 self.recall_expulsions();
@@ -130,6 +137,8 @@ impl Board {
                 self.list(*culprit, proof);
             }
             Report::Doubted { error_ms } => self.doubted_ms = Some(*error_ms),
+            Report::Abstaining { is_abstaining } => self.is_abstaining = *is_abstaining,
+            Report::OwnClock { is_synchronised } => self.is_unsynchronised = !is_synchronised,
             Report::Admitted => self.doubted_ms = None,
             Report::Amended { origins, mirrors, .. } => {
                 self.servers.set_lists(origins, mirrors, now)

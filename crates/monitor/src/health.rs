@@ -68,7 +68,7 @@ impl Health {
         health
     }
 
-    /// All but what is normal before a launch.
+    /// All but what is normal before a launch, or in a container that cannot ask about its clock.
     pub(crate) fn troubles(self) -> impl Iterator<Item = &'static str> {
         self.failures.into_iter().chain(self.warnings).filter(is_trouble)
     }
@@ -97,6 +97,8 @@ impl Health {
             (keyless && !is_origin, "no_keys"),
             (board.role != Role::Player && !board.is_whole(), "incomplete"),
             (board.doubted_ms.is_some(), "clock_doubted"),
+            (board.is_abstaining, "time_servers_failed"),
+            (board.is_unsynchronised, "clock_unsynchronised"),
             (board.totals().generations_damaged > 0, "disk_has_rotted"),
             (board.is_stuck(now), "stuck"),
             (board.unsure_since.is_some_and(|it| now - it > board.patience()), "no_yes"),
@@ -107,7 +109,7 @@ impl Health {
 }
 
 fn is_trouble(name: &&str) -> bool {
-    !["starting", "no_neighbours"].contains(name)
+    !["starting", "no_neighbours", "clock_unsynchronised"].contains(name)
 }
 
 fn add_troubles(names: &mut Vec<&'static str>, mut more: Vec<&'static str>) {

@@ -67,7 +67,7 @@ impl Sheet {
         }
         match board.role {
             Role::Origin => {
-                let help = "Whether its neighbours outvote this origin's clock.";
+                let help = "Whether its time servers show that this origin's clock is wrong.";
                 self.flag("clock_doubted", help, board.doubted_ms.is_some())
             }
             Role::Player => {

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use patchswarm_trust::{Identity, Manifest, PeerId, Register};
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha12Rng;
 
 use crate::conduct::Conduct;
+use crate::random::Streams;
 use crate::store::{Job, Task};
 use crate::watchdog::Watchdog;
 use crate::wire::Message;
@@ -33,9 +32,12 @@ pub(crate) struct Context {
     pub(crate) now: Time,
     /// When timers or messages last came so late that the machine can have had no time to spare.
     pub(crate) starved_at: Option<Time>,
+    /// The system's clock, with no correction.
     pub(crate) wall_ms: u64,
+    /// What a peer that was refused adds to that for the protocol.
+    pub(crate) correction_ms: i64,
     pub(crate) record_us: u64,
-    pub(crate) rng: ChaCha12Rng,
+    pub(crate) rng: Streams,
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) conduct: Conduct,
     pub(crate) watchdog: Watchdog,
@@ -68,8 +70,9 @@ impl Context {
             now: now.monotonic,
             starved_at: None,
             wall_ms: now.wall_ms,
+            correction_ms: 0,
             record_us: now.record_us,
-            rng: ChaCha12Rng::from_seed(settings.seed),
+            rng: Streams::new(settings.seed),
             outputs: VecDeque::from([Output::Event(up)]),
             conduct: Conduct::new(settings.manifest.terms().key_interval),
             watchdog: Watchdog::default(),
@@ -151,8 +154,17 @@ impl Context {
         Some(Duration::from_secs_f64((bytes * 8) as f64 / self.uplink_speed?.max(1) as f64))
     }
 
-    /// Between three quarters and five quarters of `span`, so that peers do not move in step.
-    pub(crate) fn jitter(&mut self, span: Duration) -> Duration {
-        span.mul_f64(self.rng.random_range(0.75..1.25))
+    /// The Unix time that promise 5 judges: the system's, with any correction.
+    pub(crate) fn corrected_ms(&self) -> u64 {
+        self.wall_ms.saturating_add_signed(self.correction_ms)
+    }
+
+    /// The corrected wall clock less the monotonic one, in milliseconds.
+    pub(crate) fn clock_offset(&self) -> i64 {
+        self.wall_ms.min(1 << 56) as i64 + self.correction_ms - self.now.millis()
+    }
+
+    pub(crate) fn skew_ms(&self) -> i64 {
+        self.manifest.terms().max_skew.as_millis() as i64
     }
 }

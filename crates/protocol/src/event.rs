@@ -75,10 +75,11 @@ pub enum Event {
     /// Our wall clock is at least `error_ms` ahead (or, if negative, behind), which is more than
     /// the manifest allows. A player or seeder stops trading blocks.
     Refused { error_ms: i64 },
-    /// An origin's neighbours put its clock this far ahead, or behind. It goes on serving, but
-    /// refuses nobody whose clock agrees with theirs.
+    /// An origin's time servers put its clock this far ahead, or behind. Its stamps quote them.
     Doubted { error_ms: i64 },
-    /// We now add this much to the system's clock, on an origin's word.
+    /// Whether an origin has had no time from most of its time servers for an interval.
+    Abstaining { is_abstaining: bool },
+    /// We now add this much to the system's clock, by the origins' stamps. Zero ends a correction.
     Corrected { by_ms: i64 },
     /// Our clock is no longer refused or doubted.
     Admitted,

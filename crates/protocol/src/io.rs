@@ -128,11 +128,23 @@ pub enum Input {
     Statements(Heard),
     /// What to do about a wrong clock from now on. Until this comes it is [`ClockPolicy::Strict`].
     ClockPolicy(ClockPolicy),
-    /// Whether the system says that a time service keeps its clock. A peer expects this every
-    /// second, and takes a step of the clock for a no until the next.
-    Synchronised(bool),
+    /// How many time servers an origin has. Until this comes it has none, and states its own clock.
+    TimeServers(usize),
+    /// One server's answer to [`Output::AskTime`].
+    Time(TimeAnswer),
     /// An origin is to count the swarm from now on; see [`crate::Node::census`].
     StartSurveys,
+}
+
+/// What one time server read, at some moment after the query was sent to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeAnswer {
+    /// From [`Output::AskTime`].
+    pub query: u64,
+    /// The server's place in the origin's list.
+    pub server: usize,
+    /// Milliseconds since the Unix epoch.
+    pub unix_ms: u64,
 }
 
 /// Something that the driver must do.
@@ -159,6 +171,14 @@ pub enum Output {
     Close(LinkId),
     /// A culprit has called from here. Ignore this address and port for a while, before any handshake.
     Shun(std::net::SocketAddr),
+    /// Send every time server a new request, and give each answer as an [`Input::Time`]. A reading from
+    /// before this output must never be given for it.
+    AskTime {
+        /// Names the answers.
+        query: u64,
+        /// Later answers are of no use.
+        patience: Duration,
+    },
     /// Run on the [`crate::store::Store`], and answer with [`Input::Done`].
     Work(Job),
     /// Keep this proof across restarts, and answer with [`Input::ProofSynced`].

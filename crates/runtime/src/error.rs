@@ -32,6 +32,8 @@ pub enum Error {
     BadRate { given: u64, min: u64, max: u64 },
     #[error("{url} is no mirror's URL: {reason}")]
     BadMirror { url: String, reason: patchswarm_trust::UrlError },
+    #[error("{name} cannot be a time server: {reason}")]
+    BadTimeServer { name: String, reason: String },
     #[error("{url} {reason}; check the address, the connection and any proxy")]
     Fetch { url: String, reason: patchswarm_mirror::FetchError },
     #[error("stopped while the manifest was being fetched, and nothing was changed")]
@@ -195,7 +197,9 @@ impl Error {
                 Code::System
             }
             Self::Unpublishable { .. } | Self::ReservedName(_) | Self::CannotShare => Code::Usage,
-            Self::BadRate { .. } | Self::BadMirror { .. } => Code::Usage,
+            Self::BadRate { .. } | Self::BadMirror { .. } | Self::BadTimeServer { .. } => {
+                Code::Usage
+            }
             Self::Manifest { .. } | Self::WrongPublisher { .. } | Self::UnpinnedUrl(_) => {
                 Code::Manifest
             }

@@ -68,6 +68,8 @@ mod stall;
 mod start;
 mod state;
 mod statements;
+#[cfg_attr(not(feature = "time-servers"), path = "no_time_servers.rs")]
+mod time_servers;
 mod totals;
 mod web;
 mod workers;
@@ -109,6 +111,7 @@ pub use statements::{
     Asker, NOTE, read_statements, read_with_servers, servers_location, statement_location,
     withdrawal_location,
 };
+pub use time_servers::check_time_servers;
 pub use totals::Totals;
 pub use web::mirrors_offer;
 
@@ -140,7 +143,7 @@ pub fn return_freed_memory() {
     platform::return_freed_memory();
 }
 
-/// Lets peers under a filter of system calls learn whether a time service keeps the clock. The filter may kill
+/// Lets origins under a filter of system calls learn whether a time service keeps the clock. The filter may kill
 /// whoever asks, so a forked child tries that first. Without this, such a clock counts as not synchronised.
 ///
 /// The process gets a `SIGCHLD`, so it is the program's choice; call it before starting any peer.

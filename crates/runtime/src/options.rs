@@ -200,6 +200,7 @@ impl Options {
     pub fn check(&self) -> Result<(), Error> {
         let Limits { up, down } = self.limits;
         check_rates(&[up, down, self.goal.least_rate, Some(self.relay_limit)])?;
+        crate::check_time_servers(&self.time_servers)?;
         self.mirrors.iter().try_for_each(|url| check_mirror(url))
     }
 
@@ -210,6 +211,11 @@ impl Options {
             (false, false) => ClockPolicy::Correct,
             (false, true) => ClockPolicy::TrustOrigins,
         }
+    }
+
+    /// Only an origin asks any.
+    pub(crate) fn own_time_servers(&self) -> &[String] {
+        if self.part.role() == Role::Origin { &self.time_servers } else { &[] }
     }
 
     /// Whether it is a player whose save is the result, as in `get`. An owner with questions of its own judges

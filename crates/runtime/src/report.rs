@@ -102,11 +102,15 @@ pub enum Report {
     /// An origin says that it holds proofs against these peers, so they are shut out.
     /// [`Controls::fetch_proof`](crate::Controls::fetch_proof) hurries for such a proof.
     Suspended { culprits: Vec<PeerId> },
-    /// Our clock is this far ahead (or, if negative, behind). Nothing moves until it is right.
+    /// Our clock is this far ahead (or, if negative, behind). Nothing moves until it is right or corrected.
     Refused { error_ms: i64 },
-    /// An origin's neighbours put its clock this far ahead, or behind. It goes on serving.
+    /// An origin's time servers put its clock this far ahead, or behind. Its stamps quote them.
     Doubted { error_ms: i64 },
-    /// This peer now adds this much to the system's clock; see
+    /// Whether most of an origin's time servers fail or disagree, so that its stamps tell no time.
+    Abstaining { is_abstaining: bool },
+    /// Whether the system keeps the clock of an origin that has no time servers. It is taken to at first.
+    OwnClock { is_synchronised: bool },
+    /// This peer now adds this much to the system's clock, or nothing any more; see
     /// [`Options::strict_clock`](crate::Options::strict_clock).
     Corrected { by_ms: i64 },
     /// Our clock is right again.

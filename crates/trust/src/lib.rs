@@ -84,7 +84,7 @@ pub use statement::{Change, Notice, Statement, StatementError, UnlockKey, Unlock
 pub use survey::{Answer, Standing, Survey};
 pub use terms::{MIRRORS_MAX, ORIGINS_MAX, Origin, Terms, TermsError};
 pub use ticket::{Grant, Ticket};
-pub use time::{OriginTimes, TimeBounds, slew_max};
+pub use time::{OriginTimes, TimeBounds};
 pub use tree::Opening;
 pub use tripwire::{TRIPWIRES, Tripwire, TripwireRelease, TripwireTags};
 pub use web_url::{UrlError, WebUrl};

@@ -19,9 +19,10 @@ pub struct Stamp {
     pub index: u32,
     /// The root of the batch.
     pub root: Digest,
-    /// The start of the span of Unix time, in milliseconds, that the origin claims for the batch.
+    /// The start of a span of Unix time, in milliseconds, that held the true time at some moment after
+    /// the batch came.
     pub earliest_ms: u64,
-    /// The end of that span. Clocks are refused by it; freshness does not rest on it.
+    /// The end of that span, unless the origin [abstains](Self::abstains). Clocks are refused by it; freshness does not rest on it.
     pub latest_ms: u64,
     /// Whether the release may be installed.
     pub word: Word,

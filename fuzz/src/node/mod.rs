@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 
 use arbitrary::{Arbitrary, Unstructured};
 use patchswarm_protocol::wire::Message;
-use patchswarm_protocol::{Input, Role};
+use patchswarm_protocol::{ClockPolicy, Input, Role, TimeAnswer};
 
 use crate::rig::{BLOCK_LEN, GENERATION_LEN, INTERVAL, Launch, Name, ORIGIN, Rig, id};
 use words::{Spoil, Who, Words};
@@ -95,6 +95,9 @@ enum Step {
     Allow(bool, bool),
     DownlinkFull,
     HomeChanged(Option<u8>),
+    CorrectClock,
+    /// An origin has three time servers from now on, and this one answers the last query.
+    TimeAnswer(u8, u64),
 }
 
 struct Player {
@@ -188,6 +191,9 @@ impl Player {
             Step::Allow(download, upload) => rig.give(Input::Allow { download, upload }),
             Step::DownlinkFull => rig.give(Input::DownlinkFull),
             Step::HomeChanged(home) => rig.give(Input::HomeChanged(home.map(words::home_at))),
+            Step::CorrectClock => rig.give(Input::ClockPolicy(ClockPolicy::Correct)),
+            Step::TimeAnswer(..) if rig.settings.role != Role::Origin => {}
+            Step::TimeAnswer(server, unix_ms) => answer_time(rig, (server % 3).into(), unix_ms),
         }
     }
 
@@ -201,6 +207,12 @@ impl Player {
         }
         self.blocks > before
     }
+}
+
+fn answer_time(rig: &mut Rig, server: usize, unix_ms: u64) {
+    rig.give(Input::TimeServers(3));
+    let query = rig.time_queries.last().copied().unwrap_or(0);
+    rig.give(Input::Time(TimeAnswer { query, server, unix_ms }));
 }
 
 /// Most steps can cost a link, and those that follow should not all come to nothing.

@@ -103,6 +103,12 @@ pub struct Excuses {
     /// Pairs of an injector and an honest peer that were late by the paths that the network
     /// allows, but not by those that can be found.
     pub no_findable_path: Vec<LatePair>,
+    /// Pairs that needed more time because attackers flooded every findable path to a witness (4a).
+    pub flooded: Vec<LatePair>,
+    /// Pairs that needed more time for the names of the outstanding culprits (4a).
+    pub many_culprits: Vec<LatePair>,
+    /// Pairs that were late only by witnesses with no more than an origin's word, after a lapse (4c).
+    pub after_a_lapse: Vec<LatePair>,
 }
 
 impl Excuses {
@@ -117,6 +123,9 @@ impl Excuses {
         self.injector_left += other.injector_left;
         self.run_ended += other.run_ended;
         self.no_findable_path.extend(other.no_findable_path);
+        self.flooded.extend(other.flooded);
+        self.many_culprits.extend(other.many_culprits);
+        self.after_a_lapse.extend(other.after_a_lapse);
     }
 }
 
@@ -131,6 +140,8 @@ pub struct LatePair {
     pub from_s: f64,
     /// How long it ran.
     pub intervals: f64,
+    /// By how much an addition to 4a extended its deadline, if one did.
+    pub extension_intervals: f64,
 }
 
 /// How the proofs behind suspensions were fetched (3b).
@@ -211,18 +222,21 @@ pub struct Clocks {
     pub refusals: u64,
     /// The longest that a refusal was due and had not come.
     pub refusal_delay_max_s: f64,
-    /// Stretches left unrefused with an error within a round trip of the limit.
-    pub excused_too_close: u64,
-    /// Stretches left unrefused while no word of the true time could reach the peer.
-    pub excused_no_true_time: u64,
-    /// Stretches left unrefused while attackers or wrong clocks outvoted every right origin.
-    pub excused_origin_outvoted: u64,
-    /// Stretches in which an origin's clock was wrong, and too few neighbours could tell it so.
-    pub excused_origin_unaware: u64,
-    /// Blocks that origins sent more than a key interval into a doubt of their clocks.
-    pub excused_sent_in_doubt: u64,
-    /// Refusals of a right clock that an origin with a wrong one may have caused.
-    pub excused_misled: u64,
+    /// Stretches left unrefused with an excess within a round trip and the time source's error (5e).
+    pub too_close: Vec<Unrefused>,
+    /// Stretches left unrefused for want of a findable path to an origin that knew the time (5e).
+    pub no_true_time: Vec<Unrefused>,
+}
+
+/// A wrong clock that went unrefused, or at an origin undoubted, for longer than the grace.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Unrefused {
+    /// Whose it was.
+    pub peer: String,
+    /// When that began.
+    pub from_s: f64,
+    /// How long it lasted.
+    pub for_s: f64,
 }
 
 /// How one attack reached honest peers.

@@ -21,6 +21,8 @@ pub(crate) struct Life {
     pub(crate) running: Spans,
     /// The pauses in which its clocks stood still.
     pub(crate) frozen: Spans,
+    /// When attackers flooded its downlink, as the addition to promise 4a has it.
+    pub(crate) flooded: Spans,
     /// When it knew of a withdrawal, or its disk did.
     pub(crate) knows: Spans,
     /// Its dealings with statements.
@@ -60,6 +62,7 @@ impl Life {
     pub(crate) fn new(peer: &Peer, events: &[(Time, Event)], release_us: u64, end: Time) -> Self {
         let mut life = Self { clock: vec![(DAWN, peer.clock_offset_us)], ..Self::default() };
         let mut pauses: Vec<(Span, bool)> = Vec::new();
+        let mut floods = Vec::new();
         for &(time, event) in events {
             if let (Event::Resumed | Event::Down { .. }, Some((pause, _))) =
                 (event, pauses.last_mut())
@@ -83,6 +86,9 @@ impl Life {
                 Event::Called { key, callee } => life.challenge(time, key, Some(callee)),
                 Event::AskedForProof { culprit } => life.challenge(time, culprit, None),
                 Event::Rot { .. } => life.rots.push(time),
+                Event::Flooded { from_us, until_us } => {
+                    floods.push(Span::new(since(release_us, from_us), since(release_us, until_us)));
+                }
                 Event::Wiped => life.erasures.push(Span::new(DAWN, time)),
                 Event::RolledBack { to_us } => {
                     life.erasures.push(Span::new(since(release_us, to_us), time));
@@ -98,6 +104,7 @@ impl Life {
             }
         }
         life.names.dedup();
+        life.flooded = floods.into_iter().collect();
         life.frozen = pauses.iter().filter(|&&(_, frozen)| frozen).map(|&(span, _)| span).collect();
         let stopped = pauses.into_iter().map(|(span, _)| span).chain([Span::new(end, NEVER)]);
         life.awake = life.alive().minus(&stopped.collect());

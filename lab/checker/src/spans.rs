@@ -80,11 +80,6 @@ impl Spans {
         self.and(&starts.zip(ends).map(|(from, until)| Span::new(from, until)).collect())
     }
 
-    /// Each span, made to last `extra` longer.
-    pub(crate) fn prolonged(&self, extra: Time) -> Self {
-        self.iter().map(|span| Span::new(span.from, NEVER.min(span.until + extra))).collect()
-    }
-
     /// What is left of each span after its first `wait`.
     pub(crate) fn after(&self, wait: Time) -> Self {
         self.iter().map(|span| Span::new(span.from + wait, span.until)).collect()
@@ -108,6 +103,15 @@ impl Spans {
     /// An empty span if there is none.
     pub(crate) fn longest(&self) -> Span {
         self.iter().max_by_key(|span| span.len()).unwrap_or(Span::new(0, 0))
+    }
+
+    /// When the spans have added up to `total`, or [`NEVER`].
+    pub(crate) fn when_total_is(&self, mut total: Time) -> Time {
+        let reached = self.iter().find_map(|span| {
+            total -= span.len();
+            (total <= 0).then_some(span.until + total)
+        });
+        reached.unwrap_or(NEVER)
     }
 
     /// How much of `window` is covered.
@@ -140,31 +144,6 @@ impl FromIterator<Span> for Spans {
     }
 }
 
-/// A vote that runs through time: each change in the lead of those for over those against.
-pub(crate) struct Tally(Vec<(Time, i32)>);
-
-impl Tally {
-    /// From when each voter is for, and when against.
-    pub(crate) fn of(voters: impl Iterator<Item = (Spans, Spans)>) -> Self {
-        let mut changes = Vec::new();
-        for (spans, weight) in voters.flat_map(|(ayes, noes)| [(ayes, 1), (noes, -1)]) {
-            changes.extend(spans.iter().flat_map(|s| [(s.from, weight), (s.until, -weight)]));
-        }
-        changes.sort_unstable();
-        Self(changes)
-    }
-
-    /// When the lead is more than `margin`, which must not be negative.
-    pub(crate) fn lead_over(&self, margin: i32) -> Spans {
-        let mut lead = 0;
-        let enough = self.0.windows(2).filter_map(|pair| {
-            lead += pair[0].1;
-            (lead > margin).then(|| Span::new(pair[0].0, pair[1].0))
-        });
-        enough.collect()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -187,6 +166,7 @@ mod tests {
             assert_eq!(holds(&a.minus(&b), time), holds(&a, time) && !holds(&b, time));
         }
         assert_eq!((a.lasts_from(3), a.lasts_from(7)), (6, 7));
+        assert_eq!([2, 6, 7, 11].map(|total| a.when_total_is(total)), [2, 6, 9, NEVER]);
         assert_eq!(a.total_within(Span::new(5, 10)), 3);
     }
 }

@@ -52,16 +52,19 @@ pub(crate) struct Conduct {
     pub(crate) blocks: Blocks,
     /// When it was refused or, if it is an origin, doubted its own clock.
     pub(crate) refusals: Spans,
-    /// When it was linked to each neighbour. Origins keep these for the vote on their clocks, and
-    /// others only if the launch has a withdrawal.
+    /// When each of those began, even if a correction ended it at once.
+    pub(crate) refused_at: Vec<Time>,
+    /// The microseconds that it added to its clock, from each of these times on.
+    pub(crate) corrections: Vec<(Time, i64)>,
+    /// Kept only if its clock was ever wrong.
+    pub(crate) keys_accepted: Vec<(Time, KeyId)>,
+    /// When it was linked to each neighbour. Kept only if the launch has a withdrawal.
     pub(crate) links: BTreeMap<Name, Vec<Span>>,
     pub(crate) neighbours: BTreeMap<Name, Dealings>,
     pub(crate) injections: Vec<Injection>,
     /// Each time that a generation matched the manifest, by the generation. For an origin or a seeder,
     /// only once its disk has rotted.
     pub(crate) generations: BTreeMap<u32, Vec<Time>>,
-    /// The blocks that it, an origin, sent more than a key interval into a doubt of its clock.
-    pub(crate) sent_in_doubt: u64,
     pub(crate) expulsions: Expulsions,
     /// Those against whom it ever had a proof that the checker could verify.
     pub(crate) proofs: Vec<Name>,

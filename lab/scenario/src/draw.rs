@@ -33,11 +33,14 @@ impl Plan {
             cuts: Vec::new(),
             starvations: Vec::new(),
             seeder_list: scenario.seeder_list,
-            time_service: scenario.time_service,
+            time_service: false,
+            time_faults: scenario.time_faults.clone(),
+            correct_clocks: scenario.correct_clocks,
             withdrawals: scenario.withdrawals.clone(),
             steps: Vec::new(),
         };
         schedule(&mut plan, &scenario.faults, &mut rng);
+        plan.time_service = scenario.time_service.unwrap_or_else(|| plan.needs_time_servers());
         plan
     }
 }

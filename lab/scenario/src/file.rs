@@ -32,10 +32,12 @@ pub struct Scenario {
     /// Whether the publisher lists all seeders, with their sites as regions.
     #[serde(default)]
     pub seeder_list: bool,
-    /// Whether a time service keeps the origins' clocks. Their systems then call a clock synchronised
-    /// unless it was wrong when it was last set. They do not notice a freeze.
+    /// Whether the origins name three time servers. By default they do if one of
+    /// those has a fault, or an origin's own clock is ever wrong.
+    pub time_service: Option<bool>,
+    /// Whether refused peers correct their clocks, as the product's do by default. Otherwise they wait.
     #[serde(default)]
-    pub time_service: bool,
+    pub correct_clocks: bool,
     /// Who takes part.
     #[serde(rename = "group")]
     pub groups: Vec<Group>,
@@ -45,6 +47,9 @@ pub struct Scenario {
     /// What goes wrong.
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    /// What goes wrong with the time servers.
+    #[serde(default, rename = "time_fault")]
+    pub time_faults: Vec<TimeFault>,
     /// Each time that the publisher takes the patch back, or somebody pretends to.
     #[serde(default, rename = "withdrawal")]
     pub withdrawals: Vec<Withdrawal>,
@@ -129,6 +134,22 @@ pub struct Link {
     /// Packets lost, each way.
     #[serde(default)]
     pub loss_percent: f64,
+}
+
+/// An outage of some time servers, or a false time that they tell.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TimeFault {
+    /// When it begins.
+    pub at_s: f64,
+    /// How long it lasts; by default, to the end.
+    pub for_s: Option<f64>,
+    /// Which servers, counted from 0.
+    pub servers: Vec<usize>,
+    /// How far ahead the time is that they tell; by default they do not answer.
+    pub by_s: Option<f64>,
+    /// The origins that it strikes; by default, all.
+    pub group: Option<String>,
 }
 
 /// Something that goes wrong, before its victims are drawn.

@@ -18,6 +18,7 @@ mod plan;
 mod reach;
 mod schedule;
 mod step;
+mod time_servers;
 pub mod timeline;
 mod validate;
 
@@ -26,7 +27,7 @@ pub use bound::{Bound, Jump};
 pub use cut::Cut;
 pub use file::{
     ArriveShape, AttackKind, Fault, FaultKind, Group, Link, Nat, PortMapping, Role, Scenario,
-    Withdrawal,
+    TimeFault, Withdrawal,
 };
 pub use fleet::{Fleet, Partition};
 pub use folder::RunFolder;
@@ -34,6 +35,7 @@ pub use patch::Patch;
 pub use plan::{Attack, Peer, Plan, Starvation};
 pub use reach::Crossing;
 pub use step::{Action, Step, Stop};
+pub use time_servers::{TIME_SERVER_ROUND_TRIP_US, TIME_SERVERS};
 pub use timeline::Timeline;
 pub use validate::ScenarioError;
 

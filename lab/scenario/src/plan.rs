@@ -30,9 +30,15 @@ pub struct Plan {
     /// As the scenario has it; see [`Plan::listed_seeders`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub seeder_list: bool,
-    /// As the scenario has it.
+    /// Whether the origins name time servers; see [`Plan::time_server_error`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub time_service: bool,
+    /// As the scenario has them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub time_faults: Vec<crate::TimeFault>,
+    /// As the scenario has it. A player whose clock ends up wrong is then scored too, if it always has an origin.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub correct_clocks: bool,
     /// Group after group, in the scenario's order.
     pub peers: Vec<Peer>,
     /// Web servers, which run throughout. They take no part in the bound.
@@ -184,7 +190,7 @@ impl Plan {
         let keys = [
             ("withdrawal", !self.withdrawals.is_empty()),
             ("commits", any(|peer| peer.commits)),
-            ("time_service", self.time_service),
+            ("time_fault", !self.time_faults.is_empty()),
         ];
         keys.into_iter().filter_map(|(key, is_used)| is_used.then_some(key)).collect()
     }

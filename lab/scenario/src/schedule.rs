@@ -37,19 +37,24 @@ pub(crate) fn schedule(plan: &mut Plan, faults: &[Fault], rng: &mut ChaCha8Rng) 
             }
         }
     }
+    let mut wrong_clocks = Vec::new();
     for (index, mut strikes) in strikes.into_iter().enumerate() {
         strikes.sort_by_key(|strike| strike.at_us);
         let mut life = Life::new(index, &plan.peers[index]);
         strikes.iter().for_each(|strike| life.suffer(strike));
-        let lasts = life.lasts() && plan.clock_in_bounds(life.final_clock_error_us);
+        wrong_clocks.extend((!plan.clock_in_bounds(life.final_clock_error_us)).then_some(index));
         let peer = &mut plan.peers[index];
-        peer.scored = peer.role == Role::Player && peer.honest() && lasts;
+        peer.scored = peer.role == Role::Player && peer.honest() && life.lasts();
         plan.steps.extend(life.steps.into_values());
     }
     let deadline_us = plan.deadline_us;
     plan.steps.retain(|step| step.at_us < deadline_us);
     // Stable, so cuts are in place before anyone who starts at the same instant.
     plan.steps.sort_by_key(|step| step.at_us);
+    // A correction takes an origin's stamp.
+    for peer in wrong_clocks {
+        plan.peers[peer].scored &= plan.correct_clocks && !plan.loses_all_origins(peer);
+    }
 }
 
 fn members(plan: &Plan, group: &str) -> Vec<PeerIndex> {

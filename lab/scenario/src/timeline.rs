@@ -94,6 +94,14 @@ pub enum Event {
         /// The attacker's key.
         key: Bytes32,
     },
+    /// Most honest packets to it were lost, while attackers offered more than its downlink carries on
+    /// no link at all. Only the simulator sees this.
+    Flooded {
+        /// When that began.
+        from_us: u64,
+        /// When it ended.
+        until_us: u64,
+    },
     /// The harness asked it for the proof against a peer that it had suspended.
     AskedForProof {
         /// That peer's key.

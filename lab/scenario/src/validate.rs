@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use crate::{Fault, FaultKind, Group, Link, Nat, Role, Scenario, Withdrawal};
+use crate::{
+    Fault, FaultKind, Group, Link, Nat, Role, Scenario, TIME_SERVERS, TimeFault, Withdrawal,
+};
 
 /// A fault that repeats more often than this is a typing mistake, and would
 /// fill memory when its repeats are expanded.
@@ -49,10 +51,26 @@ impl Scenario {
         for (i, fault) in self.faults.iter().enumerate() {
             self.check_fault(fault).map_err(at(format!("fault {} ({})", i + 1, fault.kind)))?;
         }
+        for (i, fault) in self.time_faults.iter().enumerate() {
+            self.check_time_fault(fault).map_err(at(format!("time_fault {}", i + 1)))?;
+        }
         for (i, withdrawal) in self.withdrawals.iter().enumerate() {
             self.check_withdrawal(withdrawal).map_err(at(format!("withdrawal {}", i + 1)))?;
         }
         Ok(())
+    }
+
+    fn check_time_fault(&self, fault: &TimeFault) -> Check {
+        require(self.time_service != Some(false), "it needs time_service")?;
+        not_negative("at_s", fault.at_s)?;
+        fault.for_s.map_or(Ok(()), |for_s| positive("for_s", for_s))?;
+        require(fault.by_s.is_none_or(f64::is_finite), "by_s must be finite")?;
+        let servers = &fault.servers;
+        let are_known = !servers.is_empty() && servers.iter().all(|&it| it < TIME_SERVERS);
+        require(are_known, "servers must list some of 0, 1 and 2")?;
+        let is_origins =
+            |name| self.groups.iter().any(|it| &it.name == name && it.role == Role::Origin);
+        require(fault.group.as_ref().is_none_or(is_origins), "group must name a group of origins")
     }
 
     fn check_top(&self) -> Check {

@@ -1,12 +1,12 @@
-//! Simulated launches that try an origin's view of its own clock, and how soon others learn theirs.
+//! Simulated launches that try the origins' time servers, and how soon peers learn of a wrong clock.
 
-use patchswarm_checker::Promise;
+use patchswarm_checker::{Promise, Report};
 use patchswarm_scenario::Scenario;
-use patchswarm_sim::{Options, random, simulate};
+use patchswarm_sim::{Options, random, simulate, some_salt};
 use rayon::prelude::*;
 
 /// The players' last words wait out the origin's pause, and then no newer ones come.
-const STALE_VOTES: &str = r#"
+const STALE_CLOCKS: &str = r#"
     name = "stale-votes"
     seed = 1
     patch_mib = 4
@@ -24,9 +24,12 @@ const STALE_VOTES: &str = r#"
 "#;
 
 #[test]
-fn votes_that_waited_out_a_pause_do_not_make_an_origin_doubt_its_clock() {
-    let report = simulate(&STALE_VOTES.parse().unwrap(), Options::default()).unwrap();
-    assert!(report.held(), "{report}");
+fn clocks_that_waited_out_a_pause_do_not_make_an_origin_doubt_its_own() {
+    for time_service in [false, true].map(Some) {
+        let scenario = Scenario { time_service, ..STALE_CLOCKS.parse().unwrap() };
+        let report = simulate(&scenario, Options::default()).unwrap();
+        assert!(report.held(), "{report}");
+    }
 }
 
 /// The origin's answer waits out the freeze, and opens a link that the origin has long given up.
@@ -69,27 +72,40 @@ fn a_first_dial_that_comes_to_nothing_does_not_hide_a_wrong_clock() {
     }
 }
 
+fn stressed(scenario: &Scenario) -> Report {
+    simulate(scenario, Options::stressed(scenario.seed)).unwrap()
+}
+
 /// In each, a way to an origin could have been found, and the wrong clock's first link on it came late.
 #[test]
 #[should_panic(expected = "known issue: a wrong clock finds its way to an origin late")]
 fn a_wrong_clock_is_refused_in_time_wherever_a_path_could_be_found() {
-    let drawn = [502_298, 7_301_777, 7_303_382, 501_454].map(random::scenario);
-    for scenario in drawn.into_iter().flat_map(random::both_ways) {
-        let report = simulate(&scenario, Options::stressed(scenario.seed)).unwrap();
-        let is_late = report.violations.iter().any(|it| it.promise == Promise::WrongClockIsRefused);
-        assert!(!is_late, "known issue: a wrong clock finds its way to an origin late: {report}");
+    let drawn = [502_298, 7_301_777, 7_303_382, 501_454, 90_007_360, 93_110_258];
+    for scenario in drawn.map(random::scenario).into_iter().flat_map(random::both_ways) {
+        let is_late = some_salt(|salt| {
+            let report =
+                simulate(&scenario, Options::stressed(scenario.seed).salted(salt)).unwrap();
+            report.violations.iter().any(|it| it.promise == Promise::WrongClockIsRefused)
+        });
+        assert!(!is_late, "known issue: a wrong clock finds its way to an origin late");
     }
 }
 
-fn assert_holds_with_a_time_service(drawn: Scenario) {
-    let scenario = Scenario { time_service: true, ..drawn };
-    let report = simulate(&scenario, Options::stressed(scenario.seed)).unwrap();
-    assert!(report.held(), "seed {}: {report}", scenario.seed);
+/// Whether refused peers wait or correct their clocks.
+fn assert_holds_in_both_modes(drawn: Scenario) {
+    for correct_clocks in [false, true] {
+        let report = stressed(&Scenario { correct_clocks, ..drawn.clone() });
+        assert!(report.held(), "seed {}, {correct_clocks}: {report}", drawn.seed);
+    }
+}
+
+fn assert_holds_with_time_servers(drawn: Scenario) {
+    assert_holds_in_both_modes(Scenario { time_service: Some(true), ..drawn });
 }
 
 /// The crowd is within the skew or beyond it, on the same side as one wrong clock, or it lies.
 #[test]
-fn no_crowd_gets_a_wrong_clock_past_a_synchronised_origin() {
+fn no_crowd_gets_a_wrong_clock_past_an_origin() {
     let wrong = [(-0.4, -0.8), (0.4, 0.8), (-9.0, -9.0), (9.0, 9.0)];
     let wrong = wrong.map(|(crowd_s, own_s)| (format!("clock_offset_s = {crowd_s:?}"), own_s));
     let lying = [-3.0, 3.0].map(|own_s| ("attack = 'time-lie'".to_owned(), own_s));
@@ -105,28 +121,78 @@ fn no_crowd_gets_a_wrong_clock_past_a_synchronised_origin() {
              ]"
         );
         let drawn: Scenario = text.parse().unwrap();
-        assert_holds_with_a_time_service(drawn);
+        assert_holds_in_both_modes(drawn.clone());
+        assert_holds_with_time_servers(drawn);
     }
 }
 
-/// Without one, votes move an origin's time in the last three.
+/// A vote of the neighbours would move an origin's time in the last three.
 #[test]
-fn random_launches_with_a_time_service_keep_every_promise() {
+fn random_launches_with_time_servers_keep_every_promise() {
     let seeds = (0..32).into_par_iter().chain([77_000_723, 77_001_638, 77_002_969]);
-    seeds.map(random::scenario).for_each(assert_holds_with_a_time_service);
+    seeds.map(random::scenario).for_each(assert_holds_with_time_servers);
 }
 
-/// The only origin is frozen until every link has ended, and its time service never notices.
+/// In the last, an origin that trusted its kernel's flag would strand two right players.
 #[test]
-fn a_long_freeze_of_a_synchronised_origin_strands_nobody() {
-    assert_holds_with_a_time_service(random::scenario_with_wrong_origins(26));
+fn so_do_those_whose_time_servers_fail_or_lie() {
+    let seeds =
+        (0..16).into_par_iter().map(|seed| (seed, seed % 2 == 0)).chain([(93_130_027, true)]);
+    let drawn =
+        seeds.map(|(seed, wrong_origins)| random::scenario_with_time_faults(seed, wrong_origins));
+    drawn.for_each(assert_holds_in_both_modes);
 }
 
-/// See journal/bugs/a-time-service-does-not-notice-a-freeze.md.
+/// The only origin is frozen until every link has ended, and in the second launch is then restarted.
 #[test]
-#[should_panic(expected = "known issue: a restart hides a freeze")]
-fn nor_does_it_if_the_origin_is_then_restarted() {
-    let scenario = Scenario { time_service: true, ..random::scenario_with_wrong_origins(42) };
-    let report = simulate(&scenario, Options::stressed(42)).unwrap();
-    assert!(report.held(), "known issue: a restart hides a freeze");
+fn a_long_freeze_of_an_origin_strands_nobody() {
+    [26, 42]
+        .map(random::scenario_with_wrong_origins)
+        .into_iter()
+        .for_each(assert_holds_with_time_servers);
+}
+
+/// Two origins whose own clocks are wrong, six right players, and two wrong ones who come at 4 s.
+fn with_time_faults(faults: &str, correct_clocks: bool) -> Report {
+    let text = format!(
+        "name = 'time-faults'\nseed = 1\npatch_mib = 16\nkey_interval_s = 2.0\nmax_skew_s = 0.5
+         deadline_s = 90\ncorrect_clocks = {correct_clocks}\ntime_fault = [{faults}]
+         group = [
+            {{ name = 'east', role = 'origin', count = 1, up_mbit = 8, down_mbit = 12, clock_offset_s = 9 }},
+            {{ name = 'west', role = 'origin', count = 1, up_mbit = 8, down_mbit = 12, clock_offset_s = 9 }},
+            {{ name = 'home', role = 'player', count = 6, up_mbit = 8, down_mbit = 12 }},
+            {{ name = 'fast', role = 'player', count = 2, up_mbit = 8, down_mbit = 12, clock_offset_s = 9, arrive_s = [4, 4] }},
+         ]"
+    );
+    simulate(&text.parse().unwrap(), Options::default()).unwrap()
+}
+
+#[test]
+fn one_server_that_is_down_or_false_and_one_origin_that_loses_all_delay_no_refusal() {
+    for faults in [
+        "{ at_s = 0, servers = [0] }",
+        "{ at_s = 0, servers = [0], by_s = 9 }",
+        "{ at_s = 3, servers = [1], by_s = -3600 }",
+        "{ at_s = 3, servers = [0, 1, 2], group = 'east' }",
+    ] {
+        for (correct_clocks, saved) in [(false, 6), (true, 8)] {
+            let report = with_time_faults(faults, correct_clocks);
+            assert!(report.held() && report.clocks.no_true_time.is_empty(), "{faults}: {report}");
+            assert_eq!((report.clocks.refusals, report.players_saved), (2, saved), "{faults}");
+        }
+    }
+}
+
+#[test]
+fn blocks_flow_while_no_time_is_known_and_wrong_clocks_are_refused_once_it_is() {
+    for (faults, refusals) in [
+        ("{ at_s = 0, servers = [0, 1, 2] }", 0),
+        ("{ at_s = 3, for_s = 6, servers = [0, 1, 2] }", 2),
+        ("{ at_s = 3, for_s = 6, servers = [0] }, { at_s = 0, servers = [1], by_s = 9 }", 2),
+    ] {
+        let report = with_time_faults(faults, false);
+        assert!(report.held() && report.mac_gate_share > 0.5, "{faults}: {report}");
+        let waited = report.clocks.no_true_time.iter().filter(|it| it.peer.starts_with("fast"));
+        assert_eq!((report.clocks.refusals, waited.count()), (refusals, 2), "{faults}");
+    }
 }

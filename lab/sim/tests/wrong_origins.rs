@@ -1,4 +1,5 @@
-//! Right clocks are served, whatever the origins' clocks do.
+//! Right clocks are served, whatever the origins' clocks do. An origin whose clock is ever wrong has
+//! time servers, unless a test says otherwise.
 
 use patchswarm_checker::{Promise, Report};
 use patchswarm_scenario::Scenario;
@@ -7,6 +8,10 @@ use rayon::prelude::*;
 
 /// Each group is a name, a role, a count and the error of its clocks in seconds.
 fn launch(groups: &[(&str, &str, u32, f64)], faults: &str) -> Report {
+    simulate(&scenario(groups, faults), Options::default()).unwrap()
+}
+
+fn scenario(groups: &[(&str, &str, u32, f64)], faults: &str) -> Scenario {
     let group = |&(name, role, count, error_s): &(&str, &str, u32, f64)| {
         format!(
             "{{ name = '{name}', role = '{role}', count = {count}, up_mbit = 8, down_mbit = 12, \
@@ -18,7 +23,7 @@ fn launch(groups: &[(&str, &str, u32, f64)], faults: &str) -> Report {
         "name = 'wrong-origins'\nseed = 1\npatch_mib = 8\nkey_interval_s = 2.0\nmax_skew_s = 0.5
          deadline_s = 60\ngroup = [{groups}]\nfault = [{faults}]"
     );
-    simulate(&text.parse().unwrap(), Options::default()).unwrap()
+    text.parse().unwrap()
 }
 
 #[track_caller]
@@ -69,43 +74,33 @@ fn clocks_that_are_all_within_the_skew_finish() {
     }
 }
 
-/// A right origin and one wrong player see just the same, and that player must be refused.
 #[test]
-#[should_panic(expected = "known issue: a wrong origin refuses its only neighbour")]
 fn one_player_finishes_beside_an_origin_that_was_wrong_from_the_start() {
     let report = launch(&[("east", "origin", 1, 5.0), ("home", "player", 1, 0.0)], "");
-    assert_eq!(report.players_saved, 1, "known issue: a wrong origin refuses its only neighbour");
+    assert!(report.held() && report.clocks.refusals == 0, "{report}");
 }
 
-/// The first to call are that only neighbour for a moment.
 #[test]
 fn no_newcomer_is_refused_by_an_origin_that_was_wrong_from_the_start() {
     let report = launch(&[("east", "origin", 1, 5.0), ("home", "player", 8, 0.0)], "");
     assert_eq!(report.players_saved, 8);
-    assert_eq!(report.clocks.refusals, 0, "a wrong origin refuses newcomers until it is outvoted");
+    assert_eq!(report.clocks.refusals, 0);
 }
 
-/// Right clocks and one that is 0.6 s behind them see just the same, and that one must be refused.
 #[test]
-#[should_panic(expected = "known issue: a small error that most clocks share is taken for true")]
 fn a_slow_clock_within_the_skew_finishes_though_all_others_are_fast() {
     let groups =
         [("east", "origin", 1, 0.3), ("slow", "player", 1, -0.3), ("home", "player", 6, 0.3)];
     let report = launch(&groups, "");
-    assert_eq!(
-        report.players_saved, 7,
-        "known issue: a small error that most clocks share is taken for true"
-    );
+    assert!(report.held() && report.clocks.refusals == 0, "{report}");
 }
 
-/// With every clock 0.4 s further ahead, all would be within the skew, and must be served.
 #[test]
-#[should_panic(expected = "known issue: most of an origin's neighbours can shift its time")]
 fn a_wrong_clock_is_refused_though_most_others_lean_its_way() {
     let groups =
         [("east", "origin", 1, 0.0), ("slow", "player", 1, -0.8), ("home", "player", 4, -0.4)];
     let report = launch(&groups, "");
-    assert!(report.held(), "known issue: most of an origin's neighbours can shift its time");
+    assert!(report.held() && report.clocks.refusals == 1, "{report}");
 }
 
 /// Nobody agrees with the wrong origin, but as many clocks are ahead of it as behind.
@@ -143,7 +138,7 @@ fn players_behind_one_seeder_finish_though_their_origin_was_wrong_from_the_start
     let groups =
         [("east", "origin", 1, 5.0), ("depot", "seeder", 1, 0.0), ("home", "player", 3, 0.0)];
     let report = launch(&groups, "{ at_s = 0, kind = 'unlink', group = 'home', from = 'east' }");
-    assert_eq!(report.players_saved, 3, "{report}");
+    assert!(report.held() && report.clocks.refusals == 0, "{report}");
 }
 
 /// The origin tells one time and the largest group another, and the right clocks are a smaller group.
@@ -156,18 +151,27 @@ fn right_clocks_finish_beside_a_wrong_origin_and_a_crowd_that_is_wrong_in_anothe
             ("home", "player", 3, 0.0),
         ];
         let report = launch(&groups, "");
-        assert_eq!(report.players_saved, 3, "{crowd_s}: {report}");
+        assert!(report.held() && report.clocks.refusals == 6, "{crowd_s}: {report}");
     }
 }
 
-/// A right crowd and one wrong player see just the same, and that player must be refused.
 #[test]
-#[should_panic(expected = "known issue: a lone right clock is refused beside a wrong crowd")]
 fn one_right_clock_finishes_beside_a_wrong_origin_and_a_crowd_that_is_wrong_in_another_way() {
     let groups =
         [("east", "origin", 1, 5.0), ("crowd", "player", 3, -10.0), ("home", "player", 1, 0.0)];
-    let saved = launch(&groups, "").players_saved;
-    assert_eq!(saved, 1, "known issue: a lone right clock is refused beside a wrong crowd");
+    let report = launch(&groups, "");
+    assert!(report.held() && report.clocks.refusals == 3, "{report}");
+}
+
+/// A stated limit: with no time servers an origin's clock is the time, and the checker excuses nothing.
+#[test]
+fn with_no_time_servers_a_wrong_origin_refuses_right_players_who_correct_themselves_and_finish() {
+    let drawn = scenario(&[("east", "origin", 1, 5.0), ("home", "player", 4, 0.0)], "");
+    let drawn = Scenario { time_service: Some(false), correct_clocks: true, ..drawn };
+    let report = simulate(&drawn, Options::default()).unwrap();
+    assert_eq!((report.players_saved, report.clocks.refusals), (4, 4), "{report}");
+    let broken = Vec::from_iter(report.violations.iter().map(|it| it.promise));
+    assert_eq!(broken, [Promise::RightClockIsServed; 4], "{report}");
 }
 
 /// The launches that the usual draw passes over, because of what becomes of the origins' clocks.
@@ -182,8 +186,12 @@ fn random_launches_with_wrong_origins_keep_every_promise() {
 
 fn doubts_a_right_clock(scenario: Scenario) -> bool {
     random::both_ways(scenario).any(|scenario| {
+        let scenario = Scenario { time_service: Some(true), ..scenario };
         let report = simulate(&scenario, Options::stressed(scenario.seed)).unwrap();
-        report.violations.iter().any(|it| it.promise == Promise::RightClockIsServed)
+        report
+            .violations
+            .iter()
+            .any(|it| [Promise::RightClockIsServed, Promise::RefusalEnds].contains(&it.promise))
     })
 }
 
@@ -196,18 +204,16 @@ fn one_wrong_neighbour_raises_no_doubt_against_those_who_have_gone() {
     });
 }
 
-/// It thaws behind a cut, reads the votes that waited, and is put right. No newer vote can come.
+/// The origin thaws behind a cut, and its clock is put right.
 #[test]
-#[should_panic(expected = "known issue: a repaired origin doubted its clock on old votes")]
 fn a_repaired_origin_that_is_cut_off_stops_doubting_within_an_interval() {
     let doubts = doubts_a_right_clock(random::scenario(5_101_553));
-    assert!(!doubts, "known issue: a repaired origin doubted its clock on old votes");
+    assert!(!doubts);
 }
 
-/// Two liars outvote a right origin that has no other neighbour, and it then drops one of them.
+/// A right origin has two liars for neighbours, and no other.
 #[test]
-#[should_panic(expected = "known issue: a doubt outlasted the votes behind it")]
-fn a_right_origin_stops_doubting_once_only_one_liar_is_left() {
+fn liars_raise_no_doubt_at_a_right_origin() {
     let doubts = doubts_a_right_clock(Scenario { seed: 2, ..random::scenario(236) });
-    assert!(!doubts, "known issue: a doubt outlasted the votes behind it");
+    assert!(!doubts);
 }

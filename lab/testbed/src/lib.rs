@@ -19,6 +19,7 @@ mod process;
 mod share;
 mod stage;
 mod sys;
+mod time_servers;
 mod vigil;
 mod work_folder;
 
@@ -81,6 +82,7 @@ pub fn run(plan: &Plan, programs: &Programs, options: &Options) -> Result<WorkFo
     stage.set().with_context(|| format!("cannot set up the run in {}", folder.root().display()))?;
 
     let _mirrors = mirrors::Mirrors::start(plan, &folder, &*stage.network)?;
+    let _time_servers = time_servers::TimeServers::start(plan, &folder, &*stage.network)?;
     let (timeline, interrupted) = Launch::new(&stage)?.run()?;
     folder.save(plan, &timeline).context("cannot write the timeline")?;
     ensure!(!interrupted, "the run was interrupted");

@@ -92,6 +92,7 @@ pub fn run_share(plan: &Plan, programs: &Programs, share: &Share) -> Result<RunF
     };
     let peers = (0..plan.peers.len()).filter(|&peer| network.is_here(peer)).count();
     eprintln!("machine {} of {} runs {peers} peers", share.machine, machines.len());
+    let _time_servers = crate::time_servers::TimeServers::start(plan, &folder, &*network)?;
     let vigil = Vigil::new(journal, time, &past);
     let (timeline, _) = Launch::of_share(&stage, vigil, past)?.run()?;
     folder.save(plan, &timeline).context("cannot write the timeline")?;

@@ -59,6 +59,16 @@ pub(crate) fn start_in(command: &mut Command, namespace: Arc<OwnedFd>) {
     unsafe { command.pre_exec(enter) };
 }
 
+/// Makes `command` start without the capability to set the clock, even as root.
+pub(crate) fn start_unable_to_set_the_clock(command: &mut Command) {
+    let forbid = || match process::geteuid().is_root() {
+        true => Ok(thread::remove_capability_from_bounding_set(thread::CapabilitySet::SYS_TIME)?),
+        false => Ok(()),
+    };
+    // SAFETY: the closure makes only system calls, and neither allocates nor locks.
+    unsafe { command.pre_exec(forbid) };
+}
+
 /// Makes `command` start at this niceness, and die with the thread that spawns it.
 pub(crate) fn start_tethered(command: &mut Command, niceness: i32) {
     let parent = process::getpid();

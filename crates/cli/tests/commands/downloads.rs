@@ -180,32 +180,11 @@ fn a_wrong_clock_is_refused_until_it_is_right() {
     launch.assert_is_the_patch("out");
 }
 
-/// Also writes `synchronised`, which stands for a right clock that a time service keeps.
-fn origin_with_clock(launch: &Launch, clock: &str) -> Process {
-    launch.write("synchronised", [&[0; 16][..], &[1]].concat());
-    let shift = [60_000_000, 0].map(i64::to_le_bytes);
-    launch.write("shift", shift.as_flattened());
-    launch.write("wrongly-synchronised", [shift.as_flattened(), &[1]].concat());
-    let line = "origin pub/patch.manifest patch --key pub/origin-0.key --json --no-http";
-    let line = format!("{line} --clock-shift {clock} --listen 127.0.0.1:{}", launch.port);
-    let mut origin = Process::spawn(launch.command(&line));
-    origin.expect("started");
-    origin
-}
-
 #[test]
-fn a_wrong_origin_does_not_refuse_its_only_player_if_that_is_synchronised() {
+fn an_origin_refuses_a_whole_crowd_of_wrong_clocks() {
     let launch = Launch::new(4 * MIB, "--open");
-    let _origin = origin_with_clock(&launch, "shift");
-    let mut player = launch.get("out", "--clock-shift synchronised");
-    player.expect_success();
-    assert_eq!(player.count("refused"), 0);
-}
-
-#[test]
-fn a_synchronised_origin_refuses_a_whole_crowd_of_wrong_clocks() {
-    let launch = Launch::new(4 * MIB, "--open");
-    let _origin = origin_with_clock(&launch, "synchronised");
+    let _origin = launch.origin();
+    launch.write("shift", [60_000_000, 0].map(i64::to_le_bytes).as_flattened());
     let options = format!("--clock-shift shift --strict-clock {SLOWLY}");
     for player in &mut ["a", "b", "c", "d"].map(|name| launch.get(name, &options)) {
         player.expect("refused");
@@ -213,18 +192,6 @@ fn a_synchronised_origin_refuses_a_whole_crowd_of_wrong_clocks() {
         assert_eq!(player.count("admitted"), 0);
     }
     launch.get("right", "").expect_success();
-}
-
-#[test]
-fn synchronised_players_finish_beside_an_origin_whose_time_service_is_wrong() {
-    let launch = Launch::new(4 * MIB, "--open");
-    let mut origin = origin_with_clock(&launch, "wrongly-synchronised");
-    let options = "--clock-shift synchronised --strict-clock";
-    ["a", "b"].map(|name| launch.get(name, options)).iter_mut().for_each(|it| {
-        it.expect_success();
-    });
-    origin.expect("doubted");
-    launch.get("unsynchronised", "--strict-clock").expect_success();
 }
 
 #[test]

@@ -9,7 +9,7 @@ use patchswarm_trust::{
     Word,
 };
 
-use super::clock::StatedTime;
+use super::StatedTime;
 use crate::context::Context;
 use crate::{Event, Time};
 
@@ -36,7 +36,10 @@ impl Authority {
         Self {
             origin,
             chain_len,
-            chains: BTreeMap::from([(0, Chain::new(&cx.manifest, origin, chain_len, &mut cx.rng))]),
+            chains: BTreeMap::from([(
+                0,
+                Chain::new(&cx.manifest, origin, chain_len, &mut cx.rng.freshness),
+            )]),
             next: 0,
             // No stamp will have covered the first key, so it passes nothing. But it can fail the
             // blocks that came while we were away, whose deadline runs from now.
@@ -59,8 +62,7 @@ impl Authority {
         time: StatedTime,
         (word, logged): (Word, u32),
     ) -> Stamp {
-        let StatedTime { span: (earliest_ms, latest_ms), is_synchronised } = time;
-        let (word, signature) = (Word { is_synchronised, ..word }, Signature([0; 64]));
+        let ([earliest_ms, latest_ms], signature) = (time, Signature([0; 64]));
         let key = self.key(self.next);
         let (chain, index) = (key.chain(), key.index());
         Stamp { chain, index, root, earliest_ms, latest_ms, word, logged, signature }
@@ -132,7 +134,7 @@ impl Authority {
     }
 
     fn draw_chain_for(&mut self, cx: &mut Context, serial: u64) {
-        let draw = || Chain::new(&cx.manifest, self.origin, self.chain_len, &mut cx.rng);
+        let draw = || Chain::new(&cx.manifest, self.origin, self.chain_len, &mut cx.rng.freshness);
         self.chains.entry(serial - serial % u64::from(self.chain_len)).or_insert_with(draw);
     }
 

@@ -6,15 +6,20 @@
 mod authority;
 mod clock;
 mod keyring;
+mod neighbour_clocks;
 mod pages;
 mod policy;
 mod routes;
 mod seals;
+mod time_source;
 
 pub(crate) use authority::Authority;
 pub(crate) use clock::Clock;
 pub(crate) use keyring::{Keyring, Learned};
+pub(crate) use neighbour_clocks::NeighbourClocks;
 pub(crate) use pages::{Pages, Upstream};
 pub use policy::{ClockPolicy, OriginTime};
 pub(crate) use routes::Routes;
-pub(crate) use seals::Seals;
+pub(crate) use seals::{Queue, Seals};
+pub use time_source::TIME_SERVER_ERROR_MS;
+pub(crate) use time_source::{StatedTime, TimeSource};

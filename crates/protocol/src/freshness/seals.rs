@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use patchswarm_trust::{ChainId, Digest, NonceBatch, NoncePath, Stamp};
 
-use super::{Authority, Clock, Keyring, Routes};
+use super::{Authority, Clock, Keyring, Routes, StatedTime};
 use crate::context::Context;
 use crate::store::Nonce;
 use crate::time::Allowance;
@@ -38,7 +38,7 @@ const MARGIN: Duration = Duration::from_millis(15);
 pub(crate) struct Seals {
     /// Children's seals that wait for the next batch.
     waiting: BTreeMap<LinkId, Vec<Digest>>,
-    /// At an origin, those that wait for a recount of the votes on its clock.
+    /// At an origin, those that came before the open query to its time servers left.
     held: BTreeMap<LinkId, Vec<Digest>>,
     /// Oldest first.
     batches: VecDeque<Batch>,
@@ -54,6 +54,17 @@ pub(crate) struct Seals {
     passed_down: Allowance,
 }
 
+/// Which of its children's seals an origin answers.
+#[derive(Clone, Copy)]
+pub(crate) enum Queue {
+    /// Those that the open query to the time servers covers.
+    Held,
+    /// Those that have come since.
+    Waiting,
+    /// All of one link's.
+    Link(LinkId),
+}
+
 /// Every batch has a nonce of our own as its first leaf, so forwarding seals us as well.
 struct Batch {
     tree: NonceBatch,
@@ -65,6 +76,8 @@ struct Batch {
     overdue: bool,
     /// Every path that has come is longer than usual.
     padded: bool,
+    /// Every stamp that has come abstains.
+    untimed: bool,
 }
 
 impl Seals {
@@ -93,16 +106,22 @@ impl Seals {
         self.stranded || self.unanswered >= UNANSWERED_MAX
     }
 
-    pub(crate) fn forward(&mut self, link: LinkId, seal: Digest, must_wait: bool) {
-        let queue = if must_wait { &mut self.held } else { &mut self.waiting };
-        let seals = queue.entry(link).or_default();
+    pub(crate) fn forward(&mut self, link: LinkId, seal: Digest) {
+        let seals = self.waiting.entry(link).or_default();
         seals.extend((seals.len() < SEALS_PER_LINK).then_some(seal));
     }
 
-    pub(crate) fn release(&mut self, must_wait: impl Fn(LinkId) -> bool) {
-        for (link, seals) in std::mem::take(&mut self.held) {
-            seals.into_iter().for_each(|seal| self.forward(link, seal, must_wait(link)));
-        }
+    pub(crate) fn has_any_from(&self, link: LinkId) -> bool {
+        self.held.contains_key(&link) || self.waiting.contains_key(&link)
+    }
+
+    pub(crate) fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// A query to the time servers is leaving, and the last one's seals have been answered.
+    pub(crate) fn hold(&mut self) {
+        self.held = std::mem::take(&mut self.waiting);
     }
 
     /// A neighbour with a route has turned up, or our clocks may have slipped.
@@ -163,7 +182,7 @@ impl Seals {
         said: Option<u8>,
         clock: &Clock,
     ) {
-        let parents = |nearer_than| routes.parents(cx, nearer_than, clock.origins_disagree());
+        let parents = |nearer_than| routes.parents(cx, nearer_than, clock.wants_all_origins(cx));
         let (anywhere, retry) = (parents(u8::MAX), self.retry);
         let nearer = parents(routes.distance(cx).or(said).unwrap_or(0));
         if nearer.is_empty() && !std::mem::take(&mut self.waiting).is_empty() && !retry {
@@ -180,7 +199,8 @@ impl Seals {
     }
 
     fn send_batch(&mut self, cx: &mut Context, parents: Vec<LinkId>) {
-        let batch = Batch { parents, ..self.close_batch(cx) };
+        let waiting = std::mem::take(&mut self.waiting);
+        let batch = Batch { parents, ..self.close_batch(cx, waiting) };
         if batch.parents.is_empty() {
             self.stranded = true;
             return;
@@ -200,12 +220,21 @@ impl Seals {
         cx: &mut Context,
         routes: &mut Routes,
         authority: &Authority,
-        clock: &mut Clock,
+        queue: Queue,
+        time: StatedTime,
         word: (patchswarm_trust::Word, u32),
     ) {
-        let batch = self.close_batch(cx);
+        let seals = match queue {
+            Queue::Held => std::mem::take(&mut self.held),
+            Queue::Waiting => std::mem::take(&mut self.waiting),
+            Queue::Link(link) => {
+                let both = [self.held.remove(&link), self.waiting.remove(&link)];
+                BTreeMap::from([(link, both.into_iter().flatten().flatten().collect())])
+            }
+        };
+        let batch = self.close_batch(cx, seals);
         if !batch.members.is_empty() {
-            let stamp = authority.stamp(cx, batch.tree.root(), clock.stated_time(cx), word);
+            let stamp = authority.stamp(cx, batch.tree.root(), time, word);
             batch.pass_down(cx, routes, &stamp, &NoncePath::default(), authority.newest());
         }
     }
@@ -243,16 +272,19 @@ impl Seals {
         if is_padded {
             routes.missed_pages(cx, link);
         }
-        let is_first = batch.answers.is_empty() || (batch.padded && !is_padded);
+        let is_first = batch.answers.is_empty()
+            || (batch.padded && !is_padded)
+            || (batch.untimed && !stamp.abstains());
         batch.padded &= is_padded;
+        batch.untimed &= stamp.abstains();
         if is_first || !batch.answers.iter().any(|&(_, chain)| chain == stamp.chain) {
             keyring.stamped(cx, cover);
-            let misleads = clock.stamped(cx, stamp, batch.sent_at);
+            clock.stamped(cx, stamp, batch.sent_at);
             // One stamp is enough. Stamps go ahead of evidence, and must leave it a slow uplink.
             let mut has_room = || self.passed_down.take(cx.now, STAMPS_PER_INTERVAL, cx.interval);
             let has_room = cx.is_source() || batch.members.iter().all(|_| has_room());
             // Unless the first may have been a wrong origin's, which would refuse our children.
-            if !misleads && (is_first || has_room || clock.origins_disagree()) {
+            if is_first || has_room || clock.wants_all_origins(cx) {
                 batch.pass_down(cx, routes, stamp, path, keyring.newest(stamp.chain));
             }
         }
@@ -278,9 +310,9 @@ impl Seals {
         self.batches.retain(|batch| cx.now - batch.sent_at < cx.interval * 2 + patience * 2);
     }
 
-    fn close_batch(&mut self, cx: &mut Context) -> Batch {
+    fn close_batch(&mut self, cx: &mut Context, seals: BTreeMap<LinkId, Vec<Digest>>) -> Batch {
         (self.sent_at, self.retry, self.stranded) = (Some(cx.now), false, false);
-        let waiting = std::mem::take(&mut self.waiting).into_iter();
+        let waiting = seals.into_iter();
         let members: Vec<_> =
             waiting.flat_map(|(link, seals)| seals.into_iter().map(move |it| (link, it))).collect();
         let nonce = Nonce::draw(cx);
@@ -295,6 +327,7 @@ impl Seals {
             answers: Vec::new(),
             overdue: false,
             padded: true,
+            untimed: true,
         }
     }
 }

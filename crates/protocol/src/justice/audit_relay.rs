@@ -121,7 +121,7 @@ impl AuditRelay {
         // The first hop always counts, since it tells a holder that we are not the witness.
         let is_free = to.len() == 1
             && hops_left + 1 < AUDIT_HOPS
-            && !cx.rng.random_ratio(1, LONE_STEPS_PER_HOP);
+            && !cx.rng.audits.random_ratio(1, LONE_STEPS_PER_HOP);
         let hops_left = hops_left + u8::from(is_free);
         for link in to {
             passed.asked.entry(link).or_default();
@@ -170,7 +170,7 @@ impl AuditRelay {
         to.retain(|&link| {
             Some(link) == likeliest
                 || self.spare_copies.spend(cx.now, cost, period(cx))
-                || cx.rng.random_ratio(1, SPARE_COPIES_KEPT)
+                || cx.rng.audits.random_ratio(1, SPARE_COPIES_KEPT)
         });
     }
 
@@ -185,7 +185,7 @@ impl AuditRelay {
         (audit, hops_left): (&Audit, u8),
         mut reviewers: Vec<Reviewer>,
     ) -> Vec<LinkId> {
-        reviewers.shuffle(&mut cx.rng);
+        reviewers.shuffle(&mut cx.rng.audits);
         let by_lot = reviewers.clone();
         reviewers.sort_by_key(Reviewer::rank);
         if audit.chunk().is_some() {
@@ -196,11 +196,11 @@ impl AuditRelay {
         }
         let holders = reviewers.iter().filter(|it| it.is_holder).take(REVIEWS_MAX - 1);
         let goes_further =
-            hops_left > 0 && cx.rng.random_ratio(1, 1 + 2 * holders.clone().count() as u32);
+            hops_left > 0 && cx.rng.audits.random_ratio(1, 1 + 2 * holders.clone().count() as u32);
         let has_source = holders.clone().any(|it| it.role != Role::Player);
         let has_origin = holders.clone().any(|it| it.role == Role::Origin);
         // Seeders may lie, so every other audit goes past them too.
-        let goes_up = !has_source || (!has_origin && cx.rng.random());
+        let goes_up = !has_source || (!has_origin && cx.rng.audits.random());
         // Parents may collude, so all who are nearer to an origin take turns at each asker's audits.
         let turns = |reviewer: &&Reviewer| {
             let its = self.passed.values().filter(|it| it.askers.contains(&asker));

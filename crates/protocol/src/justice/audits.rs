@@ -128,7 +128,7 @@ impl Audits {
         }
         // If the allowances run short, no subject is asked about again ahead of another's first time.
         // A forwarder may pass on only the first few, so the subjects take turns at those places.
-        plans.shuffle(&mut cx.rng);
+        plans.shuffle(&mut cx.rng.audits);
         plans.sort_by_key(|plan| {
             let case = &self.cases[&plan.subject];
             (plan.to.is_empty(), case.asked_at(), case.led_at)
@@ -272,9 +272,10 @@ impl Audits {
         if to.is_empty() {
             return;
         }
-        let weigh = |held: &Held| (held.clone(), [(); 2].map(|()| cx.rng.random_range(1..=255)));
+        let weigh =
+            |held: &Held| (held.clone(), [(); 2].map(|()| cx.rng.audits.random_range(1..=255)));
         let blocks = blocks.into_iter().map(weigh).collect();
-        let salt = cx.rng.random();
+        let salt = cx.rng.audits.random();
         self.blending += 1;
         cx.work(Task::Blend(Recipe { subject, chunk, blocks, salt, to }));
     }

@@ -378,7 +378,7 @@ impl<K: Ord> Supplier<K> {
         self.first.pop_front().inspect(|key| _ = self.is_first.remove(key)).or_else(|| {
             let len = self.later.len();
             let may_ask = len > 0 && self.owed.len() < self.bulk.window(cx);
-            may_ask.then(|| self.later.swap_remove(cx.rng.random_range(0..len)))
+            may_ask.then(|| self.later.swap_remove(cx.rng.evidence.random_range(0..len)))
         })
     }
 }

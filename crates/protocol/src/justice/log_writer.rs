@@ -32,7 +32,7 @@ pub(crate) struct LogWriter {
 impl LogWriter {
     pub(crate) fn new(cx: &mut Context, origin: u8) -> Self {
         let (due, deferred, prompt, signings) = Default::default();
-        let log = LogId { origin, run: cx.rng.random() };
+        let log = LogId { origin, run: cx.rng.evidence.random() };
         Self { log, due, deferred, prompt, signings }
     }
 

@@ -15,6 +15,7 @@ use super::places::Priority;
 use super::{LINKS_MIN, Link, Mesh};
 use crate::conduct::TAKERS;
 use crate::context::Context;
+use crate::random::jitter;
 use crate::time::Allowance;
 use crate::wire::{Address, Message};
 use crate::{Output, Role, Time};
@@ -411,8 +412,8 @@ impl Mesh {
         let origin =
             self.admitted().find(|(_, link)| needs.blocks && link.role == Some(Role::Origin));
         let listed = self.admitted().filter(|(_, it)| needs.blocks && self.is_own_seeder(&it.peer));
-        let origin = origin.or_else(|| listed.choose(&mut cx.rng));
-        let any = self.admitted().choose(&mut cx.rng);
+        let origin = origin.or_else(|| listed.choose(&mut cx.rng.mesh));
+        let any = self.admitted().choose(&mut cx.rng.mesh);
         let asked: BTreeSet<_> = origin.into_iter().chain(any).map(|(id, _)| id).collect();
         if asked.is_empty() {
             return;
@@ -426,7 +427,7 @@ impl Mesh {
             Urgency::Isolated => self.dialler.ask_pause.min(cx.interval / 3),
             _ => self.dialler.ask_pause,
         };
-        self.dialler.ask_at = cx.now + cx.jitter(pause);
+        self.dialler.ask_at = cx.now + jitter(&mut cx.rng.mesh, pause);
         self.dialler.ask_pause = ASK_PAUSE_MAX.min(self.dialler.ask_pause * 2);
     }
 }

@@ -149,14 +149,14 @@ impl Directory {
             ranked.select_nth_unstable_by_key(count * 2, |it| Priority::of(ticket, &it.peer));
             ranked.truncate(count * 2);
         }
-        ranked.sample(&mut cx.rng, count).copied().collect()
+        ranked.sample(&mut cx.rng.mesh, count).copied().collect()
     }
 
     /// Up to so many recent players in a random order, each with the payload that it fetches.
     pub(super) fn players(&self, cx: &mut Context, count: usize) -> Vec<(Contact, u8)> {
         let entries = &self.players.entries;
         let recent = entries.len().min(RECENT_MIN).max(entries.len() / 2);
-        let drawn = index::sample(&mut cx.rng, recent, count.min(recent));
+        let drawn = index::sample(&mut cx.rng.mesh, recent, count.min(recent));
         let drawn = drawn.into_iter().map(|age| &entries[entries.len() - 1 - age]);
         drawn.filter(|entry| !entry.has_left).map(|entry| (entry.contact, entry.payload)).collect()
     }

@@ -138,14 +138,14 @@ impl Mesh {
         let unlinked =
             self.book.worth_naming().filter(|it| self.links_to(&it.peer).next().is_none());
         let mut contacts: Vec<_> = unlinked.map(|contact| (contact, 0)).collect();
-        contacts.shuffle(&mut cx.rng);
+        contacts.shuffle(&mut cx.rng.mesh);
         contacts
     }
 
     /// In a random order, but with those that only hold their places last.
     fn neighbours_worth_naming(&self, cx: &mut Context) -> Vec<(Contact, u8)> {
         let mut links: Vec<&Link> = self.links.values().collect();
-        links.shuffle(&mut cx.rng);
+        links.shuffle(&mut cx.rng.mesh);
         links.sort_by_key(|link| link.only_holds_a_place(cx));
         links.into_iter().filter_map(|link| Some((link.contact()?, link.payload))).collect()
     }

@@ -65,7 +65,7 @@ pub(super) fn spares_origins(cx: &mut Context, ticket: Option<&Ticket>) -> bool 
         Role::Origin => false,
         Role::Seeder => list.find(&cx.id).is_some_and(|(region, at)| at >= top_of(list, region)),
         // The origins meet as many players as a short list's seeders do, which keeps their uplinks in use.
-        Role::Player => cx.rng.random_range(0..list.count()) >= SeederList::SHORT_MAX,
+        Role::Player => cx.rng.mesh.random_range(0..list.count()) >= SeederList::SHORT_MAX,
     }
 }
 

@@ -8,6 +8,7 @@ use rand::RngExt;
 use super::history::{History, Outcome, Urgency};
 use super::{Link, Mesh, Needs};
 use crate::context::Context;
+use crate::random::jitter;
 use crate::{Role, Time};
 
 /// One is enough, and the second is there when the first dies.
@@ -45,7 +46,7 @@ impl Origins {
     pub(super) fn new(cx: &mut Context, are_spared: bool) -> Self {
         let span = cx.interval.min(FALLBACK_SPAN_MAX);
         let spared_until =
-            are_spared.then(|| cx.now + span.mul_f64(cx.rng.random_range(0.25..0.5)));
+            are_spared.then(|| cx.now + span.mul_f64(cx.rng.mesh.random_range(0.25..0.5)));
         let first_answer_at = are_spared.then_some(cx.now);
         Self { all: Vec::new(), started_at: cx.now, first_answer_at, spared_until }
     }
@@ -91,7 +92,7 @@ impl Origins {
                     history,
                     is_full: self.spared_until.is_some(),
                 };
-                self.all.insert(cx.rng.random_range(0..=self.all.len()), origin);
+                self.all.insert(cx.rng.mesh.random_range(0..=self.all.len()), origin);
             }
         }
     }
@@ -186,7 +187,7 @@ impl Mesh {
                 && !cx.conduct.is_banned(cx.now, &origin.peer)
         })?;
         // Peers that lost an origin together must not all call it together.
-        let at = cx.now + cx.jitter(cx.interval / 16) * crowd;
+        let at = cx.now + jitter(&mut cx.rng.mesh, cx.interval / 16) * crowd;
         let origin = &mut self.origins.all[due];
         origin.history.record(at, Outcome::Silent);
         Some((origin.peer, origin.index))

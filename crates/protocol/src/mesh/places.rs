@@ -320,7 +320,7 @@ impl GuestQueue {
             Some(at) => self.callers[at].called_at = cx.now,
             None => {
                 if self.callers.len() == QUEUE_MAX {
-                    self.callers.remove(cx.rng.random_range(0..QUEUE_MAX));
+                    self.callers.remove(cx.rng.mesh.random_range(0..QUEUE_MAX));
                 }
                 self.callers.push_back(Caller { peer, called_at: cx.now, invited: false });
             }

@@ -11,6 +11,7 @@ use rand::seq::IteratorRandom;
 use super::near_contacts::{HOUSEMATES_MAX, NEAR_NAMED};
 use super::{Link, Mesh};
 use crate::context::Context;
+use crate::random::jitter;
 use crate::wire::Message;
 use crate::{LinkId, Role, Time};
 
@@ -137,9 +138,9 @@ impl Mesh {
             return;
         }
         let near = self.in_region(Role::Player).chain(self.in_region(Role::Seeder));
-        let Some((id, _)) = near.choose(&mut cx.rng) else { return };
+        let Some((id, _)) = near.choose(&mut cx.rng.mesh) else { return };
         self.ask_for_near(cx, id);
-        self.region.search_at = cx.now + cx.jitter(SEARCH_PAUSE.0 * (1 << searches));
+        self.region.search_at = cx.now + jitter(&mut cx.rng.mesh, SEARCH_PAUSE.0 * (1 << searches));
         self.region.searches = SEARCH_PAUSE.1.min(searches + 1);
     }
 

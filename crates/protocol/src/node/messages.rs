@@ -1,6 +1,6 @@
 //! Hands each message to the part that it is for.
 
-use patchswarm_trust::{Block, ChainId, Digest, KeyRelease, PeerId, TripwireRelease};
+use patchswarm_trust::{Block, ChainId, KeyRelease, PeerId, TripwireRelease};
 
 use super::Node;
 use super::evidence::Evidence;
@@ -22,7 +22,6 @@ impl Node {
             return cx.blame(link, Fault::Garbage);
         }
         self.mesh.heard(cx, link, &message);
-        self.clock.poll.spoke(cx, link);
         let Some(neighbour) = self.mesh.neighbour(link) else {
             match message {
                 Message::Hello(hello) => self.on_hello(link, &hello),
@@ -68,8 +67,6 @@ impl Node {
             Message::Ticket(ticket) => self.mesh.ticket(cx, ticket),
             Message::Goodbye(why) => self.mesh.goodbye(cx, link, why),
             Message::Status(status) => self.on_status(link, neighbour, &status),
-            Message::Seconded => self.clock.poll.seconded(link),
-            Message::Synchronised => self.clock.poll.synchronised(link),
             Message::PublicAddress(address) => self.mesh.heard_public_address(link, address),
             Message::GetPeers => self.mesh.asked_for_peers(cx, link),
             Message::Peers(contacts) => self.on_peers(link, contacts),
@@ -91,7 +88,7 @@ impl Node {
             }
             Message::Block(block) => self.on_block(link, neighbour, block),
 
-            Message::Seal(seal) => self.on_seal(link, seal),
+            Message::Seal(seal) => self.seals.forward(link, seal),
             Message::Stamp(reply) => self.on_stamp(link, &reply),
             Message::Key(release) => self.on_key(link, &release),
             Message::Tripwire(release) => self.on_tripwire(link, &release),
@@ -139,6 +136,7 @@ impl Node {
     }
 
     fn on_hello(&mut self, link: LinkId, hello: &Hello) {
+        self.answer_caller(link);
         self.on_caller(link);
         let Some(neighbour) = self.mesh.hello(&mut self.cx, link, hello) else { return };
         // Hundreds of players have their tag pages through one source, and evidence goes up through it.
@@ -151,7 +149,9 @@ impl Node {
         self.announcer.greet(&mut self.cx, link, &self.inventory);
         self.send_status_on(link, self.status());
         self.evidence.linked(&mut self.cx, link, neighbour.role);
-        if neighbour.role == Role::Origin && self.clock.wants_second_opinion(&self.cx) {
+        if neighbour.role == Role::Origin
+            && self.clock.wants_another_origin(&self.cx, &self.neighbour_clocks)
+        {
             self.seals.hurry();
         }
         self.dial();
@@ -178,14 +178,10 @@ impl Node {
     }
 
     fn on_status(&mut self, link: LinkId, neighbour: Neighbour, status: &Status) {
-        let is_first = self.clock.poll.uptime_of(&self.cx, link).is_none();
-        let may_have_frozen = self.clock.poll.heard(&self.cx, link, neighbour, status);
-        if self.clock.poll.is_read_late(link) {
+        let is_first = self.neighbour_clocks.uptime_of(&self.cx, link).is_none();
+        let may_have_frozen = self.neighbour_clocks.heard(&self.cx, link, status);
+        if self.neighbour_clocks.is_read_late(link) {
             self.cx.starved_at = Some(self.cx.now);
-        }
-        // Only now can we give an origin a vote that it will count. Later it may ask for another.
-        if (is_first || status.your_uptime_ms.is_none()) && neighbour.role == Role::Origin {
-            self.send_status_on(link, self.status());
         }
         let cx = &mut self.cx;
         self.routes.advertised(link, status.distance);
@@ -253,10 +249,6 @@ impl Node {
         }
     }
 
-    fn on_seal(&mut self, link: LinkId, seal: Digest) {
-        self.seals.forward(link, seal, self.clock.poll.is_undecided(&self.cx, link));
-    }
-
     fn on_stamp(&mut self, link: LinkId, reply: &StampReply) {
         let Self { cx, routes, keyring, clock, .. } = self;
         let Some(drawn_at) = self.seals.stamped(cx, link, reply, routes, keyring, clock) else {
@@ -270,7 +262,7 @@ impl Node {
         (self.timers.stamped, self.timers.pages) = (cx.now, cx.now);
         self.judge_clock();
         // Neighbours without a route are waiting to hear of one.
-        if std::mem::take(&mut self.clock.must_tell) || self.said_distance.is_none() {
+        if self.said_distance.is_none() {
             self.timers.status = self.cx.now;
         }
     }

@@ -27,14 +27,16 @@ impl Node {
         }
     }
 
-    /// Whoever wants only a yes needs no ticket and no place. An origin answers at once, since it may
-    /// be about to turn the caller away.
+    /// Whoever wants only a yes needs no ticket and no place. An origin answers at once, unless it
+    /// has time servers to ask first.
     pub(super) fn on_strangers_seal(&mut self, link: LinkId, seal: Digest) {
         if !self.statements.lets_stranger_ask(link) {
             return;
         }
-        let Some(authority) = &self.authority else { return self.seals.forward(link, seal, false) };
-        let time = self.clock.stated_time(&self.cx);
+        let authority =
+            self.authority.as_ref().filter(|_| !self.time_source.is_worth_waiting_for());
+        let Some(authority) = authority else { return self.seals.forward(link, seal) };
+        let time = self.time_source.without_asking(&self.cx);
         let stamp = authority.stamp(
             &self.cx,
             seal,

@@ -179,7 +179,6 @@ impl Shared {
             speaks_for: if is_sure { speaks_for } else { 0 },
             is_replaced: self.channels.is_replaced || !is_live,
             grants: self.channels.told().take(GRANTS_MAX).map(|&(mark, _)| mark).collect(),
-            ..Word::default()
         }
     }
 }

@@ -38,7 +38,9 @@ impl Says {
         if drawn_at < cx.awake_since {
             return;
         }
-        self.clock = Some((OriginTime::of(stamp), cx.now));
+        if !stamp.abstains() || self.clock.is_none() {
+            self.clock = Some((OriginTime::of(stamp), cx.now));
+        }
         let (origins, is_yes) = read_stamp(stamp);
         let latest = if is_yes { &mut self.yes } else { &mut self.unsure };
         *latest = Some(drawn_at).max(*latest);

@@ -117,7 +117,7 @@ impl Held {
 
 impl Nonce {
     pub(crate) fn draw(cx: &mut Context) -> Self {
-        Self { serial: cx.next_freshness(), value: Digest(cx.rng.random()) }
+        Self { serial: cx.next_freshness(), value: Digest(cx.rng.freshness.random()) }
     }
 
     pub(crate) fn value(&self) -> Digest {

@@ -131,7 +131,7 @@ impl Carrier {
         }
         let is_new = |&&it: &&u32| inventory.is_left_out(it) && !self.waiting.contains(&it);
         let firsts = self.pleas.values().filter_map(|(named, _)| named.iter().find(is_new));
-        let &generation = firsts.choose(&mut cx.rng)?;
+        let &generation = firsts.choose(&mut cx.rng.download)?;
         inventory.borrow(generation);
         Some(generation)
     }

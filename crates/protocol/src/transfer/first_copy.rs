@@ -23,7 +23,7 @@ impl FirstCopy {
     pub(super) fn new(cx: &mut Context) -> Self {
         let count = if cx.is_source() { cx.generations() } else { 0 };
         // Each source starts somewhere else.
-        let start = cx.rng.random_range(0..=count);
+        let start = cx.rng.upload.random_range(0..=count);
         let unsent = (start..count).chain(0..start).map(|generation| (generation, FULL)).collect();
         Self { unsent, turn: 0 }
     }

@@ -106,7 +106,7 @@ impl Gate {
                 .spares
                 .iter()
                 .filter(|it| now - it.since > age_min && !self.hash.is_evidence(it.held.arrival()));
-            let chosen = may_go.map(|it| it.held.clone()).sample(&mut cx.rng, excess);
+            let chosen = may_go.map(|it| it.held.clone()).sample(&mut cx.rng.download, excess);
             self.shelve(cx, chosen, inventory);
         }
     }

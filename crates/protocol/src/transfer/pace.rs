@@ -91,7 +91,9 @@ pub(crate) fn own_urgency(cx: &Context, waited: Duration) -> f64 {
 }
 
 pub(super) fn time_to_deadline(cx: &Context) -> Option<Duration> {
-    Some(Duration::from_millis(cx.manifest.terms().deadline?.due_ms.saturating_sub(cx.wall_ms)))
+    Some(Duration::from_millis(
+        cx.manifest.terms().deadline?.due_ms.saturating_sub(cx.corrected_ms()),
+    ))
 }
 
 /// How many bytes a download is behind a steady rate.

@@ -156,12 +156,13 @@ impl Picker<'_> {
             return None;
         }
         let count = cx.generations();
-        let start = cx.rng.random_range(0..count);
+        let start = cx.rng.download.random_range(0..count);
         let candidates = (start..count).chain(0..start).filter(|&generation| {
             supplier.rank(generation) > 0 && self.is_new(supplier, generation)
         });
         // Ties are broken by chance: the first after a long gap would be everyone's choice.
-        let rarity = |&generation: &u32| (self.supply[generation as usize], cx.rng.random::<u8>());
+        let rarity =
+            |&generation: &u32| (self.supply[generation as usize], cx.rng.download.random::<u8>());
         let generation = candidates.take(RARITY_SAMPLE).min_by_key(rarity)?;
         Some(Pick { generation, blocks: supplier.rank(generation) })
     }

@@ -161,9 +161,8 @@ pub enum Message {
         /// origin names the isolated neighbours of peers that have gone.
         contacts: Vec<Contact>,
     },
-    /// Follows a `Status` to an origin: the sender is refused, and yet most of its other neighbours
-    /// tell its time. They may have no way to say so themselves.
-    Seconded,
+    /// Where the sender's pages of these logs end that lie beyond a gap in its copies.
+    LogPages(Vec<(LogId, u32)>),
     /// A newly disclosed tripwire, for neighbours that seal through the sender.
     Tripwire(Box<TripwireRelease>),
     /// [`Message::GetProofs`] for those that somebody waits for, from a source that lacks many others.
@@ -180,10 +179,6 @@ pub enum Message {
     Wanted(Vec<u32>),
     /// From a seeder to an origin on its private network: players reach it there.
     PublicAddress(SocketAddr),
-    /// Where the sender's pages of these logs end that lie beyond a gap in its copies.
-    LogPages(Vec<(LogId, u32)>),
-    /// Follows a `Status` to an origin: a time service keeps the sender's clock.
-    Synchronised,
 }
 
 /// See [`Message::Failed`]. It has no text, so a player can put none before an operator.
@@ -230,13 +225,12 @@ pub enum CloseReason {
 /// See [`Message::Status`]. All of it is the sender's own word, except the keys.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
-    /// Its wall clock. Origins use it to notice that their own is wrong.
+    /// Its wall clock, with any correction. A difference only makes the receiver ask an origin sooner.
     pub wall_ms: u64,
     /// Its monotonic clock, for the receiver to echo.
     pub uptime_ms: u64,
     /// The least that the receiver's monotonic clock can read as this is sent: its last
     /// `uptime_ms`, plus the time since that came. It tells the receiver how old `wall_ms` can be.
-    /// Without it, the sender has no vote on an origin's clock. An origin leaves it out to ask for one.
     pub your_uptime_ms: Option<u64>,
     /// The cost of sealing through it, if stamps reach it.
     pub distance: Option<u8>,

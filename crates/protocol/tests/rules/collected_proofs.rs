@@ -94,36 +94,39 @@ fn a_new_proof_is_asked_of_an_origin_first_and_soon_of_others() {
 }
 
 /// The others can have the proof only through us.
+/// Whom a player asks for one proof, in order, under each of several seeds. `routed` claim routes.
+fn asked_in_turn(routed: &[Name], tenths: u32) -> Vec<Vec<Name>> {
+    let ask = |restarts| {
+        let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+        (0..restarts).for_each(|_| rig.restart());
+        (10..30).chain([HONEST]).for_each(|name| assert!(rig.link(name)));
+        routed.iter().for_each(|&name| claim_route(&mut rig, name, 1));
+        rig.list(HONEST, [100]);
+        let mut asked = Vec::new();
+        for _ in 0..tenths {
+            asked.extend((10..30).chain([HONEST]).filter(|&name| wishes(&mut rig, name) > 0));
+            rig.wait(INTERVAL / 10);
+        }
+        asked
+    };
+    (0..8).map(ask).collect()
+}
+
+/// The first two go to anyone, and nobody is asked twice in a row.
 #[test]
 fn with_no_origin_the_third_request_goes_to_a_neighbour_that_is_nearer_to_one() {
-    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
-    (10..30).chain([HONEST]).for_each(|name| assert!(rig.link(name)));
-    claim_route(&mut rig, HONEST, 1);
-    rig.list(HONEST, [100]);
-    let mut asked = Vec::new();
-    for _ in 0..20 {
-        asked.extend((10..30).chain([HONEST]).filter(|&name| wishes(&mut rig, name) > 0));
-        rig.wait(INTERVAL / 10);
+    for asked in asked_in_turn(&[HONEST], 20) {
+        assert!(asked[1..3].contains(&HONEST), "{asked:?}");
+        assert!(asked[3..].iter().any(|&it| it != HONEST), "it may be a colluder: {asked:?}");
     }
-    assert_eq!(asked[2], HONEST, "{asked:?}");
-    assert!(asked[3..].iter().any(|&it| it != HONEST), "it may be a colluder: {asked:?}");
 }
 
 /// Colluders claim routes as short as its own.
 #[test]
 fn of_the_nearer_neighbours_the_one_that_brought_the_word_is_asked_first() {
-    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
-    for name in (10..30).chain([HONEST]) {
-        assert!(rig.link(name));
-        claim_route(&mut rig, name, 1);
+    for asked in asked_in_turn(&Vec::from_iter((10..30).chain([HONEST])), 10) {
+        assert!(asked[1..3].contains(&HONEST), "{asked:?}");
     }
-    rig.list(HONEST, [100]);
-    let mut asked = Vec::new();
-    for _ in 0..10 {
-        asked.extend((10..30).chain([HONEST]).filter(|&name| wishes(&mut rig, name) > 0));
-        rig.wait(INTERVAL / 10);
-    }
-    assert_eq!(asked[2], HONEST, "{asked:?}");
 }
 
 /// Forty are listed in each of ten intervals, and the origin sends each proof that it is asked for.

@@ -24,7 +24,7 @@ fn player_beside(neighbours: &[Name]) -> Rig {
 
 /// One interval passes, in which these are so far ahead of us.
 fn hear(rig: &mut Rig, names: &[Name], ahead_ms: i64) {
-    names.iter().for_each(|&name| rig.vote(name, ahead_ms));
+    names.iter().for_each(|&name| rig.show_clock(name, ahead_ms));
     let origins = names.iter().filter(|name| !PLAYERS.contains(name));
     rig.tell_time_for(20, &Vec::from_iter(origins.map(|&name| (name, [ahead_ms; 2]))));
     let key = rig.disclose();
@@ -32,51 +32,38 @@ fn hear(rig: &mut Rig, names: &[Name], ahead_ms: i64) {
 }
 
 #[test]
-fn a_clock_that_runs_fast_is_refused_and_stays_so_when_it_runs_true_again() {
-    for all in &[with_players(&[ORIGIN]), with_players(&[ORIGIN, SECOND_ORIGIN])] {
-        let mut rig = player_beside(all);
-        let skew_ms = rig.launch.manifest.terms().max_skew.as_millis() as i64;
-        for ahead_ms in slew().chain([-83 * 29; 20]) {
-            hear(&mut rig, all, ahead_ms);
-            assert!(rig.is_refused() || -ahead_ms <= skew_ms + 83, "{ahead_ms}");
-            assert!(!rig.is_refused() || -ahead_ms > skew_ms, "{ahead_ms}");
+fn a_clock_that_drifts_is_refused_whoever_its_neighbours_are_and_stays_so_when_it_runs_true_again()
+{
+    let servers = [vec![ORIGIN], vec![ORIGIN, SECOND_ORIGIN]];
+    for all in servers.iter().flat_map(|it| [it.clone(), with_players(it)]) {
+        for gain_ms in [20, 83, 120, -83] {
+            let mut rig = player_beside(&all);
+            let skew_ms = rig.launch.manifest.terms().max_skew.as_millis() as i64;
+            for error_ms in (0..30).chain([29; 20]).map(|interval| gain_ms * interval) {
+                hear(&mut rig, &all, -error_ms);
+                assert!(rig.is_refused() || error_ms.abs() <= skew_ms + 83, "{error_ms}");
+                assert!(!rig.is_refused() || error_ms.abs() > skew_ms, "{error_ms}");
+            }
         }
     }
 }
 
 #[test]
-fn origins_that_run_slow_refuse_no_clock_that_a_neighbour_bears_out() {
+fn a_neighbour_that_drifts_with_it_does_not_bear_it_out() {
     let mut rig = player_beside(&with_players(&[ORIGIN, SECOND_ORIGIN]));
     for ahead_ms in slew() {
-        rig.vote(PLAYERS[0], 0);
+        rig.show_clock(PLAYERS[0], 0);
         hear(&mut rig, &[ORIGIN, SECOND_ORIGIN, PLAYERS[1]], ahead_ms);
-        // Up to there a real origin's stamp would reach towards our vote, and these do not.
-        assert!(!rig.is_refused() || ahead_ms > -1000, "{ahead_ms}");
+        assert!(rig.is_refused() || ahead_ms >= -583, "{ahead_ms}");
     }
 }
 
 #[test]
-fn nor_one_that_has_only_servers_for_neighbours() {
-    let mut rig = player_beside(&[ORIGIN, SECOND_ORIGIN]);
-    slew().for_each(|ahead_ms| hear(&mut rig, &[ORIGIN, SECOND_ORIGIN], ahead_ms));
-    assert!(!rig.is_refused());
-}
-
-#[test]
-fn nor_do_origins_and_neighbours_that_lose_much_time_at_once() {
-    let all = with_players(&[ORIGIN, SECOND_ORIGIN]);
-    let mut rig = player_beside(&all);
-    for ahead_ms in [0, 0, -FAR_MS, -2 * FAR_MS, -3 * FAR_MS, -3 * FAR_MS] {
-        hear(&mut rig, &all, ahead_ms);
+fn neighbours_that_drift_or_lose_much_time_at_once_refuse_no_right_clock() {
+    let mut rig = player_beside(&with_players(&[ORIGIN, SECOND_ORIGIN]));
+    for ahead_ms in slew().chain([-FAR_MS, -2 * FAR_MS, -3 * FAR_MS, -3 * FAR_MS]) {
+        PLAYERS.into_iter().for_each(|name| rig.show_clock(name, ahead_ms));
+        hear(&mut rig, &[ORIGIN, SECOND_ORIGIN], 0);
     }
     assert!(!was_ever_refused(&rig));
-}
-
-/// It sees just what it would if that origin ran slow.
-#[test]
-#[should_panic(expected = "known issue: a lone fast clock is served")]
-fn a_clock_that_runs_fast_is_refused_though_an_origin_is_its_only_neighbour() {
-    let mut rig = player_beside(&[ORIGIN]);
-    slew().for_each(|ahead_ms| hear(&mut rig, &[ORIGIN], ahead_ms));
-    assert!(rig.is_refused(), "known issue: a lone fast clock is served");
 }

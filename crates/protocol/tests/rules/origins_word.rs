@@ -15,12 +15,7 @@ use crate::rig::{ORIGIN, PUBLISHER, Rig, identity};
 impl Rig {
     /// For two rounds the origin says yes under `its` channel, while the web gives the one that is `held`.
     fn hear_yes_under(&mut self, its: &Channel, held: &Channel) {
-        let word = Word {
-            speaks_for: BOTH,
-            is_replaced: false,
-            is_synchronised: false,
-            grants: vec![GrantMark::of(its)],
-        };
+        let word = Word { speaks_for: BOTH, is_replaced: false, grants: vec![GrantMark::of(its)] };
         self.hear_word(&word, held);
     }
 
@@ -61,7 +56,7 @@ fn a_channel_that_cannot_be_read_holds_a_commit_up_unless_an_origin_follows_it()
         let grants = Vec::from_iter(is_followed.then(|| GrantMark::of(&held)));
         rig.link(ORIGIN);
         rig.question(Act::Commit);
-        let word = Word { speaks_for: BOTH, is_replaced: false, is_synchronised: false, grants };
+        let word = Word { speaks_for: BOTH, is_replaced: false, grants };
         rig.stamps_with(ORIGIN, &word).into_iter().for_each(|it| rig.say(ORIGIN, it));
         rig.drive(Duration::from_secs(4), |_| Answer::Silent);
         assert_eq!(rig.cleared(), is_followed.then_some(true));
@@ -150,12 +145,7 @@ fn a_later_namesake_holds_a_player_up_only_if_it_names_another_release_and_stand
         let namesake =
             GrantMark { channel: [9; 8], ..GrantMark::of(&channel(serial, &[live], HOUR_MS)) };
         let grants = [namesake].into_iter().chain(follows_ours.then(|| GrantMark::of(&held)));
-        let word = Word {
-            speaks_for: BOTH,
-            is_replaced: false,
-            is_synchronised: false,
-            grants: grants.collect(),
-        };
+        let word = Word { speaks_for: BOTH, is_replaced: false, grants: grants.collect() };
         rig.link(ORIGIN);
         rig.question(Act::Commit);
         rig.hear_word(&word, &held);

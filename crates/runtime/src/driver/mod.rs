@@ -46,6 +46,7 @@ use crate::opened::{Build, Opened};
 use crate::record::Record;
 use crate::report::{Reports, Speedometer};
 use crate::statements::{Asker, Lookups};
+use crate::time_servers::TimeServers;
 use crate::workers::{Workers, joined};
 use crate::{Controls, Ending, Error, Options, Report, Status, Totals};
 use budget::Budget;
@@ -77,8 +78,9 @@ pub(crate) struct Driver {
     saving: Saving,
     keeper: Keeper,
     clock: Clock,
-    /// The system has last said that nothing keeps its clock.
-    is_unsynchronised: bool,
+    time_servers: TimeServers,
+    /// What was last reported, at an origin that has no time servers.
+    own_clock_is_synchronised: Option<bool>,
     record: Record,
     reports: Reports,
     controls: Controls,
@@ -165,7 +167,8 @@ impl Driver {
             links,
             keeper,
             clock,
-            is_unsynchronised: false,
+            time_servers: TimeServers::start(options.own_time_servers())?,
+            own_clock_is_synchronised: None,
             record,
             reports,
             controls: controls.clone(),
@@ -195,7 +198,6 @@ impl Driver {
                 // Before the first links open, or all of them would be asked at once.
                 Some(Input::DownlinkLimit(options.limits.down)),
                 options.surveys.then_some(Input::StartSurveys),
-                Some(Input::ClockPolicy(options.clock_policy())),
             ]
             .into_iter()
             .flatten()
@@ -204,7 +206,7 @@ impl Driver {
             jobs: Vec::new(),
             news: vec![Report::Started { peer, role, listen }],
         };
-        driver.tell_of_the_system();
+        driver.tell_of_the_system(options);
         driver.brief_statements(options, is_vouched);
         driver.tell_of_rot(rotten);
         Ok(driver)
@@ -215,10 +217,9 @@ impl Driver {
         self.news.extend(rotten.into_iter().map(|generation| Report::Damaged { generation }));
     }
 
-    fn tell_of_the_system(&mut self) {
-        let synchronised = self.ask_time_service();
+    fn tell_of_the_system(&mut self, options: &Options) {
+        self.tell_of_clocks(options);
         self.inputs.extend(self.links.network().own_address().map(Input::OwnAddress));
-        self.inputs.push(synchronised);
     }
 
     pub(crate) async fn run(mut self) -> Result<Ending, Error> {
@@ -302,7 +303,6 @@ impl Driver {
         if self.next_tick <= now.monotonic {
             self.next_tick = now.monotonic + TICK;
             self.mind_time_service();
-            self.carry_out().await?;
             self.probe_mirrors();
             self.limit_mirrors();
             self.watch_for_stall();
@@ -490,6 +490,7 @@ impl Turns for Driver {
                 self.keeper.statements.mend(&heard);
                 self.inputs.push(Input::Statements(heard));
             }
+            Some(answer) = self.time_servers.answer() => self.inputs.push(answer),
             question = self.asker.question() => self.ask(question),
             result = self.saving.finished(), if !self.machine.node().is_withdrawn() => {
                 self.finished = Some(result?);

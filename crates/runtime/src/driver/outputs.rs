@@ -27,6 +27,7 @@ impl Driver {
                 Output::Recall(link) => self.links.recall(link),
                 Output::Close(link) => self.links.close(link),
                 Output::Shun(address) => self.links.shun(address),
+                Output::AskTime { query, patience } => self.time_servers.ask(query, patience),
                 Output::Work(job) => self.jobs.push(job),
                 Output::KeepProof(conviction) => {
                     self.links.ban_from_relay(conviction.culprit());
@@ -153,6 +154,7 @@ impl Driver {
             }
             Event::Refused { error_ms } => Some(Report::Refused { error_ms }),
             Event::Doubted { error_ms } => Some(Report::Doubted { error_ms }),
+            Event::Abstaining { is_abstaining } => Some(Report::Abstaining { is_abstaining }),
             Event::Whole { generation } => {
                 let selected = self.saving.patch().selected.as_ref();
                 selected

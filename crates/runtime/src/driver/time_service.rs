@@ -1,26 +1,26 @@
-//! Tells a peer whether a time service keeps its clock, and an origin's operator if none does.
+//! Tells the machine where its time comes from, and an origin's operator if nothing keeps that time.
 
 use patchswarm_protocol::{Input, Role};
 
 use super::Driver;
+use crate::{Options, Report};
 
 impl Driver {
-    /// The machine hears at once, and with this turn's time, so a yes cannot vouch for a later step.
-    pub(super) fn mind_time_service(&mut self) {
-        let input = self.ask_time_service();
-        self.machine.handle(self.at.now, input);
+    pub(super) fn tell_of_clocks(&mut self, options: &Options) {
+        let servers = options.own_time_servers().len();
+        self.inputs
+            .extend([Input::TimeServers(servers), Input::ClockPolicy(options.clock_policy())]);
+        self.own_clock_is_synchronised =
+            (self.role == Role::Origin && servers == 0).then_some(true);
+        self.mind_time_service();
     }
 
-    pub(super) fn ask_time_service(&mut self) -> Input {
+    pub(super) fn mind_time_service(&mut self) {
+        let Some(was_synchronised) = self.own_clock_is_synchronised else { return };
         let is_synchronised = self.clock.is_synchronised();
-        match (std::mem::replace(&mut self.is_unsynchronised, !is_synchronised), is_synchronised) {
-            _ if self.role != Role::Origin => {}
-            (false, false) => tracing::warn!(
-                "the system does not call its clock synchronised, so players' clocks can dispute it; check NTP"
-            ),
-            (true, true) => tracing::info!("the clock is synchronised"),
-            _ => {}
+        if is_synchronised != was_synchronised {
+            self.own_clock_is_synchronised = Some(is_synchronised);
+            self.news.push(Report::OwnClock { is_synchronised });
         }
-        Input::Synchronised(is_synchronised)
     }
 }

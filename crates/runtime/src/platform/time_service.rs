@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use rustix::process::{Pid, WaitOptions, waitpid};
 
-/// The kernel's bound grows by 0.5 ms a second, and a service may check only every 2,048 s.
-const ERROR_MAX: Duration = Duration::from_millis(1250);
+/// The kernel's error bound stops at this, and starts there after a boot or a step. As in systemd, any less
+/// shows a time service. The flag `STA_UNSYNC` does not, since chrony clears it only with `rtcsync`.
+const ERROR_MAX: Duration = Duration::from_secs(16);
 
 /// A child would run a launcher's handlers of `fork`, and send it a signal.
 static MAY_FORK: AtomicBool = AtomicBool::new(false);
@@ -16,7 +17,7 @@ pub(crate) fn allow_a_child() {
     MAY_FORK.store(true, Ordering::Relaxed);
 }
 
-/// The kernel's Unix time, if it calls its clock synchronised. A step ends that.
+/// The kernel's Unix time, if its error bound is small. A step ends that.
 pub(crate) fn synchronised_time() -> Option<Duration> {
     static MAY_ASK: LazyLock<bool> = LazyLock::new(may_ask);
     MAY_ASK.then(ask)?
@@ -46,7 +47,7 @@ fn vouched_time(state: i32, clock: &libc::timex) -> Option<Duration> {
     };
     let time = Duration::from_secs(clock.time.tv_sec.try_into().ok()?)
         + unit(clock.time.tv_usec.try_into().ok()?);
-    (![-1, libc::TIME_ERROR].contains(&state) && error <= ERROR_MAX).then_some(time)
+    (state != -1 && error < ERROR_MAX).then_some(time)
 }
 
 fn is_filtered() -> bool {
@@ -78,15 +79,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_kernel_vouches_only_for_a_synchronised_clock_with_a_small_error() {
+    fn only_the_error_bound_shows_a_time_service() {
         // SAFETY: it holds only integers.
         let mut clock: libc::timex = unsafe { std::mem::zeroed() };
         (clock.time.tv_sec, clock.time.tv_usec, clock.maxerror) = (7, 5000, 1_024_000);
         assert_eq!(vouched_time(libc::TIME_OK, &clock), Some(Duration::from_millis(7005)));
         clock.status = libc::STA_NANO;
         assert_eq!(vouched_time(libc::TIME_INS, &clock), Some(Duration::new(7, 5000)));
-        assert_eq!([-1, libc::TIME_ERROR].map(|state| vouched_time(state, &clock)), [None; 2]);
-        clock.maxerror = 3_000_000;
+        // As chrony leaves it without `rtcsync`.
+        clock.status |= libc::STA_UNSYNC;
+        assert_eq!(vouched_time(libc::TIME_ERROR, &clock), Some(Duration::new(7, 5000)));
+        assert_eq!(vouched_time(-1, &clock), None);
+        clock.maxerror = 16_000_000;
         assert_eq!(vouched_time(libc::TIME_OK, &clock), None);
     }
 

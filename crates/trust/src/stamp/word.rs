@@ -16,9 +16,8 @@ pub const GRANTS_MAX: usize = 255;
 /// `speaks_for`, so that the stamps of a patch that has no channel, which every peer forwards, pay nothing.
 const REPLACED_BIT: u32 = 16;
 const COUNT_SHIFT: u32 = 17;
-const SYNCHRONISED_BIT: u32 = 27;
 
-/// An origin's word on whether the release may be installed, and on its own clock.
+/// An origin's word on whether the release may be installed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Word {
     /// A bit for each origin, by its index, of which the signer says that it knows of no withdrawal.
@@ -26,8 +25,6 @@ pub struct Word {
     pub speaks_for: u16,
     /// The signer serves this release only as an earlier one, beside another that has replaced it.
     pub is_replaced: bool,
-    /// A time service keeps the signer's clock, and the stamp states that clock alone.
-    pub is_synchronised: bool,
     /// The newest grant that the signer has of each channel that it follows. At most [`GRANTS_MAX`].
     pub grants: Vec<GrantMark>,
 }
@@ -93,7 +90,6 @@ impl Serialize for Word {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let head = u32::from(self.speaks_for)
             | u32::from(self.is_replaced) << REPLACED_BIT
-            | u32::from(self.is_synchronised) << SYNCHRONISED_BIT
             | (self.grants.len() as u32) << COUNT_SHIFT;
         let mut fields = serializer.serialize_tuple(1 + self.grants.len())?;
         fields.serialize_element(&head)?;
@@ -119,14 +115,13 @@ impl<'de> Visitor<'de> for WordVisitor {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Word, A::Error> {
         let head: u32 = next(&mut fields)?;
-        let count = ((head & !(1 << SYNCHRONISED_BIT)) >> COUNT_SHIFT) as usize;
+        let count = (head >> COUNT_SHIFT) as usize;
         if count > GRANTS_MAX {
             return Err(A::Error::invalid_length(count, &self));
         }
         let grants = fields.next_element_seed(Marks(count))?.unwrap_or_default();
-        let [is_replaced, is_synchronised] =
-            [REPLACED_BIT, SYNCHRONISED_BIT].map(|bit| head >> bit & 1 == 1);
-        Ok(Word { speaks_for: head as u16, is_replaced, is_synchronised, grants })
+        let is_replaced = head >> REPLACED_BIT & 1 == 1;
+        Ok(Word { speaks_for: head as u16, is_replaced, grants })
     }
 }
 
@@ -175,12 +170,7 @@ mod tests {
                 };
                 count
             ];
-            let word = Word {
-                speaks_for: u16::MAX,
-                is_replaced: count == 1,
-                is_synchronised: count == GRANTS_MAX,
-                grants,
-            };
+            let word = Word { speaks_for: u16::MAX, is_replaced: count == 1, grants };
             let read = postcard::from_bytes(&postcard::to_stdvec(&word).unwrap()).ok();
             assert_eq!(read, (count <= GRANTS_MAX).then_some(word));
         }

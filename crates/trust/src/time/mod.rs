@@ -5,8 +5,6 @@
 
 mod bounds;
 mod origins;
-mod slide;
 
 pub use bounds::TimeBounds;
 pub use origins::OriginTimes;
-pub use slide::slew_max;

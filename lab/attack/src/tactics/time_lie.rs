@@ -1,6 +1,6 @@
 //! `time-lie`: tries to get honest clocks refused, and to jump the queue for blocks.
 //!
-//! Colluders all show the same wrong time, so that an origin may doubt its own. They hold back
+//! Colluders all show the same wrong time, in case anybody heeds it. They hold back
 //! seals or stamps, so that a victim's clock looks behind or ahead of the time in the stamp.
 
 use std::collections::BTreeMap;
@@ -71,7 +71,7 @@ impl Tactic for TimeLie {
                 let is_ahead = stage.manifest.id().0[0].is_multiple_of(2);
                 status.wall_ms =
                     status.wall_ms.saturating_add_signed(if is_ahead { off } else { -off });
-                // As if it had taken no time at all, so that the vote counts in full.
+                // As if it had taken no time at all, so that the reading looks exact.
                 status.your_uptime_ms = Some(u64::MAX);
                 status.expected_wait_ms = u32::MAX;
                 lure_seals(status);

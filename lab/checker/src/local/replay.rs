@@ -92,9 +92,7 @@ impl Replay<'_> {
             Event::Imported { .. } => self.out.conduct.blocks.imported_generations += 1,
             Event::Damaged { .. } => self.out.conduct.blocks.generations_damaged += 1,
             Event::Disclose { chain, index, secret } => self.disclose(time, (chain, index), secret),
-            Event::AcceptKey { chain, index, secret } => {
-                self.out.keys.accept((chain, index), secret, (time, self.case.peer));
-            }
+            Event::AcceptKey { chain, index, secret } => self.accept(time, (chain, index), secret),
             Event::Expelled { culprit } => self.expulsions.write(time, &[culprit], Expelled),
             Event::Verified { culprit } => self.expulsions.verify(time, culprit),
             Event::Listed { ref culprits } => self.expulsions.vouch(&mut self.out, time, culprits),
@@ -106,9 +104,9 @@ impl Replay<'_> {
             }
             Event::Refused { .. } | Event::Doubted { .. } => self.refuse(time),
             Event::Admitted => self.admit(time),
-            Event::Corrected { .. } => {
-                self.out.breach(Promise::WrongClockIsRefused, time, "corrected its clock unasked");
-            }
+            Event::Corrected { by_ms } => self.correct(time, by_ms),
+            // The plan says when an origin's time servers failed.
+            Event::Abstaining { .. } => {}
             Event::Withdrawn => self.withdraw(time),
             // Only what the harness saw it being handed counts as a yes.
             Event::Cleared { .. } => {}
@@ -153,6 +151,8 @@ impl Replay<'_> {
 
     fn end_run(&mut self, time: Time) {
         self.admit(time);
+        let corrections = &mut self.out.conduct.corrections;
+        corrections.extend(corrections.last().map(|_| (time, 0)));
         self.out.conduct.links.values_mut().for_each(|links| close(links, time));
         self.out.conduct.received_bytes += self.run_bytes();
         self.reported_bytes = 0;
@@ -171,7 +171,7 @@ impl Replay<'_> {
     fn link(&mut self, time: Time, peer: PeerId) {
         self.expulsions.forbid(&mut self.out, time, peer, "let in");
         self.out.conduct.neighbour(peer).links.push(time);
-        if self.is_origin() || !self.case.plan.withdrawals.is_empty() {
+        if !self.case.plan.withdrawals.is_empty() {
             let links = self.out.conduct.links.entry(peer.into()).or_default();
             close(links, time);
             links.push(Span::new(time, NEVER));
@@ -229,9 +229,6 @@ impl Replay<'_> {
         self.expulsions.forbid(&mut self.out, time, to, "served");
         self.forbid_while_refused(time, "sent blocks");
         self.forbid_once_withdrawn(time, "sent blocks");
-        if self.is_origin() && self.is_long_refused(time) {
-            self.out.conduct.sent_in_doubt += blocks.len() as u64;
-        }
         self.out.conduct.neighbour(to).sent += blocks.len() as u32;
         self.flow.send(&mut self.out, time, inputs, blocks);
     }
@@ -246,6 +243,23 @@ impl Replay<'_> {
             self.out.breach(Promise::KeysAreTrue, time, what);
         }
         self.out.keys.disclose(key, secret, (time, self.case.peer));
+    }
+
+    fn accept(&mut self, time: Time, key: KeyId, secret: Digest) {
+        self.out.keys.accept(key, secret, (time, self.case.peer));
+        if self.case.life.clock_beyond(self.case.plan.max_skew_us as Time).start() != NEVER {
+            self.out.conduct.keys_accepted.push((time, key));
+        }
+    }
+
+    fn correct(&mut self, time: Time, by_ms: i64) {
+        if !self.case.plan.correct_clocks {
+            self.out.breach(Promise::WrongClockIsRefused, time, "corrected its clock unasked");
+        } else if by_ms != 0 && self.open_refusal().is_none() {
+            let what = "corrected its clock and reported no refusal";
+            self.out.breach(Promise::WrongClockIsRefused, time, what);
+        }
+        self.out.conduct.corrections.push((time, by_ms.saturating_mul(1000)));
     }
 
     /// Saying `refused` is not enough: the peer must stop trading. What it had begun may end.
@@ -286,6 +300,7 @@ impl Replay<'_> {
     fn refuse(&mut self, time: Time) {
         if self.open_refusal().is_none() {
             self.refusals.push(Span::new(time, NEVER));
+            self.out.conduct.refused_at.push(time);
         }
     }
 

@@ -210,6 +210,9 @@ impl Excuses {
             (self.injector_left, "injector left"),
             (self.run_ended, "run ended"),
             (self.no_findable_path.len() as u64, "pairs with no findable path"),
+            (self.flooded.len() as u64, "pairs behind a flood"),
+            (self.many_culprits.len() as u64, "pairs with many culprits"),
+            (self.after_a_lapse.len() as u64, "pairs after a lapse"),
         ];
         let used = counts.into_iter().filter(|&(count, _)| count > 0);
         used.map(|(count, excuse)| format!("{excuse} {count}")).collect()

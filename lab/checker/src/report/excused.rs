@@ -15,8 +15,8 @@ impl Report {
     /// The excuses on which the verdict rests.
     pub fn excused(&self) -> Excused {
         use Promise::{
-            ExpelledInTime, ExpulsionHasProof, RightClockIsServed, StaysExpelled,
-            WrongClockIsRefused, YesIsTrue,
+            CatchesUpInTime, ExpelledInTime, ExpulsionHasProof, StaysExpelled, WrongClockIsRefused,
+            YesIsTrue,
         };
         let (late, clocks) = (&self.expulsion_excuses, &self.clocks);
         let counts = [
@@ -30,13 +30,12 @@ impl Report {
             (ExpelledInTime, "no key", late.no_key),
             (ExpelledInTime, "holder rotted", late.holder_rotted),
             (ExpelledInTime, "no findable path", late.no_findable_path.len() as u64),
+            (ExpelledInTime, "flooded", late.flooded.len() as u64),
+            (ExpelledInTime, "many culprits", late.many_culprits.len() as u64),
+            (CatchesUpInTime, "after a lapse", late.after_a_lapse.len() as u64),
             (StaysExpelled, "suspension lapsed", self.proofs.lapses),
-            (WrongClockIsRefused, "too close to the limit", clocks.excused_too_close),
-            (WrongClockIsRefused, "no true time", clocks.excused_no_true_time),
-            (WrongClockIsRefused, "origin outvoted", clocks.excused_origin_outvoted),
-            (WrongClockIsRefused, "origin unaware", clocks.excused_origin_unaware),
-            (WrongClockIsRefused, "sent in doubt", clocks.excused_sent_in_doubt),
-            (RightClockIsServed, "misled by an origin", clocks.excused_misled),
+            (WrongClockIsRefused, "too close to the limit", clocks.too_close.len() as u64),
+            (WrongClockIsRefused, "no true time", clocks.no_true_time.len() as u64),
             (YesIsTrue, "nobody to ask", self.withdrawal.excused_nobody_to_ask),
         ];
         let used = counts.into_iter().filter(|&(.., count)| count > 0);

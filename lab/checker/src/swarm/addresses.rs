@@ -1,4 +1,4 @@
-//! Whose address each peer could know, which decides the paths that can be found (promise 4).
+//! Whose address each peer could know, which decides the paths that can be found (promises 4 and 5e).
 //!
 //! A hop counts once an end that can call the other knows its address. Running peers that have not
 //! turned, the *talkers*, share all that they know at once over every counted hop. So talkers fall

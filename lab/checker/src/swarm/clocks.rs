@@ -1,188 +1,229 @@
 //! Compares refusals with the clocks' true errors: promises 5e to 5g.
 //!
-//! Origins are never refused. They are judged by when they doubt their clocks, and by what their
-//! clocks do to others.
+//! The clock that is judged is the protocol's, with any correction. Origins are never refused, but one
+//! that has time servers must report a wrong clock of its own as promptly, and no other.
 
 use std::collections::BTreeMap;
 
-use patchswarm_scenario::{PeerIndex, Role};
+use patchswarm_protocol::TIME_SERVER_ERROR_MS;
+use patchswarm_scenario::{PeerIndex, Role, TIME_SERVER_ROUND_TRIP_US, TIME_SERVERS};
 
 use super::Swarm;
-use super::doubts::{self, Doubts};
 use crate::Promise;
-use crate::figures::Clocks;
-use crate::spans::{Span, Spans, Time, seconds};
+use crate::figures::{Clocks, Unrefused};
+use crate::spans::{DAWN, NEVER, Span, Spans, Time, seconds};
 use crate::summary::PeerSummary;
 use crate::violation::Breaches;
 
-/// For how many key intervals a clock's word may count after it was last given.
-const ECHO_INTERVALS: Time = 2;
+/// A peer allows for its clock's drift by the time that passes, divided by this.
+const DRIFT_DIVISOR: Time = 1000;
 
 pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> Clocks {
     let (plan, skew) = (swarm.plan, swarm.plan.max_skew_us as Time);
-    let origins = || plan.origins().filter_map(|origin| swarm.peers.get(&origin));
-    let origin_error = origins().map(|o| o.life.largest_error_within(skew)).max().unwrap_or(0);
+    let knows: BTreeMap<_, _> = plan.origins().map(|it| (it, knows_the_time(swarm, it))).collect();
+    let near_true_time = swarm.near_origin(|origin| knows[&origin].clone());
+    let true_origins = swarm.findable.company(knows.clone().into_iter());
     let origin_classes: Vec<_> = plan.origins().map(|origin| swarm.reach.class(origin)).collect();
     // The slowest path in the plan, with a full queue each way.
     let rtt_ms = plan.links.iter().map(|link| link.rtt_ms).fold(0.0, f64::max);
     let hop = (rtt_ms * 1e3) as Time + 2 * plan.buffer_us as Time;
-    let echo = ECHO_INTERVALS * swarm.key_interval();
+    let to_servers = if plan.time_service { TIME_SERVER_ROUND_TRIP_US as Time } else { 0 };
+    let source_error = source_error(swarm);
 
-    let near_true_time = swarm.near_origin(|origin| running_within(swarm, origin, skew));
-    let near_exact_time = swarm.near_origin(|origin| running_within(swarm, origin, 0));
-    let doubts: BTreeMap<_, _> =
-        plan.origins().map(|o| (o, doubts::judge(swarm, o, (hop, echo), out))).collect();
-    // A doubt lets clocks pass only on the side of those who raised it.
-    let [firm_on_fast, firm_on_slow] = [0, 1].map(|side| {
-        swarm.near_origin(|o| running_within(swarm, o, skew).minus(&doubts[&o].warranted[side]))
-    });
-    let near_shown_wrong = swarm.near_origin(|origin| doubts[&origin].shown_wrong.clone());
-    let misleading = |limit| misleading(swarm, &doubts, limit, echo);
-    let (origin_wrong, origin_inexact) = (misleading(skew), misleading(0));
-    let overdue = doubts.values().fold(Spans::default(), |all, origin| all.or(&origin.overdue));
-
-    let right_origins = plan.origins().map(|origin| (origin, running_within(swarm, origin, skew)));
-    let right_origins = swarm.findable.company(right_origins);
-
-    let excused_origin_unaware = doubts.values().map(|origin| origin.unaware).sum();
-    let excused_sent_in_doubt = origins().map(|origin| origin.conduct.sent_in_doubt).sum();
-    let mut clocks = Clocks { excused_origin_unaware, excused_sent_in_doubt, ..Clocks::default() };
-    for (index, peer) in swarm.honest().filter(|&(i, _)| plan.peers[i].role != Role::Origin) {
-        let wrong = peer.life.clock_beyond(skew);
-        if wrong.iter().chain(peer.conduct.refusals.iter()).next().is_none() {
+    let mut clocks = Clocks::default();
+    for (index, peer) in swarm.honest() {
+        let errors = protocol_errors(peer);
+        let wrong = when(&errors, |error| error.abs() > skew);
+        if wrong.start() == NEVER && peer.conduct.refused_at.is_empty() {
             continue;
         }
-        let class = swarm.reach.class(index);
-        let round_trip = hop * Time::from(swarm.reach.most_hops(class, &origin_classes));
-        let both_inexact = origin_inexact.and(&peer.life.clock_beyond(0));
-        let misled = origin_wrong.or(&both_inexact);
-        let fast = peer.life.clock_errors().filter(|&(_, error)| error > 0).map(|(span, _)| span);
-        let fast: Spans = fast.collect();
-        let told_firmly = firm_on_fast[class].and(&fast).or(&firm_on_slow[class].minus(&fast));
+        let (class, own_time) = (swarm.reach.class(index), knows.get(&index));
+        let hops = own_time.map_or_else(|| swarm.reach.most_hops(class, &origin_classes), |_| 0);
+        let round_trip = hop * Time::from(hops) + to_servers;
         let case = Case {
+            swarm,
             index,
             peer,
-            surely_wrong: peer.life.clock_beyond(skew + round_trip + origin_error),
+            errors,
             wrong,
-            told: near_true_time[class].and(&peer.life.running),
-            told_firmly: told_firmly.and(&peer.life.running),
-            told_exactly: near_exact_time[class].and(&peer.life.running),
-            findable: right_origins.linked(index),
-            near_shown_wrong: near_shown_wrong[class].and(&peer.life.running),
-            inexcusable: overdue.minus(&misled),
-            misled,
+            measurable: skew + round_trip + source_error,
+            findable: own_time.cloned().unwrap_or_else(|| true_origins.linked(index)),
+            reachable: own_time.unwrap_or(&near_true_time[class]).and(&peer.life.running),
             grace: swarm.key_interval() + round_trip,
-            echo,
         };
-        case.judge_wrong_clock(&mut clocks, out);
+        case.judge_wrong_clock(&case.shown(&knows), &mut clocks, out);
         case.judge_refusals(&mut clocks, out);
     }
     clocks
 }
 
-/// When an origin whose error exceeds `limit` could get a right clock refused without fault.
-fn misleading(
-    swarm: &Swarm,
-    doubts: &BTreeMap<PeerIndex, Doubts>,
-    limit: Time,
-    echo: Time,
-) -> Spans {
-    let of_origins = doubts.iter().filter_map(|(origin, doubts)| {
-        let life = &swarm.peers.get(origin)?.life;
-        let unaware = life.clock_beyond(limit).and(&life.running).minus(&doubts.shown_wrong);
-        Some(unaware.prolonged(echo).minus(&doubts.overdue))
-    });
-    of_origins.fold(Spans::default(), |all, spans| all.or(&spans))
+/// When an origin ran, and most of its time servers told it the truth or, with none, its clock was right.
+fn knows_the_time(swarm: &Swarm, origin: PeerIndex) -> Spans {
+    let (plan, Some(peer)) = (swarm.plan, swarm.peers.get(&origin)) else {
+        return Spans::default();
+    };
+    if !plan.time_service {
+        return peer.life.running.minus(&peer.life.clock_beyond(plan.max_skew_us as Time));
+    }
+    let spans = plan.time_faults.iter().map(|fault| fault.span_us());
+    let mut edges = Vec::from_iter(spans.flat_map(|(from, until)| [Some(from), until]).flatten());
+    edges.extend([0, NEVER as u64]);
+    edges.sort_unstable();
+    let fails = |pair: &&[u64]| {
+        let is_true = |&server: &usize| plan.time_server_error(origin, server, pair[0]) == Some(0);
+        2 * (0..TIME_SERVERS).filter(is_true).count() <= TIME_SERVERS
+    };
+    let failing = edges.windows(2).filter(fails).map(|it| Span::new(it[0] as Time, it[1] as Time));
+    peer.life.running.minus(&failing.collect())
+}
+
+/// How far from the true time a time source may be that counts as true.
+fn source_error(swarm: &Swarm) -> Time {
+    if swarm.plan.time_service {
+        return TIME_SERVER_ERROR_MS as Time * 1000;
+    }
+    let origins = swarm.plan.origins().filter_map(|origin| swarm.peers.get(&origin));
+    origins
+        .map(|it| it.life.largest_error_within(swarm.plan.max_skew_us as Time))
+        .max()
+        .unwrap_or(0)
+}
+
+/// Each error that the peer's clock had with its corrections, and when.
+fn protocol_errors(peer: &PeerSummary) -> Vec<(Span, i64)> {
+    let corrections = Vec::from_iter([(DAWN, 0)].iter().chain(&peer.conduct.corrections).copied());
+    let ends = corrections.iter().skip(1).map(|&(time, _)| time).chain([NEVER]);
+    let mut errors = Vec::new();
+    for (&(from, by_us), until) in corrections.iter().zip(ends) {
+        for (span, error_us) in peer.life.clock_errors() {
+            let both = Span::new(span.from.max(from), span.until.min(until));
+            errors.extend((both.len() > 0).then_some((both, error_us.saturating_add(by_us))));
+        }
+    }
+    errors
+}
+
+fn when(errors: &[(Span, i64)], holds: impl Fn(i64) -> bool) -> Spans {
+    errors.iter().filter(|&&(_, error)| holds(error)).map(|&(span, _)| span).collect()
 }
 
 struct Case<'a> {
+    swarm: &'a Swarm<'a>,
     index: PeerIndex,
     peer: &'a PeerSummary,
+    errors: Vec<(Span, i64)>,
     wrong: Spans,
-    /// Wrong by more than any measurement over the network could be.
-    surely_wrong: Spans,
-    /// When it was running, and word of the true time could reach it...
-    told: Spans,
-    /// ...from an origin that was not outvoted from its side...
-    told_firmly: Spans,
-    /// ...or from one with no error at all.
-    told_exactly: Spans,
-    /// When a path to a right origin could be found. This only explains a breach, and excuses none.
+    /// No measurement over the network could tell a smaller error from one that must be served.
+    measurable: Time,
+    /// When it was unrefused, and had a findable path to an origin that knew the time.
     findable: Spans,
-    /// When it could hear an origin that had to know that its own clock was wrong.
-    near_shown_wrong: Spans,
-    /// When an origin's error could make its right clock look wrong.
-    misled: Spans,
-    /// When only an origin that should have doubted itself could.
-    inexcusable: Spans,
+    /// When it ran, and the network allowed such a path.
+    reachable: Spans,
     /// How long it may take to notice a change.
     grace: Time,
-    echo: Time,
 }
 
 impl Case<'_> {
-    fn judge_wrong_clock(&self, clocks: &mut Clocks, out: &mut Breaches) {
-        let refusals = &self.peer.conduct.refusals;
+    fn judge_wrong_clock(&self, shown: &Spans, clocks: &mut Clocks, out: &mut Breaches) {
         clocks.peers_wrong += u64::from(self.wrong.iter().next().is_some());
-        let overdue = |spans: Spans| spans.iter().filter(|s| s.len() > self.grace).count() as u64;
-        let unrefused = self.wrong.and(&self.peer.life.running).minus(refusals);
-        clocks.excused_too_close += overdue(unrefused.minus(&self.surely_wrong));
-        clocks.excused_no_true_time += overdue(unrefused.minus(&self.told));
-        clocks.excused_origin_outvoted +=
-            overdue(unrefused.and(&self.told).minus(&self.told_firmly));
-
-        for span in self.surely_wrong.and(&self.told_firmly).minus(refusals).iter() {
-            clocks.refusal_delay_max_s = clocks.refusal_delay_max_s.max(seconds(span.len()));
-            if span.len() > self.grace {
-                let is_findable = self.findable.within(span).any(|part| part.len() > self.grace);
-                let allowed = Span::new(span.from, span.from + self.grace);
-                let why = match (is_findable, self.findable.total_within(allowed)) {
-                    (_, 0) => ", and no path could be found in that time",
-                    (false, _) => ", and no path could be found for that long",
-                    (true, _) => "",
-                };
-                let what =
-                    format!("went unrefused with a wrong clock {}{why}", lasted(span, self.grace));
+        let unrefused = self.wrong.and(&self.peer.life.running).minus(&self.peer.conduct.refusals);
+        let surely_wrong = when(&self.errors, |error| error.abs() > self.measurable);
+        let due = surely_wrong.and(&self.findable.or(shown));
+        for stretch in unrefused.iter() {
+            let longest = |spans: &Spans| spans.within(stretch).map(Span::len).max().unwrap_or(0);
+            clocks.refusal_delay_max_s = clocks.refusal_delay_max_s.max(seconds(longest(&due)));
+            for span in due.within(stretch).filter(|span| span.len() > self.grace) {
+                let did = if self.is_origin() { "undoubted" } else { "unrefused" };
+                let what = format!("went {did} with a wrong clock {}", self.lasted(span));
                 out.add(Promise::WrongClockIsRefused, self.index, span.from + self.grace, what);
+            }
+            if stretch.len() > self.grace && longest(&due) <= self.grace {
+                let cases = match longest(&surely_wrong) > self.grace {
+                    true => &mut clocks.no_true_time,
+                    false => &mut clocks.too_close,
+                };
+                let peer = self.swarm.plan.peers[self.index].name.clone();
+                let (from_s, for_s) = (seconds(stretch.from), seconds(stretch.len()));
+                cases.push(Unrefused { peer, from_s, for_s });
             }
         }
     }
 
     fn judge_refusals(&self, clocks: &mut Clocks, out: &mut Breaches) {
-        let no_cause = |spans: &Spans| spans.minus(&self.misled).minus(&self.wrong);
-        let limits = [
-            (no_cause(&self.told), self.grace, Promise::RefusalEnds),
-            (self.told_exactly.minus(&self.wrong), self.grace + self.echo, Promise::RefusalEnds),
-            (no_cause(&self.near_shown_wrong), self.grace, Promise::RightClockIsServed),
-        ];
-        for refusal in self.peer.conduct.refusals.iter() {
-            clocks.refusals += 1;
-            let before = Span::new(refusal.from - self.grace, refusal.from + 1);
-            if self.wrong.total_within(before) == 0 {
-                let inexcusable = self.inexcusable.lasts_from(refusal.from) > refusal.from;
-                if inexcusable || self.misled.total_within(before) == 0 {
-                    let what = "was refused though its clock was within the allowed skew";
-                    out.add(Promise::RightClockIsServed, self.index, refusal.from, what.into());
-                    continue;
-                }
-                clocks.excused_misled += 1;
+        let needless = self.reachable.minus(&self.wrong);
+        let did = if self.is_origin() { "doubted" } else { "refused" };
+        for &from in &self.peer.conduct.refused_at {
+            clocks.refusals += u64::from(!self.is_origin());
+            if !self.was_wrong_by(from) {
+                let what = format!("was {did} though its clock was within the allowed skew");
+                out.add(Promise::RightClockIsServed, self.index, from, what);
             }
-            for (needless, limit, promise) in &limits {
-                for span in needless.within(refusal).filter(|span| span.len() > *limit) {
-                    let what =
-                        format!("stayed refused with a right clock {}", lasted(span, *limit));
-                    out.add(*promise, self.index, span.from + limit, what);
-                }
+        }
+        for refusal in self.peer.conduct.refusals.iter() {
+            for span in needless.within(refusal).filter(|span| span.len() > self.grace) {
+                let what = format!("stayed {did} with a right clock {}", self.lasted(span));
+                out.add(Promise::RefusalEnds, self.index, span.from + self.grace, what);
             }
         }
     }
-}
 
-fn lasted(span: Span, limit: Time) -> String {
-    format!("for {} s; {} s are allowed", seconds(span.len()), seconds(limit))
-}
+    /// Whether the clock was wrong within the grace before a refusal. The correction that follows the
+    /// refusal, perhaps in the same instant, is no reason for it.
+    fn was_wrong_by(&self, refused_at: Time) -> bool {
+        let is_before =
+            |&&(time, by_us): &&(Time, i64)| time < refused_at || (time, by_us) == (refused_at, 0);
+        let by_us = self.peer.conduct.corrections.iter().rfind(is_before).map_or(0, |it| it.1);
+        let is_wrong_then = |(span, error_us): (Span, i64)| {
+            span.contains(refused_at)
+                && !self.swarm.plan.clock_in_bounds(error_us.saturating_add(by_us))
+        };
+        self.wrong.total_within(Span::new(refused_at - self.grace, refused_at)) > 0
+            || self.peer.life.clock_errors().any(is_wrong_then)
+    }
 
-fn running_within(swarm: &Swarm, peer: PeerIndex, error_us: Time) -> Spans {
-    let life = swarm.peers.get(&peer).map(|peer| &peer.life);
-    life.map(|life| life.running.minus(&life.clock_beyond(error_us))).unwrap_or_default()
+    /// When the stamps and keys that the peer had received showed its error, path or no path.
+    ///
+    /// A process that accepts a key has a stamp, and had the true time if it had been linked to it for the
+    /// grace. That shows a clock to be behind until the next freeze, and ahead until the next step too.
+    /// Across a freeze, the count of later keys of that chain shows the time that was lost.
+    fn shown(&self, knows: &BTreeMap<PeerIndex, Spans>) -> Spans {
+        let (life, interval) = (&self.peer.life, self.swarm.key_interval());
+        let (mut shown, mut anchors) = (Vec::new(), BTreeMap::new());
+        for &(time, (chain, index)) in &self.peer.conduct.keys_accepted {
+            let Some(process) = life.process_at(time) else { continue };
+            let Some(&(steady, error)) = self.errors.iter().find(|it| it.0.contains(time)) else {
+                continue;
+            };
+            let end = process.span.until.min(self.swarm.end);
+            let unchanged = Span::new(time, steady.until.min(end));
+            if let Some(&(then, earlier)) = anchors.get(&(process.span.from, chain)) {
+                let counted = (Time::from(index) - Time::from(earlier) - 1) * interval;
+                let least_passed = counted - counted / DRIFT_DIVISOR - self.grace;
+                let drift = unchanged.len() / DRIFT_DIVISOR;
+                if least_passed - (time - then) - error > self.measurable + drift {
+                    shown.push(unchanged);
+                }
+            }
+            let origin = knows.values().nth(chain.origin.into());
+            let held = |spans: &Spans| spans.lasts_from(time - self.grace) > time;
+            if !held(&self.findable) || !origin.is_some_and(held) {
+                continue;
+            }
+            anchors.insert((process.span.from, chain), (time, index));
+            let frozen_at = life.frozen.within(Span::new(time, end)).next().map(|it| it.from);
+            let unfrozen = Span::new(time, frozen_at.unwrap_or(end));
+            let limit = self.measurable + unfrozen.len() / DRIFT_DIVISOR;
+            shown.extend(when(&self.errors, |error| error < -limit).within(unfrozen));
+            shown.extend((error > limit && steady.from <= time - self.grace).then_some(unchanged));
+        }
+        shown.into_iter().collect()
+    }
+
+    fn is_origin(&self) -> bool {
+        self.swarm.plan.peers[self.index].role == Role::Origin
+    }
+
+    fn lasted(&self, span: Span) -> String {
+        format!("for {} s; {} s are allowed", seconds(span.len()), seconds(self.grace))
+    }
 }

@@ -3,14 +3,17 @@
 //! A *witness* is an honest peer that has shut the injector out, or that received a bad block and has a way
 //! to judge it. A peer's clock runs while it is linked to any witness by a path that can be found,
 //! the injector has a process, and the peer has not shut it out. No such stretch may be longer than
-//! two key intervals. That one rule gives 4a, 4c and the restarts of 4f.
+//! two key intervals. That one rule gives 4a, 4c and the restarts of 4f. The additions
+//! to 4a and 4c are then tried on each stretch that is longer.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use patchswarm_scenario::timeline::Ending;
 use patchswarm_scenario::{PeerIndex, Role};
 
+use super::additions::Additions;
 use super::islands::{Company, Islands};
 use super::{CULPRITS_PER_TASK, Swarm, judge_each};
 use crate::Promise;
@@ -30,26 +33,31 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> (Vec<Injector>, Excuse
         excuses.dropped_unchecked += peer.conduct.blocks.dropped_bad;
         excuses.block_rotted += peer.conduct.blocks.rotted_bad;
     }
+    let cases = Vec::from_iter(gather(swarm));
+    let additions = LazyLock::new(|| {
+        let is_shut_out =
+            |name| swarm.honest().any(|(_, it)| it.conduct.expulsions.get(name).is_some());
+        let culprits = cases.iter().filter(|&&(name, _)| is_shut_out(name));
+        Additions::new(swarm, culprits.map(|(name, case)| (case.first_bad(), *name)).collect())
+    });
     let judge_one = |name: Name, case: &Case, out: &mut Breaches| {
         let mut excuses = Excuses::default();
         let waits = judge.waits(case);
         judge.count_excuses(case, || &but_for_rot, &mut excuses);
         judge.desertions(name, case, out);
-        let injector = judge.injector(name, case, &waits, out);
+        let mut injector = judge.injector(name, case, &waits);
+        if waits.iter().any(|wait| wait.to_shut_out.len() > judge.limit) {
+            injector.peers_late = judge.lateness(name, case, &waits, &additions, &mut excuses, out);
+        }
         let by_any_path = stricter.iter().flat_map(|stricter| stricter.waits(case));
         for (strict, wait) in by_any_path.zip(&waits) {
             if strict.to_shut_out.len() > judge.limit && wait.to_shut_out.len() <= judge.limit {
-                excuses.no_findable_path.push(LatePair {
-                    injector: swarm.label(name),
-                    peer: swarm.plan.peers[wait.peer].name.clone(),
-                    from_s: seconds(strict.to_shut_out.from),
-                    intervals: swarm.in_intervals(strict.to_shut_out.len()),
-                });
+                let pair = judge.late_pair(name, wait.peer, strict.to_shut_out, 0);
+                excuses.no_findable_path.push(pair);
             }
         }
         (injector, excuses)
     };
-    let cases = Vec::from_iter(gather(swarm));
     let judged = judge_each(&Vec::from_iter(cases.chunks(CULPRITS_PER_TASK)), out, |cases, out| {
         let expulsions = swarm.expulsions_of(&Vec::from_iter(cases.iter().map(|&(name, _)| name)));
         Vec::from_iter(cases.iter().zip(expulsions).map(|((name, seen), expulsions)| {
@@ -105,6 +113,10 @@ fn gather<'a>(swarm: &Swarm<'a>) -> BTreeMap<Name, Case<'a>> {
 }
 
 impl Case<'_> {
+    fn first_bad(&self) -> Time {
+        self.bad_blocks.iter().copied().min().unwrap_or(0)
+    }
+
     /// When each peer that expelled it first did.
     fn proofs(&self) -> impl Iterator<Item = Time> {
         self.expulsions.iter().map(|(_, it)| it.held.start()).filter(|&time| time != NEVER)
@@ -197,12 +209,20 @@ impl<'a> Judge<'a> {
         by_key.chain(by_seeder).chain(by_player).chain(by_itself).collect()
     }
 
-    /// One for each honest peer.
-    fn waits(&self, case: &Case) -> Vec<Wait> {
+    /// Each witness, and when it was one: by a bad block, or by the part of its expulsion that `counts`.
+    fn witnesses(
+        &self,
+        case: &Case,
+        counts: fn(&Expulsion) -> Spans,
+    ) -> impl Iterator<Item = (PeerIndex, Spans)> {
         let with_block =
             case.injections.iter().map(|&(it, peer)| (peer, self.witnessing(it, peer)));
-        let shut_out = case.expulsions.iter().map(|&(peer, it)| (peer, it.shut_out()));
-        let witnesses = self.islands.company(with_block.chain(shut_out));
+        with_block.chain(case.expulsions.iter().map(move |&(peer, it)| (peer, counts(it))))
+    }
+
+    /// One for each honest peer.
+    fn waits(&self, case: &Case) -> Vec<Wait> {
+        let witnesses = self.islands.company(self.witnesses(case, Expulsion::shut_out));
         let never = Expulsion::default();
         let wait = |(peer, _)| {
             let expulsion = case.expulsion_by(peer).unwrap_or(&never);
@@ -212,46 +232,103 @@ impl<'a> Judge<'a> {
         self.swarm.honest().map(wait).collect()
     }
 
-    fn injector(&self, name: Name, case: &Case, waits: &[Wait], out: &mut Breaches) -> Injector {
+    fn injector(&self, name: Name, case: &Case, waits: &[Wait]) -> Injector {
         let swarm = self.swarm;
         let mut injector = Injector {
             injector: swarm.label(name),
             attack: swarm.attack_of(name).map(|attack| attack.kind),
-            injected_s: seconds(case.bad_blocks.iter().copied().min().unwrap_or(0)),
+            injected_s: seconds(case.first_bad()),
             first_failed_check_s: case.failed_checks.iter().copied().min().map(seconds),
             first_proof_s: case.proofs().min().map(seconds),
             last_peer_s: case.expulsions.iter().map(|(_, it)| it.first()).max().map(seconds),
             peers_expelled: case.proofs().count(),
             ..Injector::default()
         };
-        waits.iter().for_each(|wait| self.time_peer(case, wait, &mut injector, out));
+        for &Wait { peer, to_shut_out: wait } in waits {
+            if swarm.in_intervals(wait.len()) > injector.worst_intervals {
+                injector.worst_intervals = swarm.in_intervals(wait.len());
+                injector.worst_peer = Some(swarm.plan.peers[peer].name.clone());
+                injector.worst_from_s = Some(seconds(wait.from));
+            }
+        }
         injector
     }
 
-    fn time_peer(&self, case: &Case, wait: &Wait, injector: &mut Injector, out: &mut Breaches) {
-        let Wait { peer, to_shut_out: wait } = *wait;
-        if self.swarm.in_intervals(wait.len()) > injector.worst_intervals {
-            injector.worst_intervals = self.swarm.in_intervals(wait.len());
-            injector.worst_peer = Some(self.swarm.plan.peers[peer].name.clone());
-            injector.worst_from_s = Some(seconds(wait.from));
+    /// Tries the additions on every peer that took too long. Returns how many are late even so.
+    fn lateness(
+        &self,
+        name: Name,
+        case: &Case,
+        waits: &[Wait],
+        additions: &Additions,
+        excuses: &mut Excuses,
+        out: &mut Breaches,
+    ) -> usize {
+        let witnesses = Vec::from_iter(self.witnesses(case, Expulsion::shut_out));
+        let all = self.islands.company(witnesses.iter().cloned());
+        let firm =
+            LazyCell::new(|| self.islands.company(self.witnesses(case, Expulsion::with_proof)));
+        let unflooded =
+            additions.unflooded.as_ref().map(|it| it.company(witnesses.iter().cloned()));
+        let (never, mut late) = (Expulsion::default(), 0);
+        for wait in waits.iter().filter(|wait| wait.to_shut_out.len() > self.limit) {
+            let (peer, expulsion) = (wait.peer, case.expulsion_by(wait.peer).unwrap_or(&never));
+            let mut due = all.linked(peer).and(&case.connected).minus(&expulsion.shut_out());
+            if !expulsion.reprieves.is_empty() {
+                let lapsed = additions.after_lapses(peer, expulsion, &case.expulsions);
+                due = due.minus(&lapsed.minus(&firm.linked(peer)));
+                let stays_late = due.within(wait.to_shut_out).any(|it| it.len() > self.limit);
+                let pair = || self.late_pair(name, peer, wait.to_shut_out, 0);
+                excuses.after_a_lapse.extend((!stays_late).then(pair));
+            }
+            let clear = unflooded.as_ref().map_or_else(|| due.clone(), |it| it.linked(peer));
+            let mut breaches = Vec::new();
+            for stretch in due.iter().filter(|stretch| stretch.len() > self.limit) {
+                let plain_end = stretch.from + self.limit;
+                let senders = witnesses.iter().filter(|(_, spans)| spans.start() < plain_end);
+                let senders = Vec::from_iter(senders.map(|&(witness, _)| witness));
+                let for_names = additions.for_names(peer, stretch.from, &senders);
+                let clear = clear.and(&stretch.into());
+                let for_floods = stretch.len() - clear.total_within(stretch);
+                if stretch.len() > self.limit + for_names + for_floods {
+                    breaches.push((stretch, clear.when_total_is(self.limit + for_names)));
+                    continue;
+                }
+                let pair = |by: Time| (by > 0).then(|| self.late_pair(name, peer, stretch, by));
+                excuses.many_culprits.extend(pair(for_names));
+                excuses.flooded.extend(pair(for_floods));
+            }
+            if let Some((stretch, deadline)) = breaches.into_iter().max_by_key(|it| it.0.len()) {
+                late += 1;
+                let (promise, what) = self.breach(name, case, peer, stretch);
+                out.add(promise, peer, deadline, what);
+            }
         }
-        if wait.len() <= self.limit {
-            return;
-        }
-        injector.peers_late += 1;
+        late
+    }
+
+    fn breach(&self, name: Name, case: &Case, peer: PeerIndex, wait: Span) -> (Promise, String) {
         let promise = match case.injections.iter().any(|(injection, _)| injection.time == wait.from)
         {
             true => Promise::ExpelledInTime,
             false => Promise::CatchesUpInTime,
         };
-        let (who, from, took) = (&injector.injector, seconds(wait.from), seconds(wait.len()));
-        // Promises 3b and 4c conflict here, and the breach is reported all the same.
+        let (who, from, took) = (self.swarm.label(name), seconds(wait.from), seconds(wait.len()));
         let lapsed = case
             .expulsion_by(peer)
             .is_some_and(|it| it.reprieves.iter().any(|&at| at <= wait.from));
         let why = if lapsed { ", since its suspension had lapsed" } else { "" };
-        let what = format!("had not expelled {who} for {took} s from {from} s{why}");
-        out.add(promise, peer, wait.from + self.limit, what);
+        (promise, format!("had not expelled {who} for {took} s from {from} s{why}"))
+    }
+
+    fn late_pair(&self, name: Name, peer: PeerIndex, wait: Span, extension: Time) -> LatePair {
+        LatePair {
+            injector: self.swarm.label(name),
+            peer: self.swarm.plan.peers[peer].name.clone(),
+            from_s: seconds(wait.from),
+            intervals: self.swarm.in_intervals(wait.len()),
+            extension_intervals: self.swarm.in_intervals(extension),
+        }
     }
 
     /// A witness that leaves of its own accord stops the clock, so it must first hand its evidence

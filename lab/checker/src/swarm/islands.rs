@@ -2,7 +2,7 @@
 //!
 //! At each moment the running, honest, unrefused peers fall into *islands*, and two peers are
 //! linked while they are on the same one. There are two readings. Any path that the network allows
-//! counts for promises 3 and 5, and only one that can be found counts for promise 4.
+//! counts for promise 3, and only one that can be found counts for promises 4 and 5e.
 
 use std::collections::BTreeMap;
 
@@ -47,13 +47,14 @@ struct Chronicle {
 }
 
 impl Islands {
-    /// The islands by the paths that the network allows, and by those that can be found.
-    pub(super) fn of(swarm: &Swarm) -> (Self, Self) {
+    /// The islands by the paths that the network allows, and by those that can be found. `presence` says
+    /// when each peer can be part of a path.
+    pub(super) fn of(swarm: &Swarm, presence: &[Spans]) -> (Self, Self) {
         let plan = swarm.plan;
         let (mut allowed, mut findable) = (Chronicle::new(plan), Chronicle::new(plan));
         let (mut present, mut addresses) = (nobody(plan), Addresses::new(plan));
         let mut network = Network::at(plan, DAWN, &present);
-        for instant in changes(swarm).chunk_by(|a, b| a.0 == b.0) {
+        for instant in changes(swarm, presence).chunk_by(|a, b| a.0 == b.0) {
             let (time, mut matters, mut rewired) = (instant[0].0, false, false);
             for &(_, change) in instant {
                 matters |= change.apply(time, &mut present, &mut addresses);
@@ -145,7 +146,7 @@ impl Chronicle {
     }
 }
 
-fn changes(swarm: &Swarm) -> Vec<(Time, Change)> {
+fn changes(swarm: &Swarm, presence: &[Spans]) -> Vec<(Time, Change)> {
     let edges = |span: Span, from, until| [(span.from, from), (span.until, until)];
     let cuts = swarm.plan.cuts.iter().map(cut_span);
     let mut changes: Vec<_> = cuts.flat_map(|span| edges(span, Change::Cut, Change::Cut)).collect();
@@ -156,7 +157,7 @@ fn changes(swarm: &Swarm) -> Vec<(Time, Change)> {
         for span in life.running.within(Span::new(DAWN, turns)) {
             changes.extend(edges(span, Change::StartsTalking(peer), Change::StopsTalking(peer)));
         }
-        for span in swarm.present[peer].iter() {
+        for span in presence[peer].iter() {
             changes.extend(edges(span, Change::Comes(peer), Change::Leaves(peer)));
         }
         for &span in &life.erasures {

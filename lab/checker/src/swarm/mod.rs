@@ -1,9 +1,9 @@
 //! The second step: the promises that concern more than one peer, judged from summaries.
 
+mod additions;
 mod addresses;
 mod challenges;
 pub(crate) mod clocks;
-mod doubts;
 pub(crate) mod expulsion;
 pub(crate) mod innocence;
 mod islands;
@@ -47,7 +47,7 @@ pub(crate) struct Swarm<'a> {
     reach: Reach,
     /// Who was linked by a path that the network allows.
     allowed: Islands,
-    /// Who was linked by a path that can be found. This excuses breaches of promise 4 alone.
+    /// Who was linked by a path that can be found. Only promises 4 and 5e go by this.
     findable: Islands,
 }
 
@@ -101,7 +101,7 @@ impl<'a> Swarm<'a> {
             allowed,
             findable,
         };
-        (swarm.allowed, swarm.findable) = Islands::of(&swarm);
+        (swarm.allowed, swarm.findable) = Islands::of(&swarm, &swarm.present);
         swarm
     }
 

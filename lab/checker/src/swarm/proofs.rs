@@ -24,7 +24,7 @@ const FETCH_INTERVALS: Time = 2;
 const PATIENCE_INTERVALS: Time = 16;
 
 /// About the size of a real proof. The simulator's are smaller, but it charges for real ones.
-const PROOF_BITS: f64 = 8.0 * 3072.0;
+pub(super) const PROOF_BITS: f64 = 8.0 * 3072.0;
 
 /// Peers whose culprits one thread lists. They are nearly the same for all.
 const PEERS_PER_TASK: usize = 1024;

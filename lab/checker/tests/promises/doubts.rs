@@ -1,21 +1,21 @@
-//! Origins' doubts about their own clocks. The grace is 1.2 s, as for everyone.
-
-use std::ops::Range;
+//! Origins' doubts about their own clocks. With time servers, an origin's grace is 1.03 s. No crowd of
+//! neighbours warrants a doubt, and no doubt excuses anything.
 
 use patchswarm_protocol::Event;
-use patchswarm_scenario::{PeerIndex, Role, timeline};
+use patchswarm_scenario::{PeerIndex, TimeFault, timeline};
 
 use crate::clocks::refuse;
-use crate::launch::{ANN, BOB, EVE, Launch, ORIGIN, SEEDER, id};
+use crate::launch::{ANN, BOB, Launch, ORIGIN, SEEDER, id};
+
+/// The origin's honest neighbours, and how many attackers it has too.
+const CROWDS: [(&[PeerIndex], usize); 5] =
+    [(&[], 0), (&[], 2), (&[BOB], 3), (&[SEEDER, ANN, BOB], 0), (&[SEEDER, ANN, BOB], 2)];
 
 /// Keys that the harness never saw are attackers'.
-fn strangers(count: usize) -> Range<PeerIndex> {
-    50..50 + count
-}
-
 fn linked(honest: &[PeerIndex], attackers: usize) -> Launch {
     let mut launch = Launch::peaceful();
-    for peer in honest.iter().copied().chain(strangers(attackers)) {
+    launch.plan.time_service = true;
+    for peer in honest.iter().copied().chain(50..50 + attackers) {
         launch.say(ORIGIN, 0.05, Event::Linked { peer: id(peer) });
     }
     launch
@@ -29,124 +29,71 @@ fn doubt(launch: &mut Launch, time: f64) {
     launch.say(ORIGIN, time, Event::Doubted { error_ms: 4000 });
 }
 
-/// The origin doubts its right clock from 2 s, and Ann's goes unrefused though 4 s off from 3 s.
-fn lenient(honest: &[PeerIndex], attackers: usize) -> Launch {
-    let mut launch = linked(honest, attackers);
-    doubt(&mut launch, 2.0);
-    step(&mut launch, ANN, 3.0, 4);
-    launch
-}
-
 #[test]
-fn a_doubt_excuses_a_wrong_clock_only_if_dissenters_match_its_backers() {
-    // Bob and the origin's own two votes are three.
-    lenient(&[BOB], 2).breaks(&["5e", "5f"]);
-    assert_eq!(lenient(&[BOB], 3).breaks(&[]).clocks.excused_origin_outvoted, 1);
-}
-
-#[test]
-fn dissenters_count_only_while_they_are_linked_and_on_one_side() {
-    let mut launch = lenient(&[], 2);
-    launch.breaks(&[]);
-    launch.say(ORIGIN, 5.0, Event::Unlinked { peer: id(50), fault: None, banned_ms: 0 });
-    launch.breaks(&["5e", "5f"]);
-
-    for (bobs_error_s, broken) in [(4, &[][..]), (-4, &["5e", "5f"])] {
-        let mut launch = linked(&[ANN, BOB], 0);
-        step(&mut launch, ANN, 3.0, 4);
-        step(&mut launch, BOB, 3.0, bobs_error_s);
-        doubt(&mut launch, 3.1);
-        launch.breaks(broken);
+fn no_crowd_warrants_even_a_brief_doubt_of_a_right_clock() {
+    for (honest, attackers) in CROWDS {
+        let mut launch = linked(honest, attackers);
+        doubt(&mut launch, 2.0);
+        launch.say(ORIGIN, 2.1, Event::Admitted);
+        launch.breaks(&["5f"]);
     }
 }
 
 #[test]
-fn a_doubt_excuses_no_wrong_clock_on_the_other_side() {
-    for (seeders_error_s, broken) in [(4, &[][..]), (-4, &["5e"])] {
-        let mut launch = linked(&[ANN, BOB], 0);
-        for (peer, error_s) in [(ANN, 4), (BOB, 4), (SEEDER, seeders_error_s)] {
-            step(&mut launch, peer, 3.0, error_s);
+fn neither_an_origins_doubt_nor_its_error_excuses_a_wrong_clock_on_either_side() {
+    for (honest, attackers) in CROWDS {
+        for errors_s in [[4, 4, 4], [4, 4, -4], [4, -4, 0]] {
+            let mut launch = linked(honest, attackers);
+            for (peer, error_s) in [ORIGIN, ANN, BOB].into_iter().zip(errors_s) {
+                step(&mut launch, peer, 3.0, error_s);
+            }
+            doubt(&mut launch, 3.1);
+            launch.breaks(&["5e"]);
         }
-        doubt(&mut launch, 3.1);
-        launch.breaks(broken);
     }
 }
 
 #[test]
-fn a_seeder_or_an_origin_has_one_vote_like_any_neighbour() {
-    for role in [Role::Seeder, Role::Origin] {
-        for (attackers, broken) in [(2, &["5f"][..]), (3, &[])] {
-            let mut launch = linked(&[SEEDER], attackers);
-            launch.plan.peers[SEEDER].role = role;
-            doubt(&mut launch, 2.0);
+fn a_wrong_origin_doubts_itself_in_time_whoever_agrees_with_it() {
+    for (honest, attackers) in CROWDS {
+        for (doubted, broken) in [(4.03, &[][..]), (4.04, &["5e"])] {
+            let mut launch = linked(honest, attackers);
+            step(&mut launch, ORIGIN, 3.0, 20);
+            doubt(&mut launch, doubted);
             launch.breaks(broken);
         }
     }
 }
 
 #[test]
-fn an_unwarranted_doubt_must_not_last() {
-    for (admitted, broken) in [(3.2, &[][..]), (3.21, &["5f"])] {
-        let mut launch = linked(&[SEEDER, ANN, BOB], 0);
-        doubt(&mut launch, 2.0);
+fn only_an_outage_of_its_time_servers_lets_that_wait() {
+    let mut launch = linked(&[], 0);
+    step(&mut launch, ORIGIN, 3.0, 20);
+    let servers = vec![0, 1, 2];
+    launch.plan.time_faults =
+        vec![TimeFault { at_s: 2.0, for_s: None, servers, by_s: None, group: None }];
+    assert_eq!(launch.breaks(&[]).clocks.no_true_time.len(), 1);
+}
+
+#[test]
+fn a_doubt_ends_once_the_clock_is_right() {
+    for (admitted, broken) in [(6.03, &[][..]), (6.04, &["5g"])] {
+        let mut launch = linked(&[], 0);
+        step(&mut launch, ORIGIN, 3.0, 20);
+        doubt(&mut launch, 3.0);
+        step(&mut launch, ORIGIN, 5.0, 0);
         launch.say(ORIGIN, admitted, Event::Admitted);
         launch.breaks(broken);
     }
 }
 
-/// The origin's clock is 20 s off from 3 s.
-fn wrong_origin(attackers: usize) -> Launch {
-    let mut launch = linked(&[SEEDER, ANN, BOB], attackers);
-    step(&mut launch, ORIGIN, 3.0, 20);
-    launch
-}
-
 #[test]
-fn a_wrong_origin_that_right_clocks_outvote_doubts_itself_in_time() {
-    wrong_origin(0).breaks(&["5e"]);
-    for (doubted, broken) in [(4.2, &[][..]), (4.21, &["5e"])] {
-        let mut launch = wrong_origin(0);
-        doubt(&mut launch, doubted);
-        launch.breaks(broken);
-    }
-    // One attacker that agrees with it makes a tie, and two a majority.
-    wrong_origin(1).breaks(&["5e"]);
-    wrong_origin(2).breaks(&[]);
-}
-
-#[test]
-fn a_seeder_that_is_as_wrong_does_not_excuse_an_origin() {
-    let mut launch = linked(&[SEEDER, ANN, BOB, EVE], 0);
-    launch.plan.peers[EVE].attack = None;
-    step(&mut launch, ORIGIN, 3.0, 20);
-    step(&mut launch, SEEDER, 3.0, 20);
-    launch.breaks(&["5e"]);
-}
-
-#[test]
-fn an_origin_needs_no_votes_to_doubt_a_clock_that_is_wrong() {
-    let mut launch = linked(&[], 0);
-    step(&mut launch, ORIGIN, 3.0, 20);
-    doubt(&mut launch, 3.0);
-    launch.breaks(&[]);
-    step(&mut launch, ORIGIN, 5.0, 0);
-    launch.breaks(&["5f"]);
-}
-
-#[test]
-fn an_origin_that_should_know_better_excuses_no_refusal() {
-    for (refused, broken) in
-        [([4.1, 4.5], &["5e"][..]), ([4.3, 4.5], &["5e", "5f"]), ([3.5, 6.0], &["5e", "5f"])]
-    {
-        let mut launch = wrong_origin(0);
-        refuse(&mut launch, ANN, refused[0], refused[1]);
-        launch.breaks(broken);
-    }
-    // Its last undoubted word may echo, but not for good.
-    for (refused, broken) in [([4.3, 4.5], &[][..]), ([8.0, 8.5], &["5f"])] {
-        let mut launch = wrong_origin(0);
+fn a_wrong_origin_excuses_no_refusal_before_its_doubt_or_after() {
+    for refused in [[3.1, 3.2], [4.3, 4.5], [7.2, 7.5]] {
+        let mut launch = linked(&[SEEDER, ANN, BOB], 0);
+        step(&mut launch, ORIGIN, 3.0, 20);
         doubt(&mut launch, 4.0);
         refuse(&mut launch, ANN, refused[0], refused[1]);
-        launch.breaks(broken);
+        launch.breaks(&["5f"]);
     }
 }

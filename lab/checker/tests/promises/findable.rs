@@ -1,4 +1,4 @@
-//! For promise 4, and for no other, a path counts only if it can be found.
+//! For promises 4 and 5e, and for no other, a path counts only if it can be found.
 
 use patchswarm_protocol::Event;
 use patchswarm_scenario::{Nat, PeerIndex, timeline};
@@ -104,9 +104,11 @@ fn peers_that_reach_an_origin_are_never_excused() {
 }
 
 #[test]
-fn a_wrong_clock_gets_no_such_excuse() {
-    let mut launch = with_ann_out_of_reach(5.0);
-    launch.see(ANN, 2.0, timeline::Event::Clock { error_us: 9_000_000 });
-    launch.see(ANN, 4.9, timeline::Event::Clock { error_us: 0 });
-    launch.breaks(&["5e"]);
+fn a_refusal_may_wait_only_for_a_path_that_can_be_found() {
+    for (seeder_reaches_her_at, broken, waited) in [(5.0, &[][..], 1), (3.4, &["4c", "5e"], 0)] {
+        let mut launch = with_ann_out_of_reach(seeder_reaches_her_at);
+        launch.see(ANN, 2.0, timeline::Event::Clock { error_us: 9_000_000 });
+        launch.see(ANN, 4.9, timeline::Event::Clock { error_us: 0 });
+        assert_eq!(launch.breaks(broken).clocks.no_true_time.len(), waited);
+    }
 }

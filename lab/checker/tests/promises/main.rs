@@ -1,5 +1,6 @@
 //! The checker can fail: one small launch that keeps every promise, then spoiled in each way.
 
+mod additions;
 mod blocks;
 mod clocks;
 mod doubts;

@@ -8,7 +8,7 @@ use crate::launch::{ANN, BOB, EVE, HONEST, Launch, ORIGIN, SEEDER, at, id};
 
 /// A launch of `length` seconds. The origin and the seeder have the proof against Eve at 1.5 s,
 /// and Ann and Bob suspend her at 2 s. Bob is called, asked, and fetches the proof.
-fn suspended(length: u32) -> Launch {
+pub(crate) fn suspended(length: u32) -> Launch {
     let mut launch = Launch::peaceful();
     launch.timeline.end_us = at(length.into());
     for (peer, second) in HONEST.into_iter().flat_map(|p| (10..length).map(move |s| (p, s))) {
@@ -29,7 +29,7 @@ fn convict(launch: &mut Launch, culprit: PeerIndex) {
     launch.say(BOB, 2.0, Event::Suspended { culprits: vec![id(culprit)] });
 }
 
-fn call(launch: &mut Launch, callee: PeerIndex, time: f64) {
+pub(crate) fn call(launch: &mut Launch, callee: PeerIndex, time: f64) {
     launch.see(EVE, time, timeline::Event::Called { key: Bytes32(id(EVE).0), callee });
 }
 
@@ -37,7 +37,7 @@ fn ask(launch: &mut Launch, peer: PeerIndex, time: f64, culprit: PeerIndex) {
     launch.see(peer, time, timeline::Event::AskedForProof { culprit: Bytes32(id(culprit).0) });
 }
 
-fn reprieve(launch: &mut Launch, time: f64) {
+pub(crate) fn reprieve(launch: &mut Launch, time: f64) {
     launch.say(ANN, time, Event::Reprieved { culprits: vec![id(EVE)] });
 }
 

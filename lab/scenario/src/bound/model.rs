@@ -193,7 +193,7 @@ fn serving_spans(plan: &Plan) -> Vec<Vec<Range<u64>>> {
             Action::StepClock(_, by_us) => error_us[peer] += by_us,
             _ => {}
         }
-        let serves = running[peer] && plan.clock_in_bounds(error_us[peer]);
+        let serves = running[peer] && (plan.correct_clocks || plan.clock_in_bounds(error_us[peer]));
         match spans[peer].last_mut().filter(|span| span.end == plan.deadline_us) {
             Some(open) if !serves => open.end = step.at_us,
             None if serves => spans[peer].push(step.at_us..plan.deadline_us),

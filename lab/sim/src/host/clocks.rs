@@ -11,18 +11,15 @@ pub(super) struct Clocks {
     zero: Nanos,
     /// The wall clock minus true time.
     pub(super) error_us: i64,
-    /// Whether it was exact when it was last set. A time service does not notice a freeze for minutes.
-    pub(super) was_set_right: bool,
 }
 
 impl Clocks {
     pub(super) fn new(error_us: i64) -> Self {
-        Self { zero: 0, error_us, was_set_right: error_us == 0 }
+        Self { zero: 0, error_us }
     }
 
     pub(super) fn step(&mut self, by_us: i64) {
         self.error_us += by_us;
-        self.was_set_right = self.error_us == 0;
     }
 
     /// A new process has a new monotonic clock.

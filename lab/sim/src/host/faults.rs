@@ -5,8 +5,6 @@ use std::sync::Arc;
 use patchswarm_scenario::timeline::{Ending, Event, Moment};
 use patchswarm_scenario::{Action, Role, Stop};
 
-use patchswarm_protocol::Input;
-
 use super::Host;
 use super::disk::State;
 use super::process::Halt;
@@ -14,12 +12,6 @@ use crate::file::File;
 use crate::time::MICROSECOND;
 
 impl Host {
-    /// What an origin's system says of its clock, in a launch that has a time service.
-    pub(super) fn time_service(&self) -> Option<Input> {
-        (self.launch.plan.time_service && self.peer().role == Role::Origin)
-            .then_some(Input::Synchronised(self.clocks.was_set_right))
-    }
-
     pub(super) fn suffer(&mut self, action: Action) {
         match action {
             Action::Start(_) => self.start(),

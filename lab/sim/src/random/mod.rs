@@ -6,6 +6,7 @@ mod fair;
 mod faults;
 mod summary;
 mod swarm;
+mod time_servers;
 mod withdrawals;
 
 use std::ops::Range;
@@ -84,11 +85,16 @@ pub struct Variant {
     /// With --random, sign a deadline in half of the launches, and give some players goals of their own
     #[arg(long, conflicts_with_all = ["scenario", "believable"])]
     paced: bool,
-    // Gains origins that take no votes on the time, as on most real servers. Turn it on after
-    // changing how clocks are judged. See journal/whose-word-on-the-time.md.
-    /// With --random, let a time service keep the origins' clocks
+    // Gains origins that abstain. Turn it on after changing how clocks are judged. See
+    // journal/clocks-by-true-time.md.
+    /// With --random, give the origins time servers in every launch, with outages and one false server
     #[arg(long, conflicts_with_all = ["scenario", "believable"])]
     time_service: bool,
+    // Gains the product's default. Off so that refusals last, and test the paths round a refused peer. Turn
+    // it on after changing how clocks are judged. See journal/clocks-by-true-time.md.
+    /// With --random, let refused peers correct their clocks
+    #[arg(long, conflicts_with_all = ["scenario", "believable"])]
+    correct_clocks: bool,
 }
 
 /// The scenario that belongs to `seed`.
@@ -104,6 +110,11 @@ pub fn scenario_with_rotting_carriers(seed: u64) -> Scenario {
 /// The scenario that belongs to `seed` with `--wrong-origins`.
 pub fn scenario_with_wrong_origins(seed: u64) -> Scenario {
     Variant { wrong_origins: true, ..Variant::default() }.scenario(seed)
+}
+
+/// The scenario that belongs to `seed` with `--time-service`, and perhaps with `--wrong-origins`.
+pub fn scenario_with_time_faults(seed: u64, wrong_origins: bool) -> Scenario {
+    Variant { time_service: true, wrong_origins, ..Variant::default() }.scenario(seed)
 }
 
 /// The scenario that belongs to `seed` with `--withdrawals`.
@@ -142,7 +153,6 @@ impl Variant {
         loop {
             let (mut scenario, busy_s) = swarm::draw(&mut dice, seed, attacks);
             scenario.seeder_list = self.long_list || has_seeder_list(seed);
-            scenario.time_service = self.time_service;
             if self.long_list {
                 let seeders = scenario.groups.iter_mut().filter(|it| it.role == Role::Seeder);
                 seeders.for_each(|group| group.count = (group.count * 16).min(48));
@@ -151,6 +161,8 @@ impl Variant {
             let plan = Plan::draw(&scenario);
             if fair::promises_apply(&plan, self.rotting_carriers, self.wrong_origins) {
                 scenario.deadline_s = deadline_s(&scenario, &plan);
+                scenario.correct_clocks = self.correct_clocks;
+                time_servers::add(&mut scenario, self.time_service, busy_s);
                 if self.shared_address {
                     share_address(&mut dice, &mut scenario);
                 }
@@ -198,6 +210,7 @@ impl Variant {
         line.extend(self.withdrawals.then_some(" --withdrawals"));
         line.extend(self.paced.then_some(" --paced"));
         line.extend(self.time_service.then_some(" --time-service"));
+        line.extend(self.correct_clocks.then_some(" --correct-clocks"));
         line
     }
 }

@@ -14,6 +14,9 @@ use serde::Serialize;
 pub struct Summary {
     /// The launches that broke a promise, in the order of their seeds.
     pub failures: Vec<Failure>,
+    /// The launches that hold only by an addition to promise 4a, 4c or 5e, by the kind of case. A replay
+    /// reports each peer and each extension.
+    pub set_apart: BTreeMap<&'static str, Vec<u64>>,
     /// The launches, and the sums of their reports' counts.
     pub totals: Counts,
     /// For each kind of fault, the launches that had it.
@@ -59,6 +62,13 @@ impl Summary {
     /// The summary of one launch.
     pub fn of(scenario: &Scenario, report: Report) -> Self {
         let excuses = &report.expulsion_excuses;
+        let set_apart = [
+            ("flooded_pairs", excuses.flooded.len()),
+            ("many_culprits_pairs", excuses.many_culprits.len()),
+            ("after_a_lapse_pairs", excuses.after_a_lapse.len()),
+            ("clocks_too_close", report.clocks.too_close.len()),
+            ("clocks_no_true_time", report.clocks.no_true_time.len()),
+        ];
         let totals = [
             ("launches", 1),
             ("players_scored", report.players_scored as u64),
@@ -68,6 +78,7 @@ impl Summary {
             ("injectors", report.injectors as u64),
             ("injectors_expelled", report.injectors_expelled as u64),
             ("unfindable_pairs", excuses.no_findable_path.len() as u64),
+            ("clocks_wrong", report.clocks.peers_wrong),
             ("dropped_unchecked", excuses.dropped_unchecked),
             ("witness_died", excuses.witness_died),
             ("no_key", excuses.no_key),
@@ -87,7 +98,14 @@ impl Summary {
         let failure = Failure { seed: scenario.seed, violations: report.violations };
         Self {
             failures: Vec::from_iter((!failure.violations.is_empty()).then_some(failure)),
-            totals: totals.into_iter().map(|(name, count)| (name.into(), count)).collect(),
+            set_apart: (set_apart.iter().filter(|&&(_, count)| count > 0))
+                .map(|&(name, _)| (name, vec![scenario.seed]))
+                .collect(),
+            totals: totals
+                .into_iter()
+                .chain(set_apart.map(|(name, count)| (name, count as u64)))
+                .map(|(name, count)| (name.into(), count))
+                .collect(),
             launches_with_fault: scenario.faults.iter().map(|f| (f.kind.to_string(), 1)).collect(),
             launches_with_attack: attacks.map(|attack| (attack.to_string(), 1)).collect(),
             excused,
@@ -97,6 +115,9 @@ impl Summary {
     /// The summary of these launches and then `later` ones.
     pub fn merge(mut self, later: Self) -> Self {
         self.failures.extend(later.failures);
+        for (name, seeds) in later.set_apart {
+            self.set_apart.entry(name).or_default().extend(seeds);
+        }
         self.excused.add(&later.excused);
         for (sums, counts) in [
             (&mut self.totals, later.totals),

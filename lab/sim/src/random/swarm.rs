@@ -58,7 +58,9 @@ pub(super) fn draw(dice: &mut Dice, seed: u64, attacks: &[AttackKind]) -> (Scena
         links: Vec::new(),
         faults: Vec::new(),
         seeder_list: false,
-        time_service: false,
+        time_service: None,
+        correct_clocks: false,
+        time_faults: Vec::new(),
         withdrawals: Vec::new(),
     };
     let busy_s = patch_bytes as f64 * 8e-6 / up_mbit_min / 2.0 + 3.0 * key_interval_s;

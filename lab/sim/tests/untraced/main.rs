@@ -1,4 +1,4 @@
-//! Stress launches that miss a deadline, for a cause that has not been traced.
+//! Stress launches that once missed a deadline, for a cause that was not traced.
 //!
 //! See journal/bugs/some-late-launches-are-untraced.md.
 
@@ -16,21 +16,20 @@ fn a_launch_that_once_refused_a_wrong_clock_late_does_so_in_time() {
     assert!(!breaks("5e", include_str!("random-44001082.toml").parse().unwrap()));
 }
 
-/// The clock is 73 s ahead, and no origin doubts its own.
+/// The clock is 73 s ahead.
 #[test]
 fn a_clock_that_is_far_ahead_is_refused_at_its_first_slow_stamp() {
     let drawn = include_str!("random-44001082.toml").parse().unwrap();
     assert!(!breaks("5e", Scenario { seed: 44_001_093, deadline_s: 14.0, ..drawn }));
 }
 
-/// At 20 s ahead, a slow stamp may be from an origin that has just thawed, so the refusal waits.
+/// The same at 20 s ahead, which a freeze of the origin's could not explain either.
 #[test]
-#[should_panic(expected = "known issue: a wrong clock was refused late, though stamps came")]
 fn a_wrong_clock_that_gets_stamps_is_refused_in_time() {
     let mut drawn: Scenario = include_str!("random-44001082.toml").parse().unwrap();
     drawn.groups.iter_mut().for_each(|it| it.clock_offset_s = it.clock_offset_s.min(20.0));
     let is_late = breaks("5e", Scenario { deadline_s: 14.0, ..drawn });
-    assert!(!is_late, "known issue: a wrong clock was refused late, though stamps came");
+    assert!(!is_late);
 }
 
 #[test]
@@ -51,8 +50,7 @@ fn the_last_player_expels_a_polluter_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an outvoted origin began its doubt late")]
-fn an_outvoted_origin_doubts_its_wrong_clock_in_time() {
+fn an_origin_doubts_its_wrong_clock_in_time() {
     let is_late = breaks("5e", include_str!("random-44010982.toml").parse().unwrap());
-    assert!(!is_late, "known issue: an outvoted origin began its doubt late");
+    assert!(!is_late);
 }

@@ -47,7 +47,8 @@ impl Stage<'_> {
         // The lab's mirrors are reached directly, whatever proxy this machine has.
         command.env("NO_PROXY", "*");
         if let Some(file) = self.clock_file(peer) {
-            command.arg("--clock-shift").arg(file).arg("--strict-clock");
+            command.arg("--clock-shift").arg(file);
+            command.args((!self.plan.correct_clocks).then_some("--strict-clock"));
         }
         let contacts = self.first_contacts(peer, &mut rng);
         for &contact in &contacts {
@@ -81,6 +82,8 @@ impl Stage<'_> {
             Role::Origin => {
                 command.arg("origin").args([manifest, self.source(peer)]).arg("--repair");
                 command.arg("--key").arg(self.origin_key(peer));
+                let servers = crate::time_servers::addresses(self.plan, peer);
+                command.args(servers.map(|address| format!("--time-server=ntp://{address}")));
             }
             Role::Seeder => {
                 command.arg("seed").args([manifest, self.source(peer)]).arg("--repair");

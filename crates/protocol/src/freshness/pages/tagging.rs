@@ -123,7 +123,7 @@ impl Tagging {
         self.reads.advance_to(next);
         while self.running.len() < JOBS_MAX
             && self.running.values().map(Vec::len).sum::<usize>() < JOB_PAGES_MAX
-            && let Some((generation, end)) = self.reads.start(&mut cx.rng)
+            && let Some((generation, end)) = self.reads.start(&mut cx.rng.tagging)
         {
             let mut serials = self.missed.remove(&generation).unwrap_or_default();
             serials.extend(next..end);

@@ -119,7 +119,7 @@ impl Case {
         reviewers.extend(extras.extract_if(.., is_new_holder));
         extras.retain(|it| !is_early && is_due(it));
         reviewers.retain(is_due);
-        extras.shuffle(&mut cx.rng);
+        extras.shuffle(&mut cx.rng.audits);
         extras.sort_by_key(|it| Reverse((self.asked.get(&it.link).map(|it| it.at), it.rank())));
         // An origin can be slow, but unlike a seeder it never lies.
         if has_origin && !has_failed {

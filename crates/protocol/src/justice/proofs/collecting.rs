@@ -16,6 +16,7 @@ use super::share::Share;
 use crate::context::Context;
 use crate::freshness::Routes;
 use crate::justice::Culprits;
+use crate::random::jitter;
 use crate::time::Allowance;
 use crate::wire::Message;
 use crate::{LinkId, Time};
@@ -143,12 +144,12 @@ impl Proofs {
             nearer = vec![informant];
         }
         let link = giver
-            .or_else(|| origins.choose(&mut cx.rng))
-            .or_else(|| nearer.choose(&mut cx.rng).copied())
-            .or_else(|| sources.choose(&mut cx.rng).filter(|_| cx.rng.random()))
-            .or_else(|| self.links.keys().copied().choose(&mut cx.rng));
+            .or_else(|| origins.choose(&mut cx.rng.evidence))
+            .or_else(|| nearer.choose(&mut cx.rng.evidence).copied())
+            .or_else(|| sources.choose(&mut cx.rng.evidence).filter(|_| cx.rng.evidence.random()))
+            .or_else(|| self.links.keys().copied().choose(&mut cx.rng.evidence));
         *misses = if giver.is_some() || looks_up { 1 } else { misses.saturating_add(1) };
-        *ask_at = cx.now + cx.jitter(cx.interval / if is_eager { 4 } else { 2 });
+        *ask_at = cx.now + jitter(&mut cx.rng.evidence, cx.interval / if is_eager { 4 } else { 2 });
         *asked = link.map(|link| (link, last));
         link.into_iter().for_each(|link| cx.send(link, Message::CollectProofs(names.clone())));
     }

@@ -46,7 +46,8 @@ impl Proofs {
     /// By lot, so that neighbours get different proofs and can trade them.
     fn make_offer(&mut self, cx: &mut Context, link: LinkId, culprits: &Culprits) {
         let Some(neighbour) = self.links.get_mut(&link) else { return };
-        let (_, culprit) = neighbour.offers.remove(cx.rng.random_range(0..neighbour.offers.len()));
+        let (_, culprit) =
+            neighbour.offers.remove(cx.rng.evidence.random_range(0..neighbour.offers.len()));
         if !culprits.is_listed(&culprit) {
             neighbour.news.push(culprit);
             (neighbour.offered_at, self.has_news) = (cx.now, true);

@@ -28,14 +28,14 @@ impl Book {
             |entry: &Entry| (entry.history.outcome != Outcome::Untried, entry.history.failures);
         let least = due.iter().map(|entry| doubt(entry)).min()?;
         due.retain(|entry| doubt(entry) == least);
-        if cx.rng.random() {
+        if cx.rng.mesh.random() {
             let mut introducers: Vec<PeerId> = due.iter().map(|entry| entry.introducer).collect();
             introducers.sort_unstable();
             introducers.dedup();
-            let introducer = *introducers.choose(&mut cx.rng)?;
+            let introducer = *introducers.choose(&mut cx.rng.mesh)?;
             due.retain(|entry| entry.introducer == introducer);
         }
-        due.shuffle(&mut cx.rng);
+        due.shuffle(&mut cx.rng.mesh);
         let key = due.into_iter().min_by_key(|entry| order(entry))?.key();
         self.dial(cx.now, key)
     }
@@ -51,10 +51,10 @@ impl Book {
         suits: impl Fn(&Context, &Entry) -> bool,
     ) -> Option<Contact> {
         let mut due = self.due(cx, urgency, suits);
-        due.shuffle(&mut cx.rng);
-        let reachable = !due.is_empty() && cx.rng.random_ratio(2, 3);
+        due.shuffle(&mut cx.rng.mesh);
+        let reachable = !due.is_empty() && cx.rng.mesh.random_ratio(2, 3);
         let is_flooded = due.iter().filter(|it| it.is_unproven()).count() >= GOSSIP_KEPT;
-        let is_wary = is_flooded && cx.rng.random();
+        let is_wary = is_flooded && cx.rng.mesh.random();
         let next = due.into_iter().min_by_key(|entry @ Entry { history, calls_owed, .. }| {
             let has_answered = matches!(history.outcome, Outcome::Linked | Outcome::Full);
             let due_at = history.due_at(cx, urgency, 1);

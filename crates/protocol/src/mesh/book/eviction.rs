@@ -25,7 +25,7 @@ impl Book {
         let most = named.values().max();
         let theirs = may_go().filter(|it| named.get(&it.introducer) == most);
         let doubt = |it: &&Entry| (!it.history.reachable, it.history.failures);
-        let sample = theirs.sample(&mut cx.rng, EVICTION_SAMPLE);
+        let sample = theirs.sample(&mut cx.rng.mesh, EVICTION_SAMPLE);
         let worst = sample.into_iter().max_by_key(doubt).expect("a full book has entries").key();
         self.entries.remove(&worst);
     }

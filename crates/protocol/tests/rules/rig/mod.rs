@@ -44,6 +44,8 @@ pub(crate) struct Rig {
     pub(crate) events: Vec<Event>,
     pub(crate) orders: Vec<Order>,
     pub(crate) favoured: Vec<Name>,
+    /// Every query that it has sent to its time servers.
+    pub(crate) time_queries: Vec<u64>,
     /// How often it has dialled each peer.
     pub(crate) dials: BTreeMap<PeerId, u32>,
     /// The direct address of each of those dials that had one.
@@ -120,6 +122,7 @@ impl Rig {
             events: Vec::new(),
             orders: Vec::new(),
             favoured: Vec::new(),
+            time_queries: Vec::new(),
             dials: BTreeMap::new(),
             dialled_addresses: Vec::new(),
             proofs: BTreeMap::new(),
@@ -271,6 +274,7 @@ impl Rig {
                     self.dialled_addresses.extend(address.direct);
                 }
                 Output::DialOrigin(index) => *self.dials.entry(id(index.into())).or_default() += 1,
+                Output::AskTime { query, .. } => self.time_queries.push(query),
                 Output::Shun(_) | Output::KeepTicket(_) => {}
             }
         }

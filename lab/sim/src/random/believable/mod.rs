@@ -72,7 +72,9 @@ pub(super) fn scenario(seed: u64, family: Family) -> Scenario {
         links: Vec::new(),
         faults: Vec::new(),
         seeder_list: super::has_seeder_list(seed),
-        time_service: false,
+        time_service: None,
+        correct_clocks: false,
+        time_faults: Vec::new(),
         withdrawals: Vec::new(),
     };
     let regions = &REGIONS[..dice.pick(&[1, 2, 2, 3, 3])];

@@ -1,0 +1,154 @@
+//! Where an origin's stamps get their time: from time servers that it asked after the challenge came.
+//!
+//! The reading then lies between the challenge and the stamp, so no freeze, step or drift of the origin's
+//! own clocks can make it false. An origin that has no such reading abstains.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::{Event, Output, Time, TimeAnswer};
+
+/// How far from the true time an honest server is taken to be, in milliseconds.
+pub const TIME_SERVER_ERROR_MS: u64 = 10;
+
+/// Answers agree if they are no further apart than this and the time that the query has taken.
+const AGREEMENT_MS: u64 = 100;
+
+/// The most queries in an interval, while challenges wait.
+const QUERIES_MAX: u32 = 50;
+
+/// The fewest, which keep an abstention's lower bound and the check of our own clock recent.
+const QUERIES_MIN: u32 = 2;
+
+/// A query waits for an interval divided by this, or for [`PATIENCE_MIN`].
+const PATIENCE_DIVISOR: u32 = 25;
+const PATIENCE_MIN: Duration = Duration::from_millis(100);
+
+/// The pause between queries doubles so many times while they fail.
+const BACKOFFS_MAX: u32 = 3;
+
+/// The Unix times, in milliseconds, that a stamp states as its earliest and its latest.
+pub(crate) type StatedTime = [u64; 2];
+
+#[derive(Default)]
+pub(crate) struct TimeSource {
+    /// With none, the machine's own clock is the time server.
+    pub(crate) servers: usize,
+    /// The number of the last query, and when it left.
+    last_query: Option<(u64, Time)>,
+    /// The open query's answers, by server.
+    answers: Option<BTreeMap<usize, u64>>,
+    /// Queries in a row on which no majority agreed.
+    failures: u32,
+    /// A Unix time that has passed.
+    passed_ms: u64,
+    /// When the first of those queries failed.
+    failing_since: Option<Time>,
+    /// What the user was last told.
+    is_abstaining: bool,
+    is_doubted: bool,
+}
+
+impl TimeSource {
+    /// Whether challenges should wait for a query. They do not while the servers are down.
+    pub(crate) fn is_worth_waiting_for(&self) -> bool {
+        self.servers > 0 && self.failures == 0
+    }
+
+    /// What a stamp states that cannot wait for a query.
+    pub(crate) fn without_asking(&self, cx: &Context) -> StatedTime {
+        if self.servers == 0 { [cx.wall_ms; 2] } else { [self.passed_ms, u64::MAX] }
+    }
+
+    /// When the open query runs out of time, or else the next one is due.
+    pub(crate) fn due_at(&self, cx: &Context, has_challenges: bool) -> Option<Time> {
+        let Some((_, sent_at)) = self.last_query else {
+            return (self.servers > 0).then_some(cx.now);
+        };
+        let wait = if self.answers.is_some() {
+            patience(cx)
+        } else if has_challenges || self.failures > 0 {
+            cx.interval / QUERIES_MAX * (1 << self.failures.min(BACKOFFS_MAX))
+        } else {
+            cx.interval / QUERIES_MIN
+        };
+        Some(sent_at + wait)
+    }
+
+    /// Sends a query if one is due, and says whether it did. Its result covers the challenges in hand.
+    pub(crate) fn ask(&mut self, cx: &mut Context, has_challenges: bool) -> bool {
+        let is_due = self.answers.is_none()
+            && self.due_at(cx, has_challenges).is_some_and(|at| at <= cx.now);
+        if is_due {
+            let query = self.last_query.map_or(0, |(last, _)| last + 1);
+            (self.last_query, self.answers) = (Some((query, cx.now)), Some(BTreeMap::new()));
+            cx.outputs.push_back(Output::AskTime { query, patience: patience(cx) });
+        }
+        is_due
+    }
+
+    pub(crate) fn answered(&mut self, answer: TimeAnswer) {
+        if let Some(answers) = &mut self.answers
+            && self.last_query.is_some_and(|(query, _)| query == answer.query)
+        {
+            answers.insert(answer.server, answer.unix_ms);
+        }
+    }
+
+    /// Ends the open query once most servers agree, or it has run out of time.
+    pub(crate) fn conclude(&mut self, cx: &mut Context) -> Option<StatedTime> {
+        let (answers, (_, sent_at)) = self.answers.as_ref().zip(self.last_query)?;
+        let took_ms = (cx.now - sent_at).as_millis() as u64;
+        let agreed = majority(answers, self.servers, took_ms + AGREEMENT_MS);
+        if agreed.is_none() && cx.now - sent_at < patience(cx) {
+            return None;
+        }
+        self.answers = None;
+        match agreed {
+            Some([earliest_ms, latest_ms]) => {
+                (self.failures, self.failing_since, self.passed_ms) = (0, None, earliest_ms);
+                self.check_own_clock(cx, [earliest_ms, latest_ms.saturating_add(took_ms)]);
+            }
+            None => {
+                self.failures = self.failures.saturating_add(1);
+                self.failing_since.get_or_insert(cx.now);
+            }
+        }
+        // One lost packet is no news.
+        let is_abstaining = self.failing_since.is_some_and(|at| cx.now - at >= cx.interval);
+        if std::mem::replace(&mut self.is_abstaining, is_abstaining) != is_abstaining {
+            cx.report(Event::Abstaining { is_abstaining });
+        }
+        Some(agreed.unwrap_or(self.without_asking(cx)))
+    }
+
+    /// No stamp rests on the origin's own clock, but its operator should know that it is wrong.
+    fn check_own_clock(&mut self, cx: &mut Context, [earliest_ms, latest_ms]: StatedTime) {
+        let error_ms = cx.wall_ms.wrapping_sub(cx.wall_ms.clamp(earliest_ms, latest_ms)) as i64;
+        let is_doubted = error_ms.saturating_abs() > cx.skew_ms();
+        if std::mem::replace(&mut self.is_doubted, is_doubted) != is_doubted {
+            cx.report(if is_doubted { Event::Doubted { error_ms } } else { Event::Admitted });
+        }
+    }
+}
+
+fn patience(cx: &Context) -> Duration {
+    (cx.interval / PATIENCE_DIVISOR).max(PATIENCE_MIN)
+}
+
+/// The narrowest span that holds the answers of more than half of the servers. One of those is honest
+/// unless most lie, so a false server can widen the span by `width_max_ms` but never move it off the truth.
+fn majority(
+    answers: &BTreeMap<usize, u64>,
+    servers: usize,
+    width_max_ms: u64,
+) -> Option<StatedTime> {
+    let mut times = Vec::from_iter(answers.values().copied());
+    times.sort_unstable();
+    let spans = times.windows(servers / 2 + 1).map(|most| [most[0], most[most.len() - 1]]);
+    let [first, last] = spans.min_by_key(|[first, last]| last - first)?;
+    (last - first <= width_max_ms).then(|| {
+        [first.saturating_sub(TIME_SERVER_ERROR_MS), last.saturating_add(TIME_SERVER_ERROR_MS)]
+    })
+}

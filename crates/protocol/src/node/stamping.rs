@@ -1,0 +1,54 @@
+//! When seals leave a node, and when an origin answers them and with what time.
+
+use super::Node;
+use crate::freshness::{Queue, StatedTime};
+use crate::{LinkId, Time};
+
+impl Node {
+    /// When the next batch goes up or is answered, unless it waits for the time servers.
+    pub(super) fn seals_due_at(&self) -> Option<Time> {
+        let due_at = self.seals.due_at(&self.cx, &self.keyring);
+        due_at.filter(|_| !self.time_source.is_worth_waiting_for())
+    }
+
+    pub(super) fn advance_seals(&mut self) {
+        if let Some(time) = self.time_source.conclude(&mut self.cx) {
+            self.answer_seals(Queue::Held, time);
+        }
+        let is_due = self.seals_due_at().is_some_and(|due| due <= self.cx.now);
+        let Some(authority) = &self.authority else {
+            if is_due {
+                self.seals.send(&mut self.cx, &self.routes, self.said_distance, &self.clock);
+                self.timers.pages = self.cx.now;
+            }
+            return;
+        };
+        // Every seal that came before a disclosure is answered before it, with the time or without.
+        let is_key_due = authority.disclose_at <= self.cx.now;
+        let untimed = self.time_source.without_asking(&self.cx);
+        if is_key_due {
+            self.answer_seals(Queue::Held, untimed);
+        }
+        if is_key_due || is_due {
+            self.answer_seals(Queue::Waiting, untimed);
+        }
+        let is_awaited = self.time_source.is_worth_waiting_for();
+        if self.time_source.ask(&mut self.cx, self.seals.has_waiting()) && is_awaited {
+            self.seals.hold();
+        }
+    }
+
+    /// A caller's hello may get it turned away, so the seal that it sent first cannot wait any longer.
+    pub(super) fn answer_caller(&mut self, link: LinkId) {
+        if self.seals.has_any_from(link) {
+            self.answer_seals(Queue::Link(link), self.time_source.without_asking(&self.cx));
+        }
+    }
+
+    fn answer_seals(&mut self, queue: Queue, time: StatedTime) {
+        let Self { cx, routes, authority: Some(authority), .. } = self else { return };
+        let word = (self.statements.word(), self.evidence.logs.total());
+        self.seals.answer(cx, routes, authority, queue, time, word);
+        self.timers.pages = cx.now;
+    }
+}
