@@ -224,10 +224,12 @@ impl OriginArgs {
 
     /// Those on the command line, or else those in the game's settings.
     pub(crate) fn time_servers(&self) -> Result<Vec<String>, patchswarm_studio::Error> {
-        Ok(match self.config.as_ref().filter(|_| self.time_servers.is_empty()) {
+        let servers = match self.config.as_ref().filter(|_| self.time_servers.is_empty()) {
             Some(path) => patchswarm_store::Settings::read(path)?.time_servers,
             None => self.time_servers.clone(),
-        })
+        };
+        patchswarm_runtime::check_time_servers(&servers)?;
+        Ok(servers)
     }
 }
 

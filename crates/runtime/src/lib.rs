@@ -69,6 +69,8 @@ mod stall;
 mod start;
 mod state;
 mod statements;
+#[cfg_attr(not(feature = "time-servers"), path = "no_time_servers.rs")]
+mod time_servers;
 mod totals;
 mod watched_file;
 mod web;
@@ -112,6 +114,7 @@ pub use state::{
 pub use statements::{
     Asker, NOTE, read_statements, read_with_servers, statement_location, withdrawal_location,
 };
+pub use time_servers::check_time_servers;
 pub use totals::Totals;
 pub use watched_file::{Sighting, WatchedFile};
 pub use web::mirrors_offer;
@@ -144,7 +147,7 @@ pub fn return_freed_memory() {
     platform::return_freed_memory();
 }
 
-/// Lets peers under a filter of system calls learn whether a time service keeps the clock. The filter may kill
+/// Lets origins under a filter of system calls learn whether a time service keeps the clock. The filter may kill
 /// whoever asks, so a forked child tries that first. Without this, such a clock counts as not synchronised.
 ///
 /// The process gets a `SIGCHLD`, so it is the program's choice; call it before starting any peer.

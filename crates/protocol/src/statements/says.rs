@@ -48,7 +48,9 @@ impl Says {
         if drawn_at < cx.awake_since {
             return;
         }
-        self.clock = Some((OriginTime::of(stamp), cx.now));
+        if !stamp.abstains() || self.clock.is_none() {
+            self.clock = Some((OriginTime::of(stamp), cx.now));
+        }
         let (origins, is_confirmed) = read_stamp(stamp);
         let latest = if is_confirmed { &mut self.sure } else { &mut self.unsure };
         *latest = Some(drawn_at).max(*latest);

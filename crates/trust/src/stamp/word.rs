@@ -12,7 +12,6 @@ use crate::{ChangeId, Ledger, LedgerHead, LedgerId};
 /// of a patch that has no ledger, which every peer forwards, pay nothing for them.
 const REPLACED_BIT: u32 = 16;
 const LEDGER_BIT: u32 = 17;
-const SYNCHRONISED_BIT: u32 = 27;
 
 /// An origin's word on whether the release may be installed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -22,8 +21,6 @@ pub struct Word {
     pub speaks_for: u16,
     /// The signer serves this release only as an earlier one, beside another that has replaced it.
     pub is_replaced: bool,
-    /// A time service keeps the signer's clock, and the stamp states that clock alone.
-    pub is_synchronised: bool,
     /// The ledger that the signer holds, if it has one.
     pub ledger: Option<LedgerMark>,
 }
@@ -55,7 +52,6 @@ impl Serialize for Word {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let head = u32::from(self.speaks_for)
             | u32::from(self.is_replaced) << REPLACED_BIT
-            | u32::from(self.is_synchronised) << SYNCHRONISED_BIT
             | u32::from(self.ledger.is_some()) << LEDGER_BIT;
         let mut fields = serializer.serialize_tuple(1 + usize::from(self.ledger.is_some()))?;
         fields.serialize_element(&head)?;
@@ -81,14 +77,12 @@ impl<'de> Visitor<'de> for WordVisitor {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Word, A::Error> {
         let head: u32 = next(&mut fields)?;
-        let is_synchronised = head >> SYNCHRONISED_BIT & 1 == 1;
-        let head = head & !(1 << SYNCHRONISED_BIT);
         if head >> LEDGER_BIT > 1 {
             return Err(A::Error::custom("a release's status has unknown flags"));
         }
         let [is_replaced, has_ledger] = [REPLACED_BIT, LEDGER_BIT].map(|bit| head >> bit & 1 == 1);
         let ledger = fields.next_element_seed(MarkIf(has_ledger))?.flatten();
-        Ok(Word { speaks_for: head as u16, is_replaced, is_synchronised, ledger })
+        Ok(Word { speaks_for: head as u16, is_replaced, ledger })
     }
 }
 
@@ -129,7 +123,7 @@ mod tests {
         for (is_replaced, ledger, len) in
             [(false, None, 1), (true, None, 3), (false, Some(mark), 35)]
         {
-            let word = Word { speaks_for: 0b111, is_replaced, ledger, ..Word::default() };
+            let word = Word { speaks_for: 0b111, is_replaced, ledger };
             let bytes = postcard::to_stdvec(&word).unwrap();
             assert_eq!((bytes.len(), postcard::from_bytes(&bytes)), (len, Ok(word)));
             assert!(postcard::from_bytes::<Word>(&bytes[..len - 1]).is_err());

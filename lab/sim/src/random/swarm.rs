@@ -58,7 +58,9 @@ pub(super) fn draw(dice: &mut Dice, seed: u64, attacks: &[AttackKind]) -> (Scena
         links: Vec::new(),
         faults: Vec::new(),
         seeder_list: false,
-        time_service: false,
+        time_service: None,
+        correct_clocks: false,
+        time_faults: Vec::new(),
         withdrawals: Vec::new(),
         changes: Vec::new(),
     };
