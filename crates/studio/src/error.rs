@@ -287,77 +287,74 @@ impl Error {
     /// The error's kind, which is also the command's exit code.
     pub fn code(&self) -> Code {
         match self {
-            Self::Runtime(error) => error.code(),
+            Self::Runtime(error) | Self::Unwritten(error) => error.code(),
             Self::Store(error) => error.code(),
             Self::Named(error) => error.code(),
-            Self::Ledger(error) => ledger_code(error),
-            Self::InDoubt(error) => error.code(),
-            Self::Contended | Self::NeedsRepair => Code::Conflict,
-            Self::NothingToRenew => Code::Manifest,
             Self::Update(error) => error.code(),
-            Self::Statement(_) => Code::Usage,
-            Self::PatchChanged { .. } => Code::System,
-            Self::NotAFile { .. }
-            | Self::OutInsidePatch { .. }
-            | Self::OutBehindLinks { .. }
-            | Self::NoSuchServer { .. }
-            | Self::NotSealed { .. }
-            | Self::NoPathFromChannel { .. }
-            | Self::CopyFromTheWeb { .. }
-            | Self::ListOnTheWeb { .. }
-            | Self::Seeders { .. }
-            | Self::NoSuffix { .. }
-            | Self::BaseInClear { .. }
-            | Self::ObjectsInClear { .. }
-            | Self::WhichRelease { .. }
-            | Self::NoSuchRelease { .. }
-            | Self::NotAPath { .. }
-            | Self::RetiredRenewer { .. }
-            | Self::OtherProduct { .. }
-            | Self::SecretInLocation { .. }
-            | Self::CopiedChannel { .. }
-            | Self::ChannelWentOn { .. }
-            | Self::DerivedOriginKey { .. } => Code::Usage,
-            Self::OutInUse { .. } | Self::FolderInUse { .. } => Code::InUse,
-            Self::WouldOverwrite { .. }
-            | Self::OriginKeyTaken { .. }
-            | Self::ClockBehind { .. }
-            | Self::DamagedObject { .. }
-            | Self::NothingLive { .. }
-            | Self::OldCopy { .. }
-            | Self::AddressTaken { .. } => Code::Conflict,
-            Self::NotThePublisher { .. }
-            | Self::NotTheUnlockKey { .. }
-            | Self::KeyHasChanged { .. }
-            | Self::NotTheOwner { .. }
-            | Self::RetiredSigner { .. }
-            | Self::RetiredSource { .. }
-            | Self::NotOurChoice { .. }
-            | Self::NoHandover { .. }
-            | Self::NoSpareKey { .. }
-            | Self::OriginKeyElsewhere { .. }
-            | Self::UncheckedKey { .. } => Code::Credentials,
-            Self::OtherVersion { .. }
-            | Self::OnlyFormerTold { .. }
-            | Self::NotAsked { .. }
-            | Self::KeyHeldBack { .. }
-            | Self::SiteLost { .. }
-            | Self::CopyOutOfReach { .. }
-            | Self::NotRenewed { .. }
-            | Self::NobodyTold { .. }
-            | Self::NotConfirmed { .. }
-            | Self::NoOriginCanTell { .. }
-            | Self::NotVouched { .. } => Code::Network,
-            Self::LiveIsWithdrawn { .. } => Code::Withdrawn,
-            Self::DamagedCopy { .. } => Code::Manifest,
-            Self::Publish {
+            Self::PatchChanged(_)
+            | Self::Publish {
                 reason: ManifestError::Read(_) | ManifestError::SizeChanged(_),
                 ..
             } => Code::System,
-            Self::Publish { .. } => Code::Usage,
-            Self::Channel { reason, .. } => ledger_code(reason),
-            Self::Unwritten(error) => error.code(),
-            Self::ByChannel { failure, .. } => failure.code(),
+            Self::Statement(_)
+            | Self::Publish { .. }
+            | Self::NotAFile(_)
+            | Self::OutInsidePatch(_)
+            | Self::OutBehindLinks(_)
+            | Self::NoSuchServer(_)
+            | Self::NotSealed
+            | Self::NoPathFromChannel(_)
+            | Self::CopyFromTheWeb
+            | Self::ListOnTheWeb
+            | Self::Seeders { .. }
+            | Self::NoSuffix(_)
+            | Self::BaseInClear(_)
+            | Self::ObjectsInClear
+            | Self::WhichRelease(_)
+            | Self::NoSuchRelease { .. }
+            | Self::NotAPath(_)
+            | Self::RetiredRenewer(_)
+            | Self::OtherProduct { .. }
+            | Self::SecretInLocation
+            | Self::CopiedChannel(_)
+            | Self::ChannelWentOn(_)
+            | Self::DerivedOriginKey(_) => Code::Usage,
+            Self::OutInUse(_) | Self::FolderInUse(_) => Code::InUse,
+            Self::Contended
+            | Self::NeedsRepair
+            | Self::WouldOverwrite(_)
+            | Self::OriginKeyTaken(_)
+            | Self::ClockBehind(_)
+            | Self::DamagedObject(_)
+            | Self::NothingLive(_)
+            | Self::OldCopy(_)
+            | Self::AddressTaken(_) => Code::Conflict,
+            Self::NotThePublisher(_)
+            | Self::NotTheUnlockKey(_)
+            | Self::KeyHasChanged(_)
+            | Self::NotTheOwner { .. }
+            | Self::RetiredSigner { .. }
+            | Self::RetiredSource(_)
+            | Self::NotOurChoice(_)
+            | Self::NoHandover(_)
+            | Self::NoSpareKey
+            | Self::OriginKeyElsewhere { .. }
+            | Self::UncheckedKey { .. } => Code::Credentials,
+            Self::OtherVersion(_)
+            | Self::OnlyFormerTold(_)
+            | Self::NotAsked(_)
+            | Self::KeyHeldBack(_)
+            | Self::SiteLost(_)
+            | Self::CopyOutOfReach(_)
+            | Self::NotRenewed(_)
+            | Self::NobodyTold(_)
+            | Self::NotConfirmed { .. }
+            | Self::NoOriginCanTell
+            | Self::NotVouched(_) => Code::Network,
+            Self::LiveIsWithdrawn(_) => Code::Withdrawn,
+            Self::NothingToRenew | Self::DamagedCopy { .. } => Code::Manifest,
+            Self::Ledger(reason) | Self::Channel { reason, .. } => ledger_code(reason),
+            Self::InDoubt(failure) | Self::ByChannel { failure, .. } => failure.code(),
         }
     }
 }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use patchswarm_runtime::{Answer, Lack, OriginCalls};
+use patchswarm_runtime::{Answer, Lack, OriginCalls, OriginReport};
 use patchswarm_trust::{Ledger, Origin};
 
-use crate::change::{Home, Outcome};
+use crate::change::Outcome;
 use crate::subject::{Selection, Subject};
 use crate::telling::Told;
 use crate::{Error, roster};
@@ -33,29 +33,8 @@ pub fn vouch(selection: &Selection) -> Result<Vouched, Error> {
     let reports = calls.reports(&Vec::from_iter(subject.folders.latest().cloned()));
 
     // The folders are read after the links were opened, so no origin can have lost a later change.
-    let mut copies = subject.folders.read_afresh()?;
     let reports = Vec::from_iter(reports.iter().filter_map(|(_, answer)| answer.given()));
-    copies.extend(reports.iter().flat_map(|it| it.ledgers.iter().cloned()));
-    let latest = subject.folders.latest().cloned();
-    let has_all = |ledger: &Ledger| {
-        copies.iter().all(|it| ledger.follows(it))
-            && reports
-                .iter()
-                .flat_map(|it| &it.withdrawals)
-                .all(|it| ledger.withdrawal(it.0).is_some())
-    };
-    let is_settled = !subject.folders.has_loose_statements()
-        && latest.as_ref().map_or(
-            copies.is_empty() && reports.iter().all(|it| it.withdrawals.is_empty()),
-            has_all,
-        );
-    let ledger = match is_settled {
-        true => latest,
-        false => {
-            let (act, home) = subject.act();
-            Some(act.change(home as &mut dyn Home, |_, _| Ok(()))?.ledger)
-        }
-    };
+    let ledger = latest_ledger(&mut subject, &reports)?;
     let withdrawal = ledger.as_ref().and_then(|it| it.withdrawal(patch)?.reason_for(patch));
     if withdrawal.is_none() {
         subject.folders.ensure_all_read()?;
@@ -70,6 +49,30 @@ pub fn vouch(selection: &Selection) -> Result<Vouched, Error> {
         None => (!unsure.is_empty()).then(|| Error::NotVouched(unsure.join(", "))),
     };
     Ok(Vouched { told, failure })
+}
+
+/// The ledger that has all that the folders and the origins hold. A new one is signed only if no copy has it all.
+fn latest_ledger(
+    subject: &mut Subject,
+    reports: &[&OriginReport],
+) -> Result<Option<Ledger>, Error> {
+    let mut copies = subject.folders.read_afresh()?;
+    copies.extend(reports.iter().flat_map(|it| it.ledgers.iter().cloned()));
+    let mut withdrawn = reports.iter().flat_map(|it| &it.withdrawals).map(|(patch, _)| *patch);
+    let latest = subject.folders.latest().cloned();
+    let has_it_all = match &latest {
+        None => copies.is_empty() && withdrawn.next().is_none(),
+        Some(latest) => {
+            latest.keys().store.is_none()
+                && copies.iter().all(|it| latest.follows(it))
+                && withdrawn.all(|patch| latest.withdrawal(patch).is_some())
+        }
+    };
+    if has_it_all && !subject.folders.has_loose_statements() {
+        return Ok(latest);
+    }
+    let (act, home) = subject.act();
+    Ok(Some(act.change(home, |_, _| Ok(()))?.ledger))
 }
 
 /// An origin with a source of its own needs no attestation, and counts once it is sure.

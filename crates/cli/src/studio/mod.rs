@@ -43,6 +43,9 @@ pub(crate) fn print_written(written: &Written) {
     };
     written.store.iter().for_each(|it| print(format_args!("store      {it}")));
     lines("public", &written.files, "");
+    if written.other_copies > 0 {
+        print(format_args!("copies     {} more, beside other releases", written.other_copies));
+    }
     lines("read-only", &written.read_only, ", taken for a backup");
     written.unwritten.iter().for_each(|it| print(format_args!("unwritten  {it}")));
     for gone in &written.out_of_reach {

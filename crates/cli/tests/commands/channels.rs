@@ -93,16 +93,6 @@ pub(crate) fn origin(launch: &Launch, public: &str, options: &str) -> Process {
     origin
 }
 
-/// Leaves the keys as a thief has them, with no note of what the studio has promoted.
-pub(crate) fn forget_promotions(launch: &Launch) {
-    let children =
-        |folder: &Path| fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path());
-    let files = children(&launch.path(".")).flat_map(|it| children(&it));
-    for note in files.filter(|it| it.extension().is_some_and(|it| it == "promoted")) {
-        fs::remove_file(note).unwrap();
-    }
-}
-
 /// Makes the live channel what a thief of the first key would make of an `earlier` copy, with this release live. The
 /// thief may hand the game to an `heir` of its own.
 pub(crate) fn forge(launch: &Launch, earlier: &[u8], number: u8, heir: Option<&str>) {

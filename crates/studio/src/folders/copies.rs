@@ -38,7 +38,7 @@ pub(crate) enum Kind {
 
 /// What could not be read in a folder.
 pub(super) struct Fault {
-    pub(super) error: Error,
+    pub(super) error: Box<Error>,
     /// The release beside whose manifest the file lies.
     pub(super) release: Option<PatchId>,
 }
@@ -51,7 +51,7 @@ pub(crate) fn key_copy_in(folder: &Path, game: &Game) -> PathBuf {
 /// The folder's channels, its copies beside a key, and the statements of the manifests in it. On a site those are
 /// the manifests of the `subjects`, and of the releases that its channels serve.
 pub(super) fn in_folder(folder: &Path, subjects: &[PatchId]) -> Vec<Result<LedgerCopy, Fault>> {
-    let fault = |error: Error| Fault { error, release: None };
+    let fault = |error: Error| Fault { error: error.into(), release: None };
     let mut children = match files::children(folder) {
         Ok(children) => children,
         Err(error) => return vec![Err(fault(error.into()))],
@@ -120,7 +120,8 @@ impl LedgerCopy {
             let release = Located { manifest, ..release.clone() };
             Ok((Kind::Statement { release, ledger: found.ledger }, bytes))
         };
-        let (kind, bytes) = read().map_err(|error| Fault { error, release: Some(patch) })?;
+        let (kind, bytes) =
+            read().map_err(|error: Error| Fault { error: error.into(), release: Some(patch) })?;
         Ok(Self { path, kind, bytes })
     }
 

@@ -142,9 +142,9 @@ impl Folders {
                     Err(fault)
                         if fault.blocks(folder.role, &subjects) && !self.wanted.at_any_cost =>
                     {
-                        return Err(fault.error);
+                        return Err(*fault.error);
                     }
-                    Err(fault) => unread.push(fault.error),
+                    Err(fault) => unread.push(*fault.error),
                 }
             }
         }
@@ -163,7 +163,7 @@ impl Folders {
             copies.push(loop {
                 match LedgerCopy::beside(release.clone()) {
                     Ok(copy) => break copy,
-                    Err(fault) if !self.wanted.at_any_cost => return Err(fault.error),
+                    Err(fault) if !self.wanted.at_any_cost => return Err(*fault.error),
                     Err(fault) if fault.set_aside() => {}
                     Err(fault) => {
                         tracing::warn!("going on without it: {}", fault.error);
@@ -376,7 +376,7 @@ impl Fault {
     /// A command stops at what it cannot read in its own folders, and at what may have been its release's withdrawal.
     /// A dead staging share, or damage beside another release, must not hold up a rollback.
     fn blocks(&self, role: Role, subjects: &[PatchId]) -> bool {
-        match &self.error {
+        match &*self.error {
             Error::Runtime(patchswarm_runtime::Error::Statement { .. }) => {
                 self.release.is_some_and(|it| subjects.contains(&it))
             }
@@ -387,7 +387,7 @@ impl Fault {
 
     /// Moves a damaged statement out of the way. Returns whether that was done.
     fn set_aside(&self) -> bool {
-        let Error::Runtime(patchswarm_runtime::Error::Statement { path, .. }) = &self.error else {
+        let Error::Runtime(patchswarm_runtime::Error::Statement { path, .. }) = &*self.error else {
             return false;
         };
         let aside = files::with_suffix(path, ".damaged");

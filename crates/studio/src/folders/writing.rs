@@ -10,6 +10,7 @@ use super::copies::{self, Kind, LedgerCopy, is_a_release, key_copy_in};
 use super::list::{OutOfReach, Role};
 use super::{Folders, Found, is_one_file};
 use crate::change::Swap;
+use crate::given::Located;
 use crate::paths::folder_of;
 use crate::{Error, site};
 
@@ -20,6 +21,8 @@ pub struct Written {
     pub store: Option<String>,
     /// The public files that now hold the change.
     pub files: Vec<PathBuf>,
+    /// How many copies beside other releases' manifests hold it too. Those need no upload.
+    pub other_copies: usize,
     /// The copy beside the key, if that could be written.
     pub key_copy: Option<PathBuf>,
     /// Copies that may not be written, such as those in an archive. The command does not fail for them.
@@ -47,6 +50,8 @@ enum Importance {
     Named,
     /// It may be read-only, or on a dead share.
     Other,
+    /// The same, and it lies beside a release that the command is not about.
+    Unrelated,
     BesideKey,
 }
 
@@ -89,9 +94,10 @@ impl Folders {
             }
             match (copies::write_unless(&path, &bytes, &|| false).map(drop), kind) {
                 (Ok(()), Importance::BesideKey) => _ = self.written.key_copy.get_or_insert(path),
+                (Ok(()), Importance::Unrelated) => self.written.other_copies += 1,
                 (Ok(()), _) => self.written.files.push(path),
                 (Err(error), Importance::BesideKey) if is_forbidden(&error) => {}
-                (Err(error), Importance::Other) if is_forbidden(&error) => {
+                (Err(error), Importance::Other | Importance::Unrelated) if is_forbidden(&error) => {
                     self.written.read_only.push(path);
                 }
                 (Err(error), _) => {
@@ -147,11 +153,15 @@ impl Folders {
                 Kind::BesideKey(_) => Importance::BesideKey,
                 // A promotion only reads its release, which may lie in an archive.
                 _ if found.is_on_the_command_line && self.target.is_none() => Importance::Named,
+                Kind::Statement { ref release, .. } if !self.is_about(release) => {
+                    Importance::Unrelated
+                }
                 _ => Importance::Other,
             };
             add(found.copy.path.clone(), found.copy.bytes_for(ledger)?, kind);
             if let Some(path) = found.copy.second_path() {
-                add(path, ledger.to_bytes(), Importance::Other);
+                let is_unrelated = kind == Importance::Unrelated;
+                add(path, ledger.to_bytes(), if is_unrelated { kind } else { Importance::Other });
             }
         }
         for path in self.new_statements() {
@@ -167,6 +177,10 @@ impl Folders {
         // A store's copies are replaced only by compare-and-swap.
         writes.retain(|it| self.store.as_ref().is_none_or(|store| !store.holds(&it.path)));
         Ok(writes)
+    }
+
+    fn is_about(&self, release: &Located) -> bool {
+        self.wanted.releases.iter().any(|it| it.manifest.id() == release.manifest.id())
     }
 
     /// Those beside the copies that a promotion has made since the folders were read.
