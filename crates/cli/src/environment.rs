@@ -6,7 +6,7 @@ use clap::builder::{BoolishValueParser, TypedValueParser};
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Command};
 use patchswarm_runtime::is_url;
-use patchswarm_trust::Channel;
+use patchswarm_trust::ChannelFile;
 
 /// Applies to all subcommands, so that a new option cannot be forgotten.
 pub(crate) fn with_variables(command: Command) -> Command {
@@ -83,7 +83,9 @@ fn channels(list: &str) -> Vec<String> {
     for item in list.split(',').filter(|it| !it.trim().is_empty()) {
         let is_new = item.starts_with([' ', '/']) || is_url(item.as_ref());
         match all.last_mut() {
-            Some(last) if !is_new && is_url(last.as_ref()) && !last.ends_with(Channel::SUFFIX) => {
+            Some(last)
+                if !is_new && is_url(last.as_ref()) && !last.ends_with(ChannelFile::SUFFIX) =>
+            {
                 last.extend([",", item.trim()]);
             }
             _ => all.push(item.trim().into()),

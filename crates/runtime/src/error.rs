@@ -4,9 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use patchswarm_net::BindError;
-use patchswarm_trust::{
-    ChannelError, ManifestError, ParseError, PatchId, PeerId, StatementError, VerifyError,
-};
+use patchswarm_trust::{ManifestError, ParseError, PatchId, PeerId, StatementError, VerifyError};
 
 use crate::Code;
 
@@ -16,8 +14,6 @@ use crate::Code;
 pub enum Error {
     #[error("{path}: {reason}")]
     Manifest { path: PathBuf, reason: ManifestError },
-    #[error("{path}: {reason}")]
-    Channel { path: PathBuf, reason: ChannelError },
     #[error("{path}: {reason}")]
     Ledger { path: PathBuf, reason: patchswarm_trust::LedgerError },
     #[error("{0}: this is a manifest, in the place of a channel; tell the publisher")]
@@ -242,7 +238,7 @@ impl Error {
             | Self::OutputTaken(_) => Code::Conflict,
             Self::StateInUse(_) | Self::OutputInUse(_) | Self::OutputHeld(_) => Code::InUse,
             Self::Network(_) | Self::Fetch { .. } => Code::Network,
-            Self::Statement { .. } | Self::Channel { .. } | Self::NoAddress => Code::Manifest,
+            Self::Statement { .. } | Self::NoAddress => Code::Manifest,
             Self::Stopped | Self::Cancelled | Self::CancelledButKept(_) => Code::Stopped,
             Self::Unconfirmed | Self::ChannelExpired | Self::Superseded(_) => Code::Unconfirmed,
             Self::Ledger { .. } | Self::NotAChannel(_) | Self::OtherRelease(_) => Code::Manifest,

@@ -230,7 +230,7 @@ fn ensure_usable(options: &Options) -> Result<(), Error> {
     options.check()?;
     let manifest = &options.manifest;
     if let Some(pinned) = options.publisher.filter(|&pinned| !manifest.matches_pin(pinned)) {
-        return Err(Error::WrongPublisher { signer: manifest.signer(), pinned });
+        return Err(Error::WrongPublisher { signer: manifest.publisher(), pinned });
     }
     if let Part::Player { output, .. } = &options.part
         && platform::is_reserved(output)

@@ -16,14 +16,6 @@ pub(crate) enum Kind {
     Statement,
 }
 
-/// The signed parts of a channel, which belong to no one patch.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum ChannelPart {
-    Handover,
-    Grant,
-    Renewal,
-}
-
 /// What is signed for a whole game.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum GamePart {
@@ -81,15 +73,6 @@ impl Message {
         Self([STUDIO_TICKET_LABEL, &admission.0].concat())
     }
 
-    pub(crate) fn channel(part: ChannelPart, fields: &impl serde::Serialize) -> Self {
-        let label: &[u8] = match part {
-            ChannelPart::Handover => b"patchswarm handover\n",
-            ChannelPart::Grant => b"patchswarm channel grant\n",
-            ChannelPart::Renewal => b"patchswarm channel renewal\n",
-        };
-        Self(postcard::to_extend(fields, label.to_vec()).expect("a channel is plain data"))
-    }
-
     pub(crate) fn game(part: GamePart, fields: &impl serde::Serialize) -> Self {
         let label: &[u8] = match part {
             GamePart::Handover => b"patchswarm handover\n",
@@ -140,8 +123,6 @@ pub(crate) enum Derive {
     BlockLeaf,
     BlockNode,
     ChannelId,
-    ChannelKey,
-    ChannelNonce,
     GameId,
     LedgerBody,
     Cohort,
@@ -165,8 +146,6 @@ impl Derive {
             Self::BlockLeaf => "patchswarm 1 block leaf",
             Self::BlockNode => "patchswarm 1 block node",
             Self::ChannelId => "patchswarm 1 channel file id",
-            Self::ChannelKey => "patchswarm 1 channel file key",
-            Self::ChannelNonce => "patchswarm 1 channel file nonce",
             Self::GameId => "patchswarm 1 game id",
             Self::LedgerBody => "patchswarm 1 ledger body",
             Self::Cohort => "patchswarm 1 cohort",

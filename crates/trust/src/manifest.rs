@@ -31,7 +31,6 @@ pub struct Manifest {
     amendment: Option<Arc<Amendment>>,
     memory: Option<Arc<Memory>>,
     followed: Option<Arc<Followed>>,
-    via: Option<Arc<crate::Via>>,
     seeders: Option<Arc<SeederList>>,
     found_at: Option<Arc<Path>>,
 }
@@ -41,8 +40,7 @@ impl PartialEq for Manifest {
     fn eq(&self, other: &Self) -> bool {
         (&self.signed, &self.amendment, &self.memory)
             == (&other.signed, &other.amendment, &other.memory)
-            && (&self.followed, &self.via, &self.seeders)
-                == (&other.followed, &other.via, &other.seeders)
+            && (&self.followed, &self.seeders) == (&other.followed, &other.seeders)
     }
 }
 
@@ -251,8 +249,8 @@ impl Manifest {
             head,
             values,
         };
-        let (amendment, followed, via, seeders, found_at) = Default::default();
-        Ok(Self { signed: Arc::new(checked), amendment, memory, followed, via, seeders, found_at })
+        let (amendment, followed, seeders, found_at) = Default::default();
+        Ok(Self { signed: Arc::new(checked), amendment, memory, followed, seeders, found_at })
     }
 
     /// The manifest as a file.

@@ -12,8 +12,8 @@ use super::body::{Salt, Signed};
 use super::{Amendment, Manifest};
 use crate::domain::Derive;
 use crate::{
-    Change, Channel, Digest, Identity, KeyRole, Lineage, Memory, Notice, Origin, PeerId,
-    SeederList, SeederListError, Statement, StatementError, Terms, TermsError, Via,
+    Change, Digest, Identity, KeyRole, Memory, Notice, Origin, PeerId, SeederList, SeederListError,
+    Statement, StatementError, Terms, TermsError,
 };
 
 impl Manifest {
@@ -85,11 +85,6 @@ impl Manifest {
         }
     }
 
-    /// The same patch, as one that came by this channel.
-    pub fn found_via(&self, via: Via) -> Self {
-        Self { via: Some(Arc::new(via)), ..self.clone() }
-    }
-
     /// The same patch, as one to which a redirect or a link has led at this path or URL.
     pub fn led_to(mut self, place: Option<&Path>) -> Self {
         self.found_at = place.map(Arc::from);
@@ -101,11 +96,11 @@ impl Manifest {
         self.found_at.as_deref()
     }
 
-    /// The same patch with this list of seeders, if the [`signer`](Self::signer) has made it.
+    /// The same patch with this list of seeders, if the game's owner or a key that it has granted has made it.
     pub fn with_seeders(&self, list: SeederList) -> Result<Self, SeederListError> {
         let is_granted =
             |memory: &Memory| memory.keys_with(KeyRole::ListSeeders).any(|it| it == list.signer());
-        let is_signers = self.ledger().is_none() && list.signer() == self.signer();
+        let is_signers = self.ledger().is_none() && list.signer() == self.publisher();
         if !is_signers && !self.memory().is_some_and(is_granted) {
             return Err(SeederListError::Signer);
         }
@@ -116,32 +111,6 @@ impl Manifest {
     /// That list, unless it is empty.
     pub fn seeders(&self) -> Option<&SeederList> {
         self.seeders.as_deref()
-    }
-
-    /// How it was found, if that was by a channel.
-    pub fn via(&self) -> Option<&Via> {
-        self.via.as_deref()
-    }
-
-    /// That channel.
-    pub fn channel(&self) -> Option<&Channel> {
-        self.via().map(|via| &via.channel)
-    }
-
-    /// The key on whose word it is taken: its channel's, or else its own. A channel names it by its
-    /// hash, so it may have been signed with an earlier key.
-    pub fn signer(&self) -> PeerId {
-        self.channel().map_or(self.publisher(), Channel::publisher)
-    }
-
-    /// That key, and those that have handed over to it.
-    pub fn lineage(&self) -> Lineage {
-        self.channel().map_or(Lineage::new(self.publisher()), |it| it.lineage().clone())
-    }
-
-    /// Whether that is the `pinned` key, or one to which that has handed over.
-    pub fn is_from(&self, pinned: PeerId) -> bool {
-        self.channel().map_or(self.publisher() == pinned, |channel| channel.has_key(pinned))
     }
 
     /// Fails if peers could not reach all of these origins from one socket. To be asked before a new
