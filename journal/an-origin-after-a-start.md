@@ -52,7 +52,20 @@ The first plan named the game by its id in the handshake. But a release from bef
 An origin that was down cost earlier commands 2 to 8 s for each round of calls. An origin listens on TCP as well as UDP, so a refused connection is a strong sign that none runs. It is no proof, since a firewall may pass only UDP. So the handshake gets 250 ms and three round trips more,
 and goes on in the background. A wrong guess costs an exit code of 7, and never a receipt that should not have been given.
 
+These are seconds on loopback with the only origin down, in three alternating runs on a machine with a load of 260. The earlier program is 7b128498's release build, and the new one a debug build.
+
+| the origin's port | `promote` before | after | `withdraw` before | after |
+| --- | --- | --- | --- | --- |
+| refuses | 2.04 to 2.05 | 0.32 to 0.33 | 7.52 to 7.53 | 0.31 to 0.32 |
+| is silent | 2.04 to 2.05 | 3.52, 3.53 and 48.8 | 7.53 | 3.51 to 3.54 |
+
+So `promote` has become slower beside a silent origin. We took that, since a promotion that misses an origin's change makes a fork.
+We did not find the cause of the 48.8 s. The disk was shared and busy, and 100 further runs in a folder in memory took 3.54 to 3.62 s.
+
 A wrong guess of ours: a caller dialled again as soon as its link closed. In a test with six callers and a desk with room for four, they pushed each other out in a loop, and a seventh got no answer. A closed link is now dialled only when a request needs it.
+
+Another: a server started a release as soon as any ledger listed it. A seeder hears of a promotion from its neighbours up to 10 s before it reads the channel's file, which has the hint. It looked for the manifest in the wrong place,
+and after that failure copied the release from the web, as thousands would have at once. A release now waits up to 2 s for its hint, and the channels are read out of turn.
 
 ## One server
 
