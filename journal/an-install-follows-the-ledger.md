@@ -75,3 +75,20 @@ for ever, so there the manifest's side stays.
 
 The hints of where manifests lie are not in the ledger. With `promote --copy` or a store, a manifest's path follows from its id, so a
 player goes on by an origin's ledger while the channel's file is stale. With other layouts it must wait for the file, and exits with 3.
+
+## A long ledger
+
+Each command ran nine times on an up-to-date game of 300 KB, beside an origin on loopback. These are the medians in milliseconds, in the test
+profile, on a busy machine. The long ledger has 5,000 releases and a short history, in 491 KB.
+
+| | `update` | `status` | `verify` | `installed` |
+| --- | --- | --- | --- | --- |
+| 5 releases, at first | 15 | 7 | 4 | 2 |
+| 5,000, at first | 92 | 41 | 28 | 4 |
+| 5 releases, now | 10 | 7 | 3 | 2 |
+| 5,000, now | 23 | 14 | 10 | 3 |
+
+A command met the same ledger in the channel, beside the manifest, in the profile and in the state folder, and parsed it each time. It also read
+the profile twice for each look, and decoded the ledger in it byte by byte. Now `Ledger::from_bytes` shares the ledger that it has last checked if
+the bytes are the same, and the profile is read once and holds the ledger as one run of bytes. The two changes were measured only together.
+A long ledger still adds 7 to 13 ms, which is more than the whole of these commands on so small a game.

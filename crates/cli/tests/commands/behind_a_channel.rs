@@ -179,7 +179,8 @@ fn an_install_crosses_to_a_forked_ledger_only_once_an_origin_confirms_that() {
     let mut second = Process::spawn(other.command(&format!("{line} {listen}")));
     expect(&mut second, "progress", &launch, 1);
     (0..2).for_each(|_| assert_gives(&launch, forked, "v1"));
-    assert_gives(&launch, WWW, "v1");
+    update(&launch, WWW, "--ask-for 1s").expect_failure(3, "a cache may be behind");
+    assert_holds(&launch, "game", "v1");
 }
 
 #[test]
@@ -197,4 +198,23 @@ fn status_and_verify_know_of_a_withdrawal_in_the_updates_state_folder() {
         let said = launch.succeed(&format!("{verb} {manifest} --install game --json {state}"));
         assert!(said.contains("crashes"), "{said}");
     }
+}
+
+/// The studio has lost the withdrawal, and only the install has it, as an earlier program kept it.
+#[test]
+fn a_withdrawal_that_an_install_kept_before_ledgers_outlasts_a_handover() {
+    let (launch, _) = mirrored_studio();
+    promote(&launch, 1, "");
+    assert_gives(&launch, LIVE, "v1");
+    let withdrawal = crate::withdrawals::withdrawal_of(
+        &launch,
+        "r2/public/release.manifest",
+        "r1/publisher.key",
+    );
+    launch.write(&format!("game/.patchswarm/state/{}.statement", id(&launch, 2)), withdrawal);
+    launch.succeed("identity --state next");
+    let line = promotion(2, LIVE).replace("r1/publisher", "next/identity");
+    launch.succeed(&format!("{line} --previous-key r1/publisher.key"));
+    update(&launch, LIVE, "").expect_failure(11, "crashes");
+    assert_holds(&launch, "game", "v1");
 }

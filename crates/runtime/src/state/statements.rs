@@ -81,7 +81,18 @@ fn amended(state: &Place, manifest: &Manifest) -> Result<Manifest, Error> {
         }
         [first, spare] => [first?, spare?].concat(),
     };
-    Ok(manifest.amended_by_any(&statements))
+    Ok(with_kept_withdrawal(manifest, &statements).amended_by_any(&statements))
+}
+
+/// A withdrawal that was kept while its signer owned the game holds after a handover too. Before ledgers, only
+/// the patch's own file had it.
+fn with_kept_withdrawal(manifest: &Manifest, kept: &[Statement]) -> Manifest {
+    let withdrawal = kept.iter().find(|it| it.withdraws(manifest.id(), manifest.publisher()));
+    let Some((withdrawal, mut memory)) = withdrawal.zip(manifest.memory().cloned()) else {
+        return manifest.clone();
+    };
+    memory.keep_withdrawal(manifest.id(), withdrawal);
+    manifest.with_memory(&memory)
 }
 
 /// A release from before ledgers may not know its game's id, so every memory in the folder is tried.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +94,32 @@ struct Renewal {
     signature: Signature,
 }
 
+impl Checked {
+    /// `file` begins with the label. A command meets one ledger in many files, and 5,000 releases take
+    /// some milliseconds to read, so the very bytes that were last checked are not checked again.
+    fn at_the_start_of(file: &[u8]) -> Result<Arc<Self>, LedgerError> {
+        static LAST: Mutex<Weak<Checked>> = Mutex::new(Weak::new());
+        let last = || LAST.lock().unwrap_or_else(PoisonError::into_inner);
+        let held = last().upgrade();
+        if let Some(held) = held.filter(|held| file.starts_with(&held.bytes)) {
+            return Ok(held);
+        }
+        let rest = &file[FILE_LABEL.len()..];
+        let (body, after_body) = take::<Body>(rest)?;
+        let (signature, after_signature) = take::<Signature>(after_body)?;
+        let hash = body_hash(&rest[..rest.len() - after_body.len()]);
+        let is_signed = body.signer.verify(&Message::game(GamePart::Ledger, &hash), &signature);
+        if is_signed.is_err() || !body.game.is_valid() || !body.keys.is_signed(&body.game) {
+            return Err(LedgerError::Signature);
+        }
+        body.check()?;
+        let bytes = file[..file.len() - after_signature.len()].to_vec();
+        let checked = Arc::new(Self { body, hash, bytes });
+        *last() = Arc::downgrade(&checked);
+        Ok(checked)
+    }
+}
+
 impl Ledger {
     /// The most bytes that a valid ledger's file can have.
     pub const LEN_MAX: usize = LEN_MAX;
@@ -105,26 +131,17 @@ impl Ledger {
 
     /// Reads and checks a ledger's file.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, LedgerError> {
-        let Some(rest) = bytes.strip_prefix(FILE_LABEL) else {
+        if !bytes.starts_with(FILE_LABEL) {
             let is_newer = Self::looks_like_file(bytes) && bytes.len() > FILE_LABEL.len();
             return Err(if is_newer { LedgerError::Newer } else { LedgerError::Malformed });
-        };
-        if bytes.len() > LEN_MAX {
+        } else if bytes.len() > LEN_MAX {
             return Err(LedgerError::TooLong);
         }
-        let (body, after_body) = take::<Body>(rest)?;
-        let (signature, after_signature) = take::<Signature>(after_body)?;
-        let (renewal, []) = take::<Option<Renewal>>(after_signature)? else {
+        let checked = Checked::at_the_start_of(bytes)?;
+        let (renewal, []) = take::<Option<Renewal>>(&bytes[checked.bytes.len()..])? else {
             return Err(LedgerError::Malformed);
         };
-        let hash = body_hash(&rest[..rest.len() - after_body.len()]);
-        let is_signed = body.signer.verify(&Message::game(GamePart::Ledger, &hash), &signature);
-        if is_signed.is_err() || !body.game.is_valid() || !body.keys.is_signed(&body.game) {
-            return Err(LedgerError::Signature);
-        }
-        body.check()?;
-        let bytes = bytes[..bytes.len() - after_signature.len()].to_vec();
-        let ledger = Self { checked: Arc::new(Checked { body, hash, bytes }), renewal };
+        let ledger = Self { checked, renewal };
         let is_renewed = |it: Renewal| {
             let message = ledger.renewal_message(it.at_ms);
             ledger.renewers().any(|key| key.verify(&message, &it.signature).is_ok())

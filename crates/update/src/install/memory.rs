@@ -165,6 +165,6 @@ impl Profile {
         self.handovers.extend(handovers_of(game));
         self.handovers.sort();
         self.handovers.dedup();
-        self.memory = Some(memory.to_bytes());
+        self.memory = Some(memory.to_bytes().into());
     }
 }

@@ -80,13 +80,23 @@ impl Disk {
     {
         let mut found = Note::Absent;
         for name in names {
-            if self.recall::<u8>(name)?.is_some_and(|found| found != format) {
-                return Err(Error::NewerInstall(self.root().into()));
+            // Asked before and after, since a reader without the lock may see the note come or go.
+            if !is_present(&self.own(name))? {
+                continue;
             }
-            match self.read_note::<(u8, T)>(name)? {
-                Note::Present((_, note)) => return Ok(Note::Present(note)),
-                Note::Unknown => found = Note::Unknown,
-                Note::Absent => {}
+            let body = match self.body_of(name) {
+                Err(Error::NoteUnreadable(_)) => None,
+                body => body?,
+            };
+            match body.as_deref().and_then(<[u8]>::split_first) {
+                Some((&other, _)) if other != format => {
+                    return Err(Error::NewerInstall(self.root().into()));
+                }
+                Some((_, rest)) if let Ok(note) = postcard::from_bytes(rest) => {
+                    return Ok(Note::Present(note));
+                }
+                _ if is_present(&self.own(name))? => found = Note::Unknown,
+                _ => {}
             }
         }
         Ok(found)
@@ -114,9 +124,11 @@ impl Disk {
 
     /// What follows a note's hash, if it matches.
     pub(super) fn body_of(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
-        let bytes = self.bytes_of(name)?;
-        let intact = bytes.split_first_chunk().filter(|(hash, body)| Digest::of(body).0 == **hash);
-        Ok(intact.map(|(_, body)| body.to_vec()))
+        let mut bytes = self.bytes_of(name)?;
+        let is_intact =
+            bytes.split_first_chunk().is_some_and(|(hash, body)| Digest::of(body).0 == *hash);
+        bytes.drain(..bytes.len().min(size_of::<Digest>()));
+        Ok(is_intact.then_some(bytes))
     }
 
     fn bytes_of(&self, note: &str) -> Result<Vec<u8>, Error> {

@@ -4,6 +4,7 @@
 //! files, which can take tens of megabytes, so that losing either one lets no other publisher and no older release in.
 //! Caches, whose loss costs only time, have files of their own.
 
+use bytes::Bytes;
 use patchswarm_trust::{PatchId, PeerId};
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +26,7 @@ pub(crate) struct Profile {
     /// What the record of a pinned install last said. It stands in if the record is lost.
     pub(super) last: Option<Version>,
     /// The game's latest ledger and every stop, as `Memory::to_bytes` gives them.
-    pub(super) memory: Option<Vec<u8>>,
+    pub(super) memory: Option<Bytes>,
     /// Each key that has handed the game over, and the key to which.
     pub(super) handovers: Vec<(PeerId, PeerId)>,
     /// For the releases that the record names, and the last one to be admitted.
