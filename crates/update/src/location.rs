@@ -2,11 +2,11 @@
 
 use std::path::Path;
 
-use patchswarm_runtime::{self as runtime, Controls, Error as Failed, Loader, Manifest, Trust};
-use patchswarm_trust::{Game, Memory};
+use patchswarm_runtime::{self as runtime, Controls, Error as Failed, Manifest, Trust};
 
 use crate::install::{kept_manifest, memory_of, pinned_publisher};
-use crate::{Error, Options, product_of, updater};
+use crate::release::loader;
+use crate::{Error, Options, updater};
 
 /// Like [`runtime::load_manifest`], to update the game in `install`.
 ///
@@ -57,16 +57,6 @@ pub fn load_manifest_for_status(
 ) -> Result<Manifest, Error> {
     let (trust, memory) = (remembered(pinned.into(), install)?, memory_of(install)?);
     Ok(loader(trust, memory.as_ref(), controls).manifest(location)?.into())
-}
-
-/// For further files of the game of a manifest that has been checked.
-pub(crate) fn loader_for<'a>(manifest: &'a Manifest, controls: &'a Controls) -> Loader<'a> {
-    let owner = manifest.game().map_or(manifest.publisher(), Game::owner);
-    loader(owner.into(), manifest.memory(), controls)
-}
-
-fn loader<'a>(trust: Trust, memory: Option<&'a Memory>, controls: &'a Controls) -> Loader<'a> {
-    Loader::new(trust, controls).remembering(memory).reading_products(product_of)
 }
 
 /// The install's own pin, unless the caller has named one.

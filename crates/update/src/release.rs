@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use patchswarm_runtime::Controls;
-use patchswarm_trust::{Manifest, PatchId, UnlockKey};
+use patchswarm_runtime::{Controls, Loader, Trust};
+use patchswarm_trust::{Game, Manifest, Memory, PatchId, UnlockKey};
 
 use crate::format::{Build, Index, Outline, Payload, Sealed, ensure};
 use crate::{Error, Parts};
@@ -83,7 +83,7 @@ impl Release {
     /// The manifest of another of the game's releases, from the site of this one's channel.
     pub(crate) fn other(&self, patch: PatchId, controls: &Controls) -> Result<Manifest, Error> {
         let followed = self.manifest.followed().ok_or(Error::NotARelease)?;
-        let loader = crate::location::loader_for(&self.manifest, controls);
+        let loader = loader_for(&self.manifest, controls);
         Ok(loader.release(&loader.channel(&followed.location)?, patch)?)
     }
 
@@ -191,6 +191,20 @@ impl Release {
     pub fn index(&self) -> &Index {
         &self.index
     }
+}
+
+/// For further files of the game of a manifest that has been checked.
+pub(crate) fn loader_for<'a>(manifest: &'a Manifest, controls: &'a Controls) -> Loader<'a> {
+    let owner = manifest.game().map_or(manifest.publisher(), Game::owner);
+    loader(owner.into(), manifest.memory(), controls)
+}
+
+pub(crate) fn loader<'a>(
+    trust: Trust,
+    memory: Option<&'a Memory>,
+    controls: &'a Controls,
+) -> Loader<'a> {
+    Loader::new(trust, controls).remembering(memory).reading_products(product_of)
 }
 
 /// The product that a release's index names, whether that is sealed or not. It is for

@@ -102,7 +102,8 @@ fn weigh(options: &Options, controls: &Controls) -> Result<Status, Error> {
     ensure_unexpired(peer, controls)?;
     let disk = Disk::existing(install)?;
     let profile = disk.as_ref().map(Profile::read).transpose()?.unwrap_or_default();
-    let manifest = &runtime::amended_manifest(&peer.state, &profile.vet(disk.as_ref(), options)?)?;
+    let manifest =
+        &runtime::amended_manifest(&peer.state, &profile.vet(disk.as_ref(), options.request())?)?;
     let mut choice = disk.as_ref().map(Choice::read).transpose()?.unwrap_or_default();
     let (release, (found, build)) = (choice.open(manifest)?, recorded(install)?.unzip());
     let wishes = options.wishes();

@@ -8,7 +8,7 @@ use patchswarm_runtime::{self as runtime, ChannelCopy, Controls, Manifest, Uncon
 use patchswarm_trust::Ticket;
 
 use crate::install::{POLL, Pace};
-use crate::location::loader_for;
+use crate::release::loader_for;
 use crate::{Error, Release, Report};
 
 /// Between tries at a release that may still be on its way to the web server.

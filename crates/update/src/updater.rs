@@ -13,8 +13,8 @@ use tokio::sync::mpsc;
 use crate::format::OWN_FOLDER;
 use crate::heartbeat::Heartbeat;
 use crate::install::{
-    Choice, Disk, Download, Job, POLL, Pace, Profile, Supply, WebPlace, Wishes, finish_mixed,
-    kept_manifest, memory_of, remember,
+    Choice, Disk, Download, Job, POLL, Pace, Profile, Request, Supply, WebPlace, Wishes,
+    finish_mixed, kept_manifest, memory_of, remember,
 };
 use crate::origins::{self, ensure_unexpired};
 use crate::preload::preload;
@@ -108,6 +108,14 @@ impl Options {
     /// Where an install's peer keeps its identity and its proofs, unless it is told otherwise.
     pub fn default_state(install: &Path) -> PathBuf {
         install.join(OWN_FOLDER).join("state")
+    }
+
+    pub(crate) fn request(&self) -> Request<'_> {
+        Request {
+            peer: &self.peer,
+            product: self.product.as_deref(),
+            allow_older: self.allow_older,
+        }
     }
 
     pub(crate) fn wishes(&self) -> Wishes {
@@ -405,7 +413,7 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     check_meant(options)?;
     let (_lock, disk) = lock(install)?;
     disk.make_room_for_readers();
-    let manifest = Profile::read(&disk)?.vet(Some(&disk), options)?;
+    let manifest = Profile::read(&disk)?.vet(Some(&disk), options.request())?;
     remember(&disk, &manifest)?;
     // A half updated game's kept manifest may be behind its channel, and is finished all the same.
     if origins::is_superseded(&manifest) && !is_half_updated_to(install, manifest.id()) {

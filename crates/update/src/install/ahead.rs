@@ -6,7 +6,6 @@ use std::path::Path;
 use patchswarm_runtime::files::{FileContext, Place};
 use patchswarm_trust::{Manifest, Object};
 
-use super::choice::Choice;
 use super::disk::Disk;
 use super::download::{Download, Supply};
 use super::fetched::Fetched;
@@ -14,9 +13,9 @@ use super::finding::Finding;
 use super::known::Presume;
 use super::measuring::Fitted;
 use super::pace::{Pace, Phase, Report};
+use super::profile::{Choice, Reserved};
 use super::reading::{children, is_present};
 use super::record::Record;
-use super::reserved::Reserved;
 use super::rewrite::Rewrite;
 use super::{Job, Wishes, faults};
 use crate::format::{OWN_FOLDER, Outline};

@@ -4,67 +4,17 @@
 //! update's is [`Pending`] here, and a fetch's lies with [its objects](Reserved). The record says when one has committed,
 //! so no crash can leave the game with the choice of a release that it lacks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use patchswarm_runtime::Controls;
-use patchswarm_trust::{Digest, Manifest, PatchId, UnlockKey};
-use serde::{Deserialize, Serialize};
+use patchswarm_trust::{Manifest, PatchId};
 
 use super::disk::Disk;
-use super::fetched::Open;
-use super::profile::Profile;
+use super::profile::{Choice, Game, Pending, Profile, Reserved};
 use super::record::Record;
-use super::reserved::{Asked, Reserved};
 use super::state::{Held, Version};
 use crate::format::{Build, Prints};
 use crate::{Error, Parts, Release};
-
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Choice {
-    /// The game's own.
-    pub(super) parts: Parts,
-    /// For the releases that the record names, and the last to be begun.
-    pub(super) releases: BTreeMap<PatchId, Noted>,
-    /// The oldest first.
-    pub(super) pending: Vec<Pending>,
-    /// All that runs have named. They are no slips, even for a release that lacks them.
-    pub(super) names: BTreeSet<String>,
-    /// The parts that the game has kept in the place of a chosen one that a release lacked.
-    pub(super) stand_ins: BTreeSet<String>,
-    /// The fetches' choices that a commit has ended since this was written.
-    #[serde(skip)]
-    pub(super) ended: Asked,
-    /// The choice was in files that are damaged, so nothing is known.
-    pub(super) is_lost: bool,
-}
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Noted {
-    /// So that a half updated game can be finished with no network.
-    pub(super) key: Option<UnlockKey>,
-    /// A path in each chosen part. The game is not ready while its record lacks one.
-    pub(super) wanted: Vec<String>,
-}
-
-/// The parts with which an update was begun.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Pending {
-    pub(super) release: PatchId,
-    pub(super) place: Open,
-    pub(super) parts: Parts,
-    /// See [`Noted::wanted`].
-    pub(super) wanted: Vec<String>,
-    /// Whether that update named them. If not, they count only as long as the choice from which it took them.
-    pub(super) is_named: bool,
-    /// What the game was, or was bound to become, without it.
-    pub(super) found: Option<Game>,
-    /// The fetches' choices in whose place it stands.
-    pub(super) outranks: Asked,
-}
-
-/// A release, and the print of the files that the game has of it.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) struct Game(PatchId, Digest);
 
 impl Game {
     pub(super) fn of(version: &Version, build: &Build) -> Self {

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 
 use patchswarm_trust::PatchId;
 
-use super::choice::{Choice, Game, Noted, Pending};
 use super::fetched::Open;
-use super::reserved::Reserved;
+use super::profile::{Choice, Game, Noted, Pending, Reserved};
 use super::state::{Start, State};
 use super::{Job, reading};
 use crate::format::OWN_FOLDER;

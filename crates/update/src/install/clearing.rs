@@ -6,7 +6,7 @@ use patchswarm_runtime::Code;
 
 use super::download::Download;
 use super::measuring::Fitted;
-use super::reserved::Reserved;
+use super::profile::Reserved;
 use super::room::agreeing;
 use super::search::{Find, spare_path};
 use super::survey::Survey;

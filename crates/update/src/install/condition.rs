@@ -5,11 +5,11 @@ use std::path::Path;
 use patchswarm_trust::{PatchId, PeerId};
 use serde::Serialize;
 
-use super::choice::Choice;
 use super::disk::Disk;
 use super::faults;
 use super::found::{self, Found};
 use super::obstacles::recall_modes;
+use super::profile::Choice;
 use super::record::Record;
 use super::state::{Held, State, Version};
 use super::times::time_now;

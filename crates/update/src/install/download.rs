@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::disk::{Disk, OBJECTS};
 use super::pace::Pace;
 use super::plan::Plan;
+use super::profile::Reserved;
 use super::reading::{self, Patience, is_folder};
-use super::reserved::Reserved;
 use super::step::{Body, Step, zeroed};
 use crate::Error;
 

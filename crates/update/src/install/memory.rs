@@ -8,7 +8,15 @@ use patchswarm_trust::{Game, Ledger, Manifest, Memory, PeerId, Relation};
 use super::disk::Disk;
 use super::profile::{Arrival, Profile};
 use super::state::State;
-use crate::{Error, Options, Release};
+use crate::{Error, Release};
+
+/// What a caller asks of an update, as far as that decides whose release it may take.
+#[derive(Clone, Copy)]
+pub(crate) struct Request<'a> {
+    pub(crate) peer: &'a runtime::Options,
+    pub(crate) product: Option<&'a str>,
+    pub(crate) allow_older: bool,
+}
 
 /// The memory of the game in this folder, if any release has been admitted there.
 pub(crate) fn memory_of(install: &Path) -> Result<Option<Memory>, Error> {
@@ -53,15 +61,15 @@ impl Profile {
 
     /// The peer's manifest under this memory. Refuses what rests on a stopped key, an earlier state of a channel from
     /// before ledgers, and a first game that nobody has asked for by name.
-    pub(crate) fn vet(&self, disk: Option<&Disk>, options: &Options) -> Result<Manifest, Error> {
+    pub(crate) fn vet(&self, disk: Option<&Disk>, request: Request) -> Result<Manifest, Error> {
         let held = disk.map(|disk| self.memory(disk)).transpose()?.flatten();
-        let offered = crate::release::with_its_game(&options.peer.manifest);
-        let manifest = self.check_keys(&offered, held.as_ref(), options.peer.publisher)?;
-        self.check_serial(&manifest, options)?;
+        let offered = crate::release::with_its_game(&request.peer.manifest);
+        let manifest = self.check_keys(&offered, held.as_ref(), request.peer.publisher)?;
+        self.check_serial(&manifest, request)?;
         let product = manifest.game().map_or("", Game::product);
         let is_known = held.is_some_and(|it| it.game().product() == product);
-        if options.product.is_none() && !product.is_empty() && !is_known {
-            self.check_first_pin(disk, &manifest, options.peer.publisher)?;
+        if request.product.is_none() && !product.is_empty() && !is_known {
+            self.check_first_pin(disk, &manifest, request.peer.publisher)?;
         }
         Ok(manifest)
     }
@@ -101,10 +109,10 @@ impl Profile {
     }
 
     /// The studio may have imported an older file of a channel than this install had seen.
-    fn check_serial(&self, manifest: &Manifest, options: &Options) -> Result<(), Error> {
+    fn check_serial(&self, manifest: &Manifest, request: Request) -> Result<(), Error> {
         let seen = |name: &str| self.serials.iter().find(|it| it.channel == name);
         let Some(followed) = manifest.followed() else {
-            let name = options.peer.location.as_deref().map(file_name_of);
+            let name = request.peer.location.as_deref().map(file_name_of);
             return match name.filter(|name| seen(name).is_some()) {
                 Some(name) => Err(runtime::Error::NotAChannel(name.into()).into()),
                 None => Ok(()),
@@ -114,7 +122,7 @@ impl Profile {
         let Some((seen, imported)) = seen(&followed.name).zip(imported) else { return Ok(()) };
         // A new key counted afresh, and so did another channel of the same name.
         let is_comparable = manifest.game().is_some_and(|game| game.owner() == seen.owner)
-            && (seen.id == imported.id || !options.allow_older);
+            && (seen.id == imported.id || !request.allow_older);
         match is_comparable && imported.serial < seen.serial {
             true => Err(Error::OlderChannel { seen: seen.serial, offered: imported.serial }),
             false => Ok(()),

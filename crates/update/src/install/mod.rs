@@ -57,6 +57,7 @@ mod pin;
 mod plan;
 mod prints;
 mod profile;
+mod profile_file;
 mod queue;
 mod reading;
 mod record;
@@ -88,7 +89,6 @@ mod written;
 use std::collections::BTreeSet;
 
 pub(crate) use ahead::{cost, is_fetched, settle_fetch};
-pub(crate) use choice::Choice;
 pub(crate) use condition::recorded;
 pub use condition::{Condition, Installed, installed};
 pub(crate) use disk::Disk;
@@ -98,13 +98,14 @@ pub(crate) use finishing::finish_mixed;
 pub(crate) use kept_manifest::kept_manifest;
 use known::{Known, Presume};
 use measuring::Fitted;
-pub(crate) use memory::{memory_of, remember};
+pub(crate) use memory::{Request, memory_of, remember};
 pub(crate) use pace::{POLL, Pace};
 pub use pace::{Phase, Report};
 use patchswarm_runtime::Code;
 use patchswarm_trust::{Manifest, PeerId};
 pub(crate) use pin::{pin_first, pinned_publisher};
-pub(crate) use profile::Profile;
+use profile::Reserved;
+pub(crate) use profile::{Choice, Profile};
 use record::Record;
 pub(crate) use stages::run;
 use staging::Staged;
@@ -469,7 +470,7 @@ pub(crate) fn clear_cancelled(
 
 /// Lets the next update of another release delete what was fetched ahead for this withdrawn one.
 pub(crate) fn unreserve(disk: &Disk, withdrawn: &Manifest) -> Result<(), Error> {
-    reserved::Reserved::note_withdrawal(disk, withdrawn.id())
+    Reserved::note_withdrawal(disk, withdrawn.id())
 }
 
 fn clear(disk: &Disk, release: Option<&Manifest>, is_cancelled: bool) -> Result<bool, Error> {
@@ -477,11 +478,11 @@ fn clear(disk: &Disk, release: Option<&Manifest>, is_cancelled: bool) -> Result<
     if is_playable {
         // First, since a full disk has no room for the notes.
         if let Some(cancelled) = release.filter(|_| is_cancelled) {
-            let own = reserved::Reserved::read(disk)?.only_for_the_last_fetch_of(cancelled);
+            let own = Reserved::read(disk)?.only_for_the_last_fetch_of(cancelled);
             let generations = (0..).zip(cancelled.objects()).filter(|(_, it)| own.contains(it));
             Download::free(disk, cancelled, generations.map(|it| it.0))?;
         }
-        release.map(|it| reserved::Reserved::end_with(disk, it, is_cancelled)).transpose()?;
+        release.map(|it| Reserved::end_with(disk, it, is_cancelled)).transpose()?;
         Download::discard(disk)?;
         disk.clear_stages(release.map(Manifest::id))?;
         rewrite::Rewrite::clear_away(disk)?;

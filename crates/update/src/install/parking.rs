@@ -10,9 +10,9 @@ use patchswarm_trust::PatchId;
 
 use super::Job;
 use super::disk::{Disk, PARKED};
+use super::profile::Reserved;
 use super::reading::{children, is_folder, is_present};
 use super::record::Record;
-use super::reserved::Reserved;
 use crate::{Error, Release};
 
 const NOTE: &str = "staged-for";

@@ -1,24 +1,18 @@
 //! All that an install remembers besides its files: whose game it is, and what the player has chosen.
 //!
-//! The profile is replaced whole, and kept in two copies. It lies apart from the [record](super::record) of the
+//! The profile is replaced whole, and [kept in two copies](super::profile_file). It lies apart from the [record](super::record) of the
 //! files, which can take tens of megabytes, so that losing either one lets no other publisher and no older release in.
 //! Caches, whose loss costs only time, have files of their own.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
-use patchswarm_trust::{PatchId, PeerId};
+use patchswarm_trust::{Digest, PatchId, PeerId, UnlockKey};
 use serde::{Deserialize, Serialize};
 
-use super::choice::Choice;
-use super::disk::Disk;
-use super::migrate;
-use super::notes::{Note, note_len};
-use super::obstacles::check_readable;
-use super::reserved::Reserved;
+use super::fetched::{Fetched, Open};
 use super::state::Version;
-use crate::Error;
-
-pub(super) const COPIES: [&str; 2] = ["profile", "profile.copy"];
-const FORMAT: u8 = 1;
+use crate::Parts;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Profile {
@@ -73,59 +67,68 @@ pub(super) struct SeenSerial {
     pub(super) serial: u64,
 }
 
+/// The player's parts, and a sealed release's key. [`choice`](super::choice) has the rules.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Choice {
+    /// The game's own.
+    pub(super) parts: Parts,
+    /// For the releases that the record names, and the last to be begun.
+    pub(super) releases: BTreeMap<PatchId, Noted>,
+    /// The oldest first.
+    pub(super) pending: Vec<Pending>,
+    /// All that runs have named. They are no slips, even for a release that lacks them.
+    pub(super) names: BTreeSet<String>,
+    /// The parts that the game has kept in the place of a chosen one that a release lacked.
+    pub(super) stand_ins: BTreeSet<String>,
+    /// The fetches' choices that a commit has ended since this was written.
+    #[serde(skip)]
+    pub(super) ended: Asked,
+    /// The choice was in files that are damaged, so nothing is known.
+    pub(super) is_lost: bool,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Noted {
+    /// So that a half updated game can be finished with no network.
+    pub(super) key: Option<UnlockKey>,
+    /// A path in each chosen part. The game is not ready while its record lacks one.
+    pub(super) wanted: Vec<String>,
+}
+
+/// The parts with which an update was begun.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Pending {
+    pub(super) release: PatchId,
+    pub(super) place: Open,
+    pub(super) parts: Parts,
+    /// See [`Noted::wanted`].
+    pub(super) wanted: Vec<String>,
+    /// Whether that update named them. If not, they count only as long as the choice from which it took them.
+    pub(super) is_named: bool,
+    /// What the game was, or was bound to become, without it.
+    pub(super) found: Option<Game>,
+    /// The fetches' choices in whose place it stands.
+    pub(super) outranks: Asked,
+}
+
+/// A release, and the print of the files that the game has of it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Game(pub(super) PatchId, pub(super) Digest);
+
+/// The parts that were named for some fetches, each after its release.
+pub(super) type Asked = Vec<(PatchId, Parts)>;
+
+/// What has been fetched ahead. [`reserved`](super::reserved) has the rules.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Reserved {
+    pub(super) all: Vec<Fetched>,
+    /// If the list was in files that are damaged, when they were written. Any object may then be a pre-load's.
+    pub(super) unknown_since_ms: Option<u64>,
+    /// The sealed pre-load, once a run has met its withdrawal.
+    pub(super) withdrawn_preload: Option<PatchId>,
+}
+
 impl Profile {
-    /// Fails if both copies are damaged. They may have held anything, so no default may stand in.
-    pub(crate) fn read(disk: &Disk) -> Result<Self, Error> {
-        let read = || disk.read_twice(COPIES, FORMAT);
-        match read()? {
-            Note::Present(profile) => Ok(profile),
-            Note::Unknown => Err(Error::NoteDamaged(disk.own(COPIES[0]))),
-            Note::Absent => match (migrate::profile(disk), read()?) {
-                // A reader has no lock, so an update may have deleted the earlier notes under it.
-                (_, Note::Present(profile)) => Ok(profile),
-                (migrated, _) => migrated,
-            },
-        }
-    }
-
-    /// `None` if both copies are damaged. A half updated game is finished all the same.
-    pub(super) fn read_if_sound(disk: &Disk) -> Result<Option<Self>, Error> {
-        match Self::read(disk) {
-            Err(Error::NoteDamaged(_)) => Ok(None),
-            read => read.map(Some),
-        }
-    }
-
-    /// Writes the profile only if `change` changes it. The caller holds the install's lock.
-    pub(super) fn change(disk: &Disk, change: impl FnOnce(&mut Self)) -> Result<(), Error> {
-        let before = Self::read(disk)?;
-        let mut after = before.clone();
-        change(&mut after);
-        if after == before { Ok(()) } else { after.replace(&before, disk) }
-    }
-
-    /// Once this returns, both copies are sound and synced, and no note of an earlier format is left.
-    pub(super) fn replace(mut self, before: &Self, disk: &Disk) -> Result<(), Error> {
-        check_readable(disk.root())?;
-        self.cohort_seed.get_or_insert_with(rand::random);
-        let has_shrunk = note_len(&self) < note_len(before);
-        let note = (FORMAT, self);
-        match disk.keep_twice(COPIES, &note) {
-            // Forgetting a download is how room is made, so the copy lends its own until the next write.
-            Err(error)
-                if error.is_disk_full()
-                    && has_shrunk
-                    && disk.recall::<(u8, Self)>(COPIES[0])?.is_some() =>
-            {
-                disk.remove(&disk.own(&format!("{}.new", COPIES[1])))?;
-                disk.forget(COPIES[1])?;
-                disk.keep(COPIES[0], &note)?;
-            }
-            written => written?,
-        }
-        migrate::clear_away_profile(disk)
-    }
-
     pub(super) fn arrival_of(&self, release: PatchId) -> Option<&Arrival> {
         self.arrivals.iter().find(|it| it.release == release)
     }

@@ -8,28 +8,15 @@ use std::time::Duration;
 
 use patchswarm_runtime::{Controls, unix_ms};
 use patchswarm_trust::{Manifest, Object, PatchId};
-use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
 use super::fetched::{Fetched, signed_ms};
-use super::profile::Profile;
+use super::profile::{Asked, Profile, Reserved};
 use super::record::Record;
 use crate::{Error, Parts, Release};
 
 /// The release may never go live, and its objects must not take the disk for good.
 const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
-
-/// The parts that were named for some fetches, each after its release.
-pub(super) type Asked = Vec<(PatchId, Parts)>;
-
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Reserved {
-    pub(super) all: Vec<Fetched>,
-    /// If the list was in files that are damaged, when they were written. Any object may then be a pre-load's.
-    pub(super) unknown_since_ms: Option<u64>,
-    /// The sealed pre-load, once a run has met its withdrawal.
-    pub(super) withdrawn_preload: Option<PatchId>,
-}
 
 impl Reserved {
     pub(super) fn read(disk: &Disk) -> Result<Self, Error> {

@@ -7,13 +7,12 @@ use std::collections::BTreeSet;
 
 use patchswarm_runtime::{self as runtime, Code};
 
-use super::choice::Choice;
 use super::disk::Disk;
 use super::download::{Download, Supply};
 use super::known::{Known, Presume};
 use super::pace::{Pace, Report};
+use super::profile::{Choice, Reserved};
 use super::reading::{is_present, metadata};
-use super::reserved::Reserved;
 use super::room::staged_bytes;
 use super::state::State;
 use super::survey::Survey;

@@ -3,14 +3,12 @@
 use patchswarm_trust::{Digest, EarlierChannel, Imported, PatchId, PeerId};
 
 use crate::Error;
-use crate::install::choice::Choice;
 use crate::install::disk::Disk;
 use crate::install::fetched::{Fetched, Known, Open};
 use crate::install::found::time_of;
 use crate::install::notes::Note;
-use crate::install::profile::{Arrival, Pin, Profile, SeenSerial};
+use crate::install::profile::{Arrival, Choice, Pin, Profile, Reserved, SeenSerial};
 use crate::install::reading::{is_present, metadata};
-use crate::install::reserved::Reserved;
 use crate::install::state::Version;
 
 const PIN: [&str; 2] = ["pin", "pin.copy"];

@@ -44,7 +44,7 @@ fn vet(install: &Path, channel: &Path, manifest: &Path, owner: &Path) -> Result<
     let followed = Followed { name, location, hints: Vec::new(), manifest_at: Vec::new() };
     let manifest = manifest.of_product(file.game().product()).with_ledger(&ledger).0;
     let options = Options::new(manifest.following(followed), install.into());
-    profile_of(install).vet(Some(&Disk::new(install).unwrap()), &options)
+    profile_of(install).vet(Some(&Disk::new(install).unwrap()), options.request())
 }
 
 #[test]
