@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::time::Duration;
 
 use patchswarm_runtime::files::{read_key, read_manifest};
@@ -91,16 +90,6 @@ pub(crate) fn origin(launch: &Launch, public: &str, options: &str) -> Process {
     );
     origin.expect("started");
     origin
-}
-
-/// Leaves the keys as a thief has them, with no note of what the studio has promoted.
-pub(crate) fn forget_promotions(launch: &Launch) {
-    let children =
-        |folder: &Path| fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path());
-    let files = children(&launch.path(".")).flat_map(|it| children(&it));
-    for note in files.filter(|it| it.extension().is_some_and(|it| it == "promoted")) {
-        fs::remove_file(note).unwrap();
-    }
 }
 
 /// Makes the live channel what a thief of the first key would make of an `earlier` copy, with this release live. The
