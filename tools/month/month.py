@@ -148,7 +148,7 @@ class Month:
             self.studio.promote("1.2.1", channel)
         for player in [self.daily, self.tester]:
             player.update_to("1.2.1")
-        self.check_is_refused(stale, "1.2.1")
+        self.check_changes_nothing(stale, "1.2.1", 0)
 
     def a_sealed_pre_load(self) -> None:
         secret = noise(2 * MIB)
@@ -183,6 +183,7 @@ class Month:
         until(lambda: b'"sealed"' not in self.studio.dashboard("api/overview"), "the unlock on the dashboard")
 
     def a_new_publishers_key(self) -> None:
+        stolen = self.channel_of_a_thief()
         run("identity --state new-key")
         self.studio.signing_key = "new-key/identity.key"
         self.studio.release("2.1", "2.0", {"data/rules.txt": b"speed = 3\n"}, f"--publisher-key {self.studio.signing_key}")
@@ -194,8 +195,7 @@ class Month:
         for player in [self.daily, self.tester, self.late]:
             player.update_to("2.1")
 
-        run("promote 1.0/public/release.manifest --copy --channel stolen/live.channel --publisher-key 1.0/publisher.key")
-        self.check_is_refused(Path("stolen/live.channel").read_bytes(), "2.1")
+        self.check_changes_nothing(stolen, "2.1", 3)
 
     def the_end_of_the_month(self) -> None:
         left, whole = self.absent.status()["download_bytes"], self.studio.releases["2.1"]["whole_bytes"]
@@ -209,11 +209,22 @@ class Month:
         for server in self.studio.origins + self.studio.seeders:
             server.stop()
 
-    def check_is_refused(self, channel: bytes, version: str) -> None:
+    def channel_of_a_thief(self) -> bytes:
+        """A machine that has only the first keys begins a live channel with a release and an address of its own."""
+        Path("thief/build").mkdir(parents=True)
+        Path("thief/build/game").write_bytes(b"not the studio's")
+        shutil.copytree("1.0", "thief/keys", ignore=lambda _, names: [it for it in names if not it.endswith(".key")])
+        product = self.studio.releases["1.0"]["product"]
+        run(f"release thief/build --product {product} --origin 127.0.0.1:1 --out thief/out --keys thief/keys --force")
+        run("promote thief/out/public/release.manifest --copy --channel thief/www/live.channel --publisher-key thief/out/publisher.key")
+        shutil.copytree("thief/www/releases", "www/releases", dirs_exist_ok=True)
+        return Path("thief/www/live.channel").read_bytes()
+
+    def check_changes_nothing(self, channel: bytes, version: str, code: int) -> None:
         """An attacker, or a stale cache, serves this in place of the live channel."""
         genuine = LIVE.read_bytes()
         write(LIVE, channel)
-        self.daily.begin().end(3)
+        self.daily.begin().end(code)
         self.daily.check_holds(version)
         write(LIVE, genuine)
 
