@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import subprocess
 import time
 
 from .disks import digest, write_tree
@@ -16,11 +17,23 @@ async def add_origin(launch, place, manifest=None):
     await start_source(await launch.peer("origin", place, can_lose_power=True), manifest)
 
 
+def start_time_server(origin) -> str:
+    """A chronyd on the origin's own loopback, which asks nobody, cannot set the clock, and ends with the recorder."""
+    settings = ["local stratum 1", "allow 127.0.0.1", "bindaddress 127.0.0.1", "cmdport 0", "bindcmdaddress /"]
+    settings += [f"pidfile {origin.launch.work}/{origin.name}.chronyd"]
+    chronyd = ["setpriv", "--pdeathsig=KILL", "--bounding-set=-sys_time", "chronyd", "-x", "-d", "-4", "-u", "root", *settings]
+    if not shutil.which("chronyd"):
+        raise FileNotFoundError("origins need chronyd on the PATH; scripts/test-history unpacks it")
+    subprocess.Popen(origin.place.inside(chronyd), stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    return "ntp://127.0.0.1"
+
+
 async def start_source(peer, manifest=None):
     launch, role = peer.launch, peer.role
     await aside(launch.patch.copy_to, peer.output)
     argv = [launch.program, "origin" if role == "origin" else "seed", *peer.subject(manifest)]
     argv += ["--key", launch.patch.keys / f"{peer.name}.key"] * (role == "origin")
+    argv += ["--time-server", start_time_server(peer)] if role == "origin" else []
     await peer.enrol(argv, added=bool(manifest))
     launch.spawn(peer.supervise())
 
