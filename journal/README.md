@@ -123,6 +123,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [A hotfix costs what it changes](a-hotfix-costs-what-it-changes.md)
 - [Guarding a release, and opening what users stored](guarding-a-release.md)
 - [One state for an install](one-state-for-an-install.md)
+- [The ledger: its format, and what the model changed](the-ledger.md)
 - [The studio's commands on the ledger](the-studios-folders.md)
 - [An install follows the ledger](an-install-follows-the-ledger.md)
 - [Installing at the speed of the disk](installing-at-the-speed-of-the-disk.md)

@@ -120,14 +120,14 @@ must then be caught.
 [What the random launches found](what-the-simulator-found.md), [A checker that can fail](a-checker-that-can-fail.md), [Do the
 tests guard the eleven rules?](the-eleven-rules.md), [An independent check](an-independent-check.md)
 
-## 14. Only a yes changes a game
+## 14. Only a confirmation of the game's ledger changes a game
 
 A withdrawal had to reach the player, and whatever lost it on the way let the release in. Each fix closed one more way. Now silence
-is no answer: an update needs an origin's stamp for a fresh nonce. The web says yes only if the studio has chosen that. The rules
-are one state machine in `protocol`, so the simulator judges them. The price is that no game is updated while every origin
-is out of reach.
+is no answer: an update needs an origin's stamp for a fresh nonce. That stamp names the game's ledger, one signed document that is changed by
+compare-and-swap, and which an origin reads again after each start. If no origin answers, only the store's own address confirms, and never a cache.
+The price is that `withdraw` needs every origin, and that a game with no store is not updated while every origin is out of reach.
 
-[Who says yes](who-says-yes.md), [Only a yes changes a game](only-a-yes.md), [Attacking the yes](attacking-the-yes.md), [Simulating
+[The ledger](the-ledger.md), [An origin after a start](an-origin-after-a-start.md), [Who says yes](who-says-yes.md), [Only a yes changes a game](only-a-yes.md), [Attacking the yes](attacking-the-yes.md), [Simulating
 withdrawals](simulating-withdrawals.md)
 
 ## 15. A repair writes only what matches its hash

@@ -4,9 +4,7 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, Readers};
 use patchswarm_runtime::without_password;
-use patchswarm_trust::{
-    ChannelFile, Deadline, Draft, Manifest, Origin, Servers, StatementError, TermsError,
-};
+use patchswarm_trust::{Deadline, Draft, Manifest, Origin, Servers, StatementError, TermsError};
 use patchswarm_update::Release;
 
 use crate::change::{Heard, Home};
@@ -255,7 +253,7 @@ fn set_servers(draft: &mut Draft, manifest: &Manifest, mut servers: Servers) -> 
     {
         return Err(StatementError::from(TermsError::OtherFamily(other.address.clone())).into());
     }
-    let excess = |len: usize| len.saturating_sub(ChannelFile::LISTED_MAX);
+    let excess = |len: usize| len.saturating_sub(patchswarm_trust::LISTED_MAX);
     servers.former_origins.drain(..excess(servers.former_origins.len()));
     servers.former_mirrors.drain(..excess(servers.former_mirrors.len()));
     if draft.servers(manifest.id()) != Some(&servers) {

@@ -24,7 +24,7 @@ pub use self::draft::{Copies, Draft};
 pub use self::entries::{
     ChangeId, ChannelState, Imported, OpenPush, ReleaseEntry, Servers, WayBack,
 };
-pub use self::error::LedgerError;
+pub use self::error::{LISTED_MAX, LedgerError};
 pub use self::keeper::{Keeper, NoReceipt};
 pub use self::keys::{Amnesty, GrantedKey, KeyRole, Keys, NamedStore, RosterOrigin};
 pub use self::memory::Memory;

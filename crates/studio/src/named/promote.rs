@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::unix_ms;
-use patchswarm_trust::{ChannelFile, Draft, Identity, Ledger, Manifest, PatchId, Servers};
+use patchswarm_trust::{Draft, Identity, Ledger, Manifest, PatchId, Servers};
 use serde::Serialize;
 
 use super::{NamedError, NamedStore, channel_file, channel_name, find_release};
@@ -167,7 +167,7 @@ impl Promoting<'_> {
         if state.live == Some(patch) || self.is_ready(&heard.reports, file) {
             return placing::put(draft, file, patch, placing, unix_ms()).map(|()| Step::Placed);
         } else if !state.serves(patch) {
-            state.earlier.truncate(ChannelFile::LISTED_MAX - 1);
+            state.earlier.truncate(patchswarm_trust::LISTED_MAX - 1);
             state.earlier.push(patch);
             draft.set_channel(file, state);
         }

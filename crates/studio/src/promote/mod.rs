@@ -313,7 +313,7 @@ impl<'a> Promoter<'a> {
         if let Some((source, theirs)) = &from {
             theirs.add_bases(&mut hints, &self.release, source, &options.channel)?;
         }
-        hints.truncate(ChannelFile::LISTED_MAX);
+        hints.truncate(patchswarm_trust::LISTED_MAX);
         if !options.copy {
             let pasts = || [past].into_iter().chain(from.iter().map(|it| &it.1));
             let manifest_of = |patch: PatchId| pasts().find_map(|it| it.manifest(patch).cloned());

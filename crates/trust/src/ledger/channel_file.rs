@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-use super::error::{LEN_MAX, LISTED_MAX, LedgerError, TEXT_LEN_MAX};
+use super::error::{LISTED_MAX, LedgerError};
 use super::error::{check_count, check_name, check_text};
 use super::signed::{Ledger, take};
 use crate::PatchId;
@@ -48,10 +48,8 @@ pub struct Followed {
 }
 
 impl ChannelFile {
-    /// The most bytes that a valid file can have.
-    pub const LEN_MAX: usize = LEN_MAX + LISTED_MAX * (TEXT_LEN_MAX + 64);
-    /// The most hints in a file, and the most releases in each list of a channel.
-    pub const LISTED_MAX: usize = LISTED_MAX;
+    /// The most bytes that a valid file can have: the largest ledger, and room for the hints.
+    pub const LEN_MAX: usize = 9 << 20;
     /// A file whose name ends so is never taken for a manifest.
     pub const SUFFIX: &str = ".channel";
 

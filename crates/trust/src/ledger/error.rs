@@ -2,8 +2,6 @@
 
 use crate::TermsError;
 
-/// In bytes. 5,000 releases take about an eighth of it.
-pub(super) const LEN_MAX: usize = 8 << 20;
 /// The most bytes in the name of a channel or of a granted key.
 pub(super) const NAME_LEN_MAX: usize = 100;
 /// The most bytes in a path, a URL or a version's name.
@@ -11,7 +9,7 @@ pub(super) const TEXT_LEN_MAX: usize = 2000;
 /// A withdrawal is checked against each granted key in turn.
 pub(super) const GRANTS_MAX: usize = 32;
 /// The most releases in one list of a channel, and the most hints in its file.
-pub(super) const LISTED_MAX: usize = 256;
+pub const LISTED_MAX: usize = 256;
 
 /// Why a ledger, or a channel's file, cannot be made or accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,9 +34,8 @@ pub enum LedgerError {
     #[error("a path, a URL or a version's name must be one line of at most {TEXT_LEN_MAX} bytes")]
     Text,
     #[error(
-        "a ledger holds at most {} MiB and {GRANTS_MAX} granted keys, and a channel lists at most \
-         {LISTED_MAX} releases",
-        LEN_MAX >> 20
+        "the ledger's file is too large, or has more than {GRANTS_MAX} granted keys, or a channel \
+         with more than {LISTED_MAX} releases"
     )]
     TooLong,
     #[error("a rollout must have a next release, and go to at most 100 percent")]

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use serde::{Deserialize, Serialize};
 
 use super::entries::{ChangeId, ChannelState, Entries, OpenPush, ReleaseEntry, Servers};
-use super::error::{LEN_MAX, LedgerError};
+use super::error::LedgerError;
 use super::keys::{KeyRole, Keys};
 use crate::domain::{Derive, GamePart, Message};
 use crate::{Deadline, Digest, Game, Identity, PatchId, PeerId, Signature, Statement, Unlocking};
@@ -121,8 +121,8 @@ impl Checked {
 }
 
 impl Ledger {
-    /// The most bytes that a valid ledger's file can have.
-    pub const LEN_MAX: usize = LEN_MAX;
+    /// The most bytes that a valid ledger's file can have. 5,000 releases take about an eighth of it.
+    pub const LEN_MAX: usize = 8 << 20;
 
     /// Whether these bytes begin as a ledger's file does, and so are not a web server's own page.
     pub fn looks_like_file(bytes: &[u8]) -> bool {
@@ -134,7 +134,7 @@ impl Ledger {
         if !bytes.starts_with(FILE_LABEL) {
             let is_newer = Self::looks_like_file(bytes) && bytes.len() > FILE_LABEL.len();
             return Err(if is_newer { LedgerError::Newer } else { LedgerError::Malformed });
-        } else if bytes.len() > LEN_MAX {
+        } else if bytes.len() > Self::LEN_MAX {
             return Err(LedgerError::TooLong);
         }
         let checked = Checked::at_the_start_of(bytes)?;
@@ -156,7 +156,7 @@ impl Ledger {
         let signature = signer.sign(&Message::game(GamePart::Ledger, &hash));
         let bytes = postcard::to_extend(&signature, bytes).expect("plain data");
         // A renewal must still fit.
-        if bytes.len() + size_of::<Renewal>() * 2 > LEN_MAX {
+        if bytes.len() + size_of::<Renewal>() * 2 > Self::LEN_MAX {
             return Err(LedgerError::TooLong);
         }
         Ok(Self { checked: Arc::new(Checked { body, hash, bytes }), renewal: None })

@@ -87,6 +87,7 @@ impl Speller<'_> {
                 };
                 variants.iter().map(spell).collect()
             }
+            ContainerFormat::NewTypeStruct(inner) => vec![self.format(inner)],
             other => vec![format!("{other:?}")],
         }
     }
