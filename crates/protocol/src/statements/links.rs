@@ -157,11 +157,7 @@ impl Statements {
             Fetched::Forgery => return false,
             Fetched::Whole(ledger) => ledger,
         };
-        let head = ledger.head();
         self.consider(Candidate { ledger, is_trusted: self.links.origins.contains(&id) });
-        if self.cx.head() == Some(head) {
-            self.links.spread.credit(id);
-        }
         self.step_links();
         true
     }

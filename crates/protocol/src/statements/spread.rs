@@ -1,7 +1,7 @@
 //! Ledgers go from neighbour to neighbour: a small head first, and the rest in parts on request.
 //!
 //! A head is its sender's own word. Whatever it says, we hold one unfinished ledger at most, ask one
-//! neighbour at a time, and give up on one that wastes its turns. An origin goes before all others.
+//! neighbour at a time, and give up on one that wastes its turns. An origin has at least every other turn.
 //! Those who ask us take turns for a share of our uplink. With no ledger, nothing is sent or held.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -16,6 +16,10 @@ use crate::{LinkId, Output, Time};
 
 /// A neighbour's first turn, while another is waiting. It doubles with each turn that was wasted.
 const TURN: Duration = Duration::from_secs(2);
+
+/// An origin may have thousands to serve, who can also serve each other. While another is waiting, it has
+/// this long for each part, which doubles likewise.
+const ORIGINS_TURN: Duration = Duration::from_millis(500);
 
 /// With nobody else to ask, a part is waited for this long. A sender may have thousands to serve.
 const PART_WAIT_MAX: Duration = Duration::from_secs(20);
@@ -42,6 +46,8 @@ pub(super) struct Spread {
     wanted: BTreeSet<LinkId>,
     fetch: Option<Fetch>,
     turns: Allowance,
+    /// The last turn was not an origin's, and brought nothing.
+    is_origins_turn: bool,
     askers: BTreeMap<LinkId, Asker>,
     /// The askers that wait for a part, in the order of their turns.
     queue: VecDeque<LinkId>,
@@ -127,28 +133,32 @@ impl Spread {
 
     /// Our own ledger has changed. Those who were fetching the former one begin again at its head.
     pub(super) fn start_over(&mut self, cx: &Shared) {
-        (self.askers, self.queue) = Default::default();
+        (self.askers, self.queue, self.is_origins_turn) = Default::default();
+        self.announced.values_mut().for_each(|it| it.wasted_turns = 0);
         Vec::from_iter(self.announced.keys().copied())
             .into_iter()
             .for_each(|it| self.review(cx, it));
     }
 
     pub(super) fn unlinked(&mut self, link: LinkId) {
+        self.end_turn_of(link);
         self.announced.remove(&link);
         self.wanted.remove(&link);
-        self.fetch.take_if(|it| it.link == link);
         if self.askers.remove(&link).is_some_and(|it| it.awaits.is_some()) {
             self.queue.retain(|it| *it != link);
         }
     }
 
     /// A neighbour wants the part of our ledger at this offset. A new request replaces its last.
+    ///
+    /// One that has begun goes before those that have not, so that it can soon pass the whole ledger on.
     pub(super) fn asked(&mut self, cx: &mut Shared, link: LinkId, offset: u32, is_origin: bool) {
         let Some(ledger) = cx.manifest.ledger() else { return };
         let parts_max = (ledger.head().len as usize).div_ceil(LEDGER_PART_LEN) * COPIES_MAX;
         let asker = self.askers.entry(link).or_default();
         if (asker.parts < parts_max || is_origin) && asker.awaits.replace(offset).is_none() {
-            match is_origin {
+            let has_begun = offset > 0 && offset as usize == asker.parts * LEDGER_PART_LEN;
+            match is_origin || has_begun {
                 true => self.queue.push_front(link),
                 false => self.queue.push_back(link),
             }
@@ -175,11 +185,6 @@ impl Spread {
         let Some(announced) = self.announced.get_mut(&link) else { return Fetched::Nothing };
         announced.is_fetched = true;
         ledger.filter(|it| it.head() == announced.head).map_or(Fetched::Forgery, Fetched::Whole)
-    }
-
-    /// The ledger that this neighbour has just sent was taken, so its turn was not wasted.
-    pub(super) fn credit(&mut self, link: LinkId) {
-        self.announced.entry(link).and_modify(|it| it.wasted_turns = 0);
     }
 
     pub(super) fn step(&mut self, cx: &mut Shared) {
@@ -212,31 +217,38 @@ impl Spread {
     }
 
     fn end_turn_of(&mut self, link: LinkId) {
-        if self.fetch.take_if(|it| it.link == link).is_some() {
-            self.announced.entry(link).and_modify(|it| it.wasted_turns += 1);
+        if self.fetch.take_if(|it| it.link == link).is_some()
+            && let Some(sender) = self.announced.get_mut(&link)
+        {
+            sender.wasted_turns += 1;
+            self.is_origins_turn = !sender.is_origin;
         }
     }
 
-    /// An origin that has not failed us, or else whoever has wasted the fewest turns. Of those it is the
-    /// oldest link, which nobody can get ahead of by calling again.
+    /// Whoever has wasted the fewest turns. Of those it is an origin, or else the oldest link, which nobody
+    /// can get ahead of by calling again.
     fn next_sender(&self) -> Option<LinkId> {
-        let rank =
-            |link: &LinkId| (self.announced[link].wasted_turns, !self.announced[link].is_origin);
+        let rank = |link: &LinkId| {
+            let Announced { is_origin, wasted_turns, .. } = self.announced[link];
+            (!(is_origin && self.is_origins_turn), wasted_turns, !is_origin)
+        };
         self.wanted.iter().copied().min_by_key(rank)
     }
 
     fn is_over(&self, cx: &Shared, fetch: &Fetch) -> bool {
         let sender = &self.announced[&fetch.link];
-        let is_fresh_origin = |link: &LinkId| {
-            self.announced[link].is_origin
-                && self.announced[link].wasted_turns <= sender.wasted_turns
+        let is_untried_origin = |link: &LinkId| {
+            self.announced[link].is_origin && self.announced[link].wasted_turns == 0
         };
-        let turn = TURN * (1 << sender.wasted_turns.min(WASTED_TURNS_MAX));
         // An origin is honest, so it keeps its turn for as long as its parts come.
-        let since = if sender.is_origin { fetch.asked_at } else { fetch.began_at };
+        let (since, turn) =
+            if sender.is_origin { (fetch.asked_at, ORIGINS_TURN) } else { (fetch.began_at, TURN) };
+        let turn = turn * (1 << sender.wasted_turns.min(WASTED_TURNS_MAX));
         cx.now - fetch.asked_at > PART_WAIT_MAX
             || (self.wanted.len() > 1 && cx.now - since > turn)
-            || (!sender.is_origin && self.wanted.iter().any(is_fresh_origin))
+            || (!sender.is_origin
+                && fetch.bytes.is_empty()
+                && self.wanted.iter().any(is_untried_origin))
     }
 
     fn serve(&mut self, cx: &mut Shared) {

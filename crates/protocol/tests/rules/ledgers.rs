@@ -248,6 +248,45 @@ fn liars_who_keep_calling_delay_an_honest_neighbour_by_one_turn_and_an_origin_by
 }
 
 #[test]
+fn a_busy_origin_is_left_for_a_neighbour_and_liars_cannot_keep_it_from_its_next_turn() {
+    for has_an_honest_neighbour in [true, false] {
+        let (mut rig, first) = seeder();
+        let later = long(&first);
+        for name in [ORIGIN].into_iter().chain(has_an_honest_neighbour.then_some(HONEST)) {
+            rig.link(name);
+            rig.say(name, Message::LedgerHead(later.head().into()));
+        }
+        assert_eq!(rig.asked_offsets(ORIGIN), [0]);
+        for liar in 0..if has_an_honest_neighbour { 2 } else { 8 } {
+            rig.connect(100 + Name::from(liar), false);
+            rig.say(100 + Name::from(liar), false_head(liar));
+            rig.wait(Duration::from_millis(500));
+            [HONEST, ORIGIN].into_iter().for_each(|name| rig.send_parts(name, &later));
+        }
+        assert_eq!(rig.held(), Some(later));
+    }
+}
+
+#[test]
+fn one_who_has_begun_gets_the_whole_ledger_before_the_others_get_any() {
+    let (mut rig, first) = seeder();
+    rig.link(HONEST);
+    rig.bring(HONEST, &long(&first));
+    rig.give(Input::UplinkSpeed(32 * LEDGER_PART_LEN as u64));
+    for name in 10..20 {
+        rig.link(name);
+        rig.say(name, Message::GetLedger { offset: 0 });
+    }
+    for _ in 0..40 {
+        for part in rig.parts(10) {
+            rig.say(10, Message::GetLedger { offset: part.offset + LEDGER_PART_LEN as u32 });
+        }
+        rig.wait(Duration::from_millis(100));
+    }
+    assert!((11..20).all(|name| rig.parts(name).is_empty()));
+}
+
+#[test]
 fn a_neighbour_that_keeps_changing_its_head_is_soon_asked_no_more() {
     let (mut rig, _) = seeder();
     rig.link(ATTACKER);
