@@ -125,6 +125,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [One state for an install](one-state-for-an-install.md)
 - [The ledger: its format, and what the model changed](the-ledger.md)
 - [The studio's commands on the ledger](the-studios-folders.md)
+- [Ledgers in the swarm](ledgers-in-the-swarm.md)
 - [An install follows the ledger](an-install-follows-the-ledger.md)
 - [Installing at the speed of the disk](installing-at-the-speed-of-the-disk.md)
 - [One hash of a pak, one layer for files, and what holds a download](one-hash-and-one-layer.md)

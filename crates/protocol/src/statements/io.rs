@@ -79,6 +79,8 @@ pub enum Order {
     Cleared(Cleared),
     /// Tell the user why there is no confirmation. The question stays open.
     Unconfirmed(Why),
+    /// Tell the operator: the file here has become damaged or unreadable, and may be a withdrawal.
+    Doubtful(Place),
     /// End with an error: the file here is damaged, may be a withdrawal, and nobody can say more.
     Halt(Place),
     /// The end of [`Statements::teller`](super::Statements::teller).

@@ -64,6 +64,8 @@ impl Places {
         answer: Answer,
     ) -> Option<Reading> {
         let spot = self.spots.get_mut(place)?;
+        let was_doubtful =
+            spot.last.as_ref().is_some_and(|it| is_doubtful(place, it.reading.meaning));
         let unchanged = spot.last.take().filter(|it| it.answer == answer);
         let is_unchanged = unchanged.is_some();
         // A ledger may be long, and is read again and again. A statement may rest on a later ledger's keys.
@@ -74,6 +76,9 @@ impl Places {
         (spot.is_awaited, spot.was_clear) = (false, spot.was_clear || meaning.is_final());
         spot.failing_since = spot.failing_since.or(Some(asked_at)).filter(|_| !meaning.is_final());
 
+        if cx.peer.is_some() && !was_doubtful && is_doubtful(place, meaning) {
+            cx.order(Order::Doubtful(place.clone()));
+        }
         let is_file = matches!(place, Place::File(_));
         let is_server = cx.role().is_some_and(|it| it != Role::Player);
         // Only at the second look, since the file may be in the middle of being copied.
@@ -196,6 +201,11 @@ impl Places {
             |it: &&Place| !(cx.ledgers.has_keeper() && matches!(it, Place::Channel { .. }));
         self.given.iter().filter(is_ours).cloned().chain(mirrors).collect()
     }
+}
+
+/// Whether the place's file may be a withdrawal that cannot be read.
+fn is_doubtful(place: &Place, meaning: Meaning) -> bool {
+    meaning.is_damaged() || (matches!(place, Place::File(_)) && meaning == Meaning::Silence)
 }
 
 impl Spot {

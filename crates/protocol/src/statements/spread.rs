@@ -42,8 +42,8 @@ const COPIES_MAX: usize = 5;
 #[derive(Default)]
 pub(super) struct Spread {
     announced: BTreeMap<LinkId, Announced>,
-    /// The links whose heads we want.
-    wanted: BTreeSet<LinkId>,
+    /// The links whose heads we want. A source may have thousands, and anyone can make us look for the next.
+    wanted: BTreeSet<Rank>,
     fetch: Option<Fetch>,
     turns: Allowance,
     /// The last turn was not an origin's, and brought nothing.
@@ -60,6 +60,15 @@ struct Announced {
     wasted_turns: u32,
     /// The ledger of this head has come whole.
     is_fetched: bool,
+}
+
+/// A link's place among those that we could ask. The oldest goes first among equals, so nobody gets
+/// ahead by calling again.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_no_origin: bool,
+    wasted_turns: u32,
+    link: LinkId,
 }
 
 struct Fetch {
@@ -99,7 +108,7 @@ impl Spread {
         if self.head_of(link) == Some(&head) {
             return;
         }
-        self.end_turn_of(link);
+        self.set_aside(link);
         let wasted_turns = self.announced.get(&link).map_or(0, |it| it.wasted_turns);
         self.announced.insert(link, Announced { head, is_origin, wasted_turns, is_fetched: false });
         self.review(cx, link);
@@ -111,7 +120,7 @@ impl Spread {
 
     /// Whether this neighbour has announced a ledger that we have yet to fetch.
     pub(super) fn wants_from(&self, link: LinkId) -> bool {
-        self.wanted.contains(&link)
+        self.rank(link).is_some_and(|it| self.wanted.contains(&it))
     }
 
     pub(super) fn wants_any(&self) -> bool {
@@ -121,7 +130,7 @@ impl Spread {
     /// Fetches this origin's ledger though ours seems to follow it. A thief can claim any history.
     pub(super) fn insist_on(&mut self, cx: &Shared, link: LinkId) {
         let is_new = self.head_of(link).is_some_and(|it| !cx.has_examined(it));
-        self.wanted.extend(is_new.then_some(link));
+        self.wanted.extend(self.rank(link).filter(|_| is_new));
     }
 
     /// When this neighbour last sent or was sent a part. One that waits for its turn counts as doing so now.
@@ -134,6 +143,7 @@ impl Spread {
     /// Our own ledger has changed. Those who were fetching the former one begin again at its head.
     pub(super) fn start_over(&mut self, cx: &Shared) {
         (self.askers, self.queue, self.is_origins_turn) = Default::default();
+        self.wanted.clear();
         self.announced.values_mut().for_each(|it| it.wasted_turns = 0);
         Vec::from_iter(self.announced.keys().copied())
             .into_iter()
@@ -141,9 +151,8 @@ impl Spread {
     }
 
     pub(super) fn unlinked(&mut self, link: LinkId) {
-        self.end_turn_of(link);
+        self.set_aside(link);
         self.announced.remove(&link);
-        self.wanted.remove(&link);
         if self.askers.remove(&link).is_some_and(|it| it.awaits.is_some()) {
             self.queue.retain(|it| *it != link);
         }
@@ -180,8 +189,7 @@ impl Spread {
             return Fetched::Nothing;
         }
         let ledger = Ledger::from_bytes(&fetch.bytes).ok();
-        self.end_turn_of(link);
-        self.wanted.remove(&link);
+        self.set_aside(link);
         let Some(announced) = self.announced.get_mut(&link) else { return Fetched::Nothing };
         announced.is_fetched = true;
         ledger.filter(|it| it.head() == announced.head).map_or(Fetched::Forgery, Fetched::Whole)
@@ -191,7 +199,7 @@ impl Spread {
         self.serve(cx);
         if let Some(link) = self.fetch.as_ref().filter(|it| self.is_over(cx, it)).map(|it| it.link)
         {
-            self.end_turn_of(link);
+            self.set_aside(link);
             self.review(cx, link);
         }
         if self.fetch.is_none()
@@ -207,16 +215,22 @@ impl Spread {
     fn review(&mut self, cx: &Shared, link: LinkId) {
         let Some(it) = self.announced.get(&link) else { return };
         let is_worth_a_turn =
-            !it.is_fetched && (it.is_origin || it.wasted_turns < WASTED_TURNS_MAX);
+            it.is_origin || (!it.is_fetched && it.wasted_turns < WASTED_TURNS_MAX);
         if is_worth_a_turn && cx.lacks(&it.head) && !cx.has_examined(&it.head) {
-            self.wanted.insert(link);
+            self.wanted.extend(self.rank(link));
         } else {
-            self.wanted.remove(&link);
             self.fetch.take_if(|it| it.link == link);
         }
     }
 
-    fn end_turn_of(&mut self, link: LinkId) {
+    fn rank(&self, link: LinkId) -> Option<Rank> {
+        let it = self.announced.get(&link)?;
+        Some(Rank { is_no_origin: !it.is_origin, wasted_turns: it.wasted_turns, link })
+    }
+
+    /// Ends any turn of this link's, and wants nothing from it until it is reviewed.
+    fn set_aside(&mut self, link: LinkId) {
+        self.rank(link).inspect(|it| _ = self.wanted.remove(it));
         if self.fetch.take_if(|it| it.link == link).is_some()
             && let Some(sender) = self.announced.get_mut(&link)
         {
@@ -225,30 +239,28 @@ impl Spread {
         }
     }
 
-    /// Whoever has wasted the fewest turns. Of those it is an origin, or else the oldest link, which nobody
-    /// can get ahead of by calling again.
+    /// Whoever has wasted the fewest turns, and of those an origin, unless it is an origin's turn anyway.
     fn next_sender(&self) -> Option<LinkId> {
-        let rank = |link: &LinkId| {
-            let Announced { is_origin, wasted_turns, .. } = self.announced[link];
-            (!(is_origin && self.is_origins_turn), wasted_turns, !is_origin)
+        let others = Rank { is_no_origin: true, wasted_turns: 0, link: LinkId(0) };
+        let (origin, other) =
+            (self.wanted.range(..others).next(), self.wanted.range(others..).next());
+        let is_due = |origin: &&Rank| {
+            self.is_origins_turn || other.is_none_or(|it| origin.wasted_turns <= it.wasted_turns)
         };
-        self.wanted.iter().copied().min_by_key(rank)
+        origin.filter(is_due).or(other).map(|it| it.link)
     }
 
     fn is_over(&self, cx: &Shared, fetch: &Fetch) -> bool {
         let sender = &self.announced[&fetch.link];
-        let is_untried_origin = |link: &LinkId| {
-            self.announced[link].is_origin && self.announced[link].wasted_turns == 0
-        };
+        let has_untried_origin =
+            self.wanted.first().is_some_and(|it| !it.is_no_origin && it.wasted_turns == 0);
         // An origin is honest, so it keeps its turn for as long as its parts come.
         let (since, turn) =
             if sender.is_origin { (fetch.asked_at, ORIGINS_TURN) } else { (fetch.began_at, TURN) };
         let turn = turn * (1 << sender.wasted_turns.min(WASTED_TURNS_MAX));
         cx.now - fetch.asked_at > PART_WAIT_MAX
             || (self.wanted.len() > 1 && cx.now - since > turn)
-            || (!sender.is_origin
-                && fetch.bytes.is_empty()
-                && self.wanted.iter().any(is_untried_origin))
+            || (!sender.is_origin && fetch.bytes.is_empty() && has_untried_origin)
     }
 
     fn serve(&mut self, cx: &mut Shared) {

@@ -486,7 +486,6 @@ impl Turns for Driver {
                 self.inputs.extend(fetched.and_then(|it| self.mirrors.take(now, it)));
             }
             heard = self.lookups.next() => {
-                self.lookups.log_trouble(&heard, self.links.manifest());
                 self.keeper.statements.mend(&heard);
                 self.inputs.push(Input::Statements(heard));
             }

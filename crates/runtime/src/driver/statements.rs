@@ -83,6 +83,10 @@ impl Driver {
                 return Err(Error::Superseded(live));
             }
             Order::Superseded(by) => self.news.push(superseded(by)),
+            Order::Doubtful(place) => {
+                let error = damage_at(&place);
+                tracing::warn!(%error, "this may be a withdrawal; an origin that has it beside its manifest confirms no update");
+            }
             Order::Halt(place) => return Err(damage_at(&place)),
             Order::Exchanged(_) => {}
         }

@@ -1,6 +1,5 @@
 //! Reads files, URLs and names for the machine, off the loop.
 
-use std::collections::BTreeSet;
 use std::future::pending;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -12,7 +11,7 @@ use patchswarm_trust::{Manifest, Origin};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
-use super::{damage_at, fetch, fetch_ledger, read_beside, read_file};
+use super::{fetch, fetch_ledger, read_beside, read_file};
 use crate::workers::joined;
 
 /// How long a server, a share that hangs or a name server can hold up a question. The last may lose
@@ -27,13 +26,11 @@ pub(crate) struct Lookups {
     client: LazyClient,
     manifest: Manifest,
     running: JoinSet<Heard>,
-    /// The places whose trouble has been logged.
-    troubled: BTreeSet<Place>,
 }
 
 impl Lookups {
     pub(crate) fn new(client: LazyClient, manifest: Manifest) -> Self {
-        Self { client, manifest, running: JoinSet::new(), troubled: BTreeSet::new() }
+        Self { client, manifest, running: JoinSet::new() }
     }
 
     pub(crate) fn fetch(&mut self, place: Place) {
@@ -82,19 +79,6 @@ impl Lookups {
         match self.running.join_next().await {
             Some(heard) => joined(heard),
             None => pending().await,
-        }
-    }
-
-    /// Tells an operator once of each file that keeps an origin from confirming, or may have.
-    pub(crate) fn log_trouble(&mut self, heard: &Heard, manifest: &Manifest) {
-        let Heard::Answer(place, answer) = heard else { return };
-        let meaning = answer.read(manifest, place).meaning;
-        let is_unreadable = matches!((place, answer), (Place::File(_), Answer::Silent));
-        if !meaning.is_damaged() && !is_unreadable {
-            self.troubled.remove(place);
-        } else if self.troubled.insert(place.clone()) {
-            let error = damage_at(place);
-            tracing::warn!(%error, "this may be a withdrawal; an origin that has it beside its manifest confirms no update");
         }
     }
 }

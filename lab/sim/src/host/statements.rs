@@ -73,6 +73,7 @@ impl Host {
             // A player that lingers stays until it has passed the withdrawal on.
             Order::Changed(manifest) if manifest.withdrawal().is_some() => process.exit_at = NEVER,
             Order::Changed(_)
+            | Order::Doubtful(_)
             | Order::Withdrawn
             | Order::Leave
             | Order::Unconfirmed(_)
