@@ -74,9 +74,12 @@ fn one_page_has_every_release_and_tells_of_a_channel_or_a_release_that_fails() {
     assert_eq!(dashboard.code("/health"), 503);
     assert_a_browser_shows(&launch, &dashboard, "/", &["Cannot follow beta.channel"]);
 
+    // Once it has a channel, the origin clears its store of what none lists. The obstacle must come after that.
+    let unlisted = launch.path(&format!("store/releases/{}", id(&launch, 3)));
+    fs::create_dir_all(&unlisted).unwrap();
     [1, 2].into_iter().for_each(|number| drop(promote(&launch, number, "")));
-    let obstacle = format!("store/releases/{}/release.manifest", id(&launch, 3));
-    fs::create_dir_all(launch.path(&obstacle).join("inside")).unwrap();
+    dashboard.wait_until(|_| !unlisted.exists());
+    fs::create_dir_all(unlisted.join("release.manifest/inside")).unwrap();
     launch.succeed(
         "promote r3/public/release.manifest --channel beta.channel --publisher-key r1/publisher.key",
     );
