@@ -10,6 +10,6 @@ Found as new. Severity S1. Mended.
 
 **Fix.** One function of signed facts, `Facts::step_back`, now judges every step. Another channel leads to a lower number only if the installed release is withdrawn, or is no longer served.
 
-**Test.** `a_copy_from_between_a_rollback_and_a_second_promotion_is_refused`.
+**Test.** `a_copy_from_between_a_rollback_and_a_second_promotion_is_not_taken`.
 
 **Cost.** A rollback without `withdraw` does not reach a player who has seen the release only on another channel. That update exits with 3.

@@ -12,6 +12,8 @@ Found as new. Severity S1. Mended.
 A copy is in doubt if no origin follows its id, and one follows a later namesake with another live release. A player then takes no yes, `renew` refuses, and so does a store that is given a new place.
 That is one function, `GrantMark::may_be_stale`. It also covers a copy from before a channel was begun anew. To compare such grants by name alone would have mixed up a studio's live and staging channels again.
 
-**Test.** `a_copy_from_before_a_rollback_is_stale_whatever_has_become_of_the_id`, `two_channels_with_no_ids_stay_apart` and `each_of_two_origins_may_follow_a_namesake_of_its_own`.
+**Test.** `a_copy_from_before_a_rollback_installs_the_rollback_though_its_file_was_begun_anew`, `two_channels_with_no_ids_stay_apart` and `each_of_two_origins_may_follow_a_namesake_of_its_own`.
 
 **Cost.** Such a player waits for the web's copy, and is not given the origin's. A namesake that no origin follows stops working while it is behind one that they do follow. A mark has 18 more bytes.
+
+Since [the ledger](../an-install-follows-the-ledger.md), a name is one channel in a game. `a_second_site_of_one_name_takes_no_other_release_until_the_studio_has_said_what_it_is` has replaced the tests of two channels with one name.

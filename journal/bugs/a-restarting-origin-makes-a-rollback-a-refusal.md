@@ -12,6 +12,6 @@ Found as new. Severity S3. Mended.
 
 The web's yes does not end that wait, since a stale copy has it too.
 
-**Test.** `a_rollback_that_needs_an_origins_word_waits_for_one` and `a_rollback_waits_for_an_origin_where_the_web_confirms`.
+**Test.** `a_rollback_that_needs_an_origins_word_waits_for_one` and `a_rollback_that_needs_an_origins_word_waits_for_one`.
 
 **Cost.** With no origin in reach, `status` takes some seconds longer over such a step, and exits with 13. A stale copy then makes `update` wait for `--ask-for`, where it was refused at once.

@@ -13,3 +13,5 @@ Found as new. Severity S2. Mended.
 **Test.** `a_second_site_does_not_make_an_old_copy_of_the_first`.
 
 **Cost.** See that page.
+
+Since [the ledger](../an-install-follows-the-ledger.md), a name is one channel in a game. `a_second_site_of_one_name_takes_no_other_release_until_the_studio_has_said_what_it_is` has replaced the tests of two channels with one name.

@@ -10,6 +10,6 @@ Found as new. Severity S1. Mended.
 
 **Fix.** One function of signed facts, `Facts::step_back`, now judges every step. Another channel must list the installed release, name a release that was sealed or has a delta from it, or have been promoted after the game's own copy expired.
 
-**Test.** `another_channels_later_hotfix_of_the_old_game_is_a_step_back`.
+**Test.** `another_channels_release_is_taken_only_if_it_ranks_higher`.
 
 **Cost.** Joining a beta that has no delta from the installed game needs `--allow-older`, which the manual already asked for at each change of channel.

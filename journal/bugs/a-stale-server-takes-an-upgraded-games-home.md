@@ -10,7 +10,7 @@ Found as new. Severity S3. Mended.
 
 **Cause.** The earlier note had no place for that copy, and got the second URL's. An earlier program's channel has no id either, so nothing tied it to its own.
 
-**What was tried.** Leaving such a copy without a place. Every channel of its name then counted as the game's own, and one took it back with exit 0. The install cannot tell which of two URLs it came by, so that was undone. `no_namesake_takes_back_a_game_of_the_first_format` guards it.
+**What was tried.** Leaving such a copy without a place. Every channel of its name then counted as the game's own, and one took it back with exit 0. The install cannot tell which of two URLs it came by, so that was undone. `an_import_of_an_older_channel_than_the_install_has_seen_is_refused` guards it.
 
 **Fix.** Under [the ledger](../an-install-follows-the-ledger.md) a name is one channel in a game, so an install keeps no URL for it.
 

@@ -10,6 +10,6 @@ Found as new. Severity S1. Mended.
 
 **Fix.** Format 2 of the note has a hash of where each copy lay. Two copies are of one channel if they have one id or one place. A namesake with a lower serial may still be a stale copy at another URL, so it needs `--allow-older`, or an origin that follows it.
 
-**Test.** `an_install_keeps_two_channels_of_one_name_apart` and `an_installs_note_of_its_channels_is_read_in_its_first_format`.
+**Test.** `an_install_follows_its_channel_to_another_site_and_not_back_to_an_earlier_ledger` and `an_import_of_an_older_channel_than_the_install_has_seen_is_refused`.
 
 **Cost.** A copy that was noted in format 1 counts as having lain wherever its name is next read.

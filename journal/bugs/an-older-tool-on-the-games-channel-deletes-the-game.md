@@ -10,6 +10,6 @@ Found as new. Severity S1. Mended.
 
 **Fix.** It must also be of the same line, name the product, or have been listed by that channel while the installed release was live.
 
-**Test.** `a_channel_goes_back_to_what_it_has_had_but_not_to_an_older_tool`.
+**Test.** `a_channel_goes_back_to_what_it_has_had_but_a_tools_own_channel_needs_replace`.
 
 **Cost.** Between releases with no product that `release` never compared, a rollback over a large update to one that the channel had dropped needs `--replace`.

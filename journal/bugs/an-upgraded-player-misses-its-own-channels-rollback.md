@@ -10,6 +10,6 @@ Found as new. Severity S2. Mended.
 
 **Fix.** Such a copy counts as the game's home if it lists the installed release and has had a later one, and the game has no other home. It is kept for as long as that release is installed.
 
-**Test.** `a_rollback_reaches_a_game_whose_note_of_the_first_format_has_only_a_later_download`.
+**Test.** `a_rollback_reaches_a_stored_install_by_its_own_channel`.
 
 **Cost.** None.

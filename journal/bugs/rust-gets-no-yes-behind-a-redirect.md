@@ -10,6 +10,6 @@ Found as new. Severity S2. Mended.
 
 **Fix.** The manifest remembers that place, and `Options::new` takes it over.
 
-**Test.** `a_rust_launcher_takes_a_yes_from_behind_a_redirect`. The script that showed the bug now makes its release with `--web-confirms`, without which no file says yes.
+**Test.** `a_rust_launcher_installs_from_behind_a_redirect`. The script that showed the bug now makes its release with `--web-confirms`, without which no file says yes.
 
 **Cost.** None.

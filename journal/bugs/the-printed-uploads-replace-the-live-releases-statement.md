@@ -10,6 +10,6 @@ Found as new. Severity S1. Mended.
 
 **Fix.** The commands read each URL first, and advise no upload over another release's statement. A withdrawal still gets there under its own name, `withdrawn-ID.statement`.
 
-**Test.** `no_upload_is_advised_over_another_releases_statement`.
+**Test.** `a_mirror_that_holds_another_release_is_told_which_withdrawal_to_upload`.
 
 **Cost.** The commands end about 5 s later while a mirror is down. The swarm has been told by then.

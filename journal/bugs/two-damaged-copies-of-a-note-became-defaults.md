@@ -10,6 +10,6 @@ Found as new. Severity S1. Mended.
 
 **Fix.** It says present, absent or unknown. An unknown choice must be named again, and unknown reservations keep every object. Both that choice and an unknown note of channels end `update` with 5.
 
-**Test.** `a_damaged_choice_is_asked_for_again_and_does_not_become_all_parts` and `a_damaged_note_of_channels_and_keys_admits_nothing`.
+**Test.** `a_damaged_choice_is_asked_for_again_and_does_not_become_all_parts` and `a_damaged_profile_or_earlier_note_of_channels_and_keys_admits_nothing`.
 
 **Cost.** Such an install no longer mends itself.

@@ -10,6 +10,6 @@ Found as new. Severity S3. Mended.
 
 **Fix.** Any pre-load is ordered by its unlock. That wait comes first only under `--web-confirms`.
 
-**Test.** `a_hotfix_does_not_bar_a_preload_whose_channel_has_the_same_name` and `a_first_channels_release_is_weighed_and_fetched_while_no_origin_answers`.
+**Test.** `a_hotfix_of_the_live_game_does_not_keep_the_preloads_channel_from_installing` and `a_first_channels_release_is_weighed_and_fetched_while_no_origin_answers`.
 
 **Cost.** None.

@@ -13,3 +13,5 @@ Found as new. Severity S1. Mended.
 **Test.** `a_withdrawal_fails_while_any_of_its_files_cannot_be_written_but_reaches_the_origin`, `a_withdrawal_fails_while_a_mirror_still_confirms_the_release` and `nor_if_only_an_origin_knows_that_the_release_is_withdrawn`. The reproducing script's release now has `--web-confirms`, since its player reaches only the web.
 
 **Cost.** With `--web-confirms`, a studio that uploads by hand runs `withdraw` twice: before the upload, and after it.
+
+Since [the ledger](../an-install-follows-the-ledger.md), no web server confirms a release, so the tests of that are gone.

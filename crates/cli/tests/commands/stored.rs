@@ -210,6 +210,17 @@ fn a_channel_goes_on_to_a_stored_hotfix_and_its_install_refuses_an_older_one() {
     }
 }
 
+#[test]
+fn a_rollback_reaches_a_stored_install_by_its_own_channel() {
+    for launch in ["f24b8f31", "fea3be8c", "7b128498"].map(unpacked) {
+        import(&launch);
+        let _origin = origin(&launch, "r1", "public/release.manifest", "r1/public");
+        launch.succeed("promote r1/public/release.manifest --channel live.channel --publisher-key r1/publisher.key");
+        launch.start("update live.channel --install following").expect_success();
+        assert_holds(&launch, "following", "v1");
+    }
+}
+
 /// No origin runs, so none gives a receipt.
 fn import(launch: &Launch) {
     let line = "repair live.channel --publisher-key r1/publisher.key";
