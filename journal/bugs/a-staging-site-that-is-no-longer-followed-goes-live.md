@@ -8,8 +8,8 @@ Found as new. Severity S1. Mended.
 
 **Cause.** The store took its copy of staging's file for production's under another spelling, and it was the later one.
 
-**Fix.** Where a place has a kept copy of its own, another place's copy no longer counts if it has had a higher release number. A rollback that only the other place had shown still counts.
+**Fix.** At first, another place's copy no longer counted if it had had a higher release number. Since [the ledger](../the-ledger.md), a staging site [has a channel of its own name](staging-stops-the-live-channel.md), and that rule is gone.
 
-**Test.** `a_staging_site_that_is_no_longer_followed_speaks_for_no_other`.
+**Test.** `a_release_that_is_only_staged_leaves_the_live_one_to_its_players`.
 
-**Cost.** A server that is left with only a stale cache forgets a new release until that cache has it. A staged release with no higher number is [the open case of a copied file](an-origin-mixes-up-two-channels-of-one-name.md).
+**Cost.** None beyond that refusal.

@@ -12,7 +12,7 @@ It can link with no peer of version 2, so nothing else could tell it.
 **Fix.** The file holds the withdrawal alone. The list goes into a second file, whose name ends in `.statement.servers`, and is read with the withdrawal,
 [on the web too](a-withdrawal-on-the-web-lost-the-addresses.md). A file that holds both is still read.
 
-**Test.** `a_withdrawal_lies_alone_in_its_file_after_an_amendment_too` in `crates/cli/tests/commands/uploads.rs`. It was run without the fix, and failed.
+**Test.** None any more. That file now holds [the ledger](../the-ledger.md), which no launcher of version 1 reads.
 
 **Cost.** A moved or added origin that starts after the withdrawal with an empty state folder needs both files to find its address.
 So does a seeder that is to tell such an origin, and the commands name both.

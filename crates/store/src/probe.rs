@@ -109,12 +109,8 @@ impl<'a> Probe<'a> {
 
 impl Drop for Probe<'_> {
     fn drop(&mut self) {
-        match self.store.delete(&self.name) {
-            Err(error @ (Error::Denied { .. } | Error::Refused { .. })) => {
-                tracing::info!(%error, "the scratch file {} is left in the store", self.name);
-            }
-            // Any other fault is the one that the test itself reports.
-            _ => {}
+        if let Err(error) = self.store.delete(&self.name) {
+            tracing::info!(%error, "the scratch file {} may be left in the store", self.name);
         }
     }
 }

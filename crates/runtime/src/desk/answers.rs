@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::wire::{self, Ask, Inbox, LedgerCopy, Reply, Request};
 use crate::keeper::Handed;
 use crate::workers::joined;
-use crate::{GameKeeper, Keepers, Lack, OriginReport, Receipt};
+use crate::{GameKeeper, Keepers, Lack, Offer, OriginReport, Receipt};
 
 /// Each may hold a ledger in memory. The oldest link of its kind makes room for a new one, and a studio's command
 /// that loses its link dials again.
@@ -41,6 +41,8 @@ struct Session {
     caller: PeerId,
     is_studio: bool,
     offered: Option<Ledger>,
+    /// The base of the next delta.
+    shared: Option<Ledger>,
 }
 
 /// From now on the port takes the calls. They are answered while the result is polled.
@@ -105,7 +107,7 @@ impl Session {
             network.favour(link);
         }
         let (network, keepers) = (network.clone(), keepers.clone());
-        Self { network, keepers, link, caller, is_studio, offered: None }
+        Self { network, keepers, link, caller, is_studio, offered: None, shared: None }
     }
 
     async fn run(mut self, mut asked: mpsc::Receiver<Request>) {
@@ -124,14 +126,14 @@ impl Session {
         let Some(keeper) = self.keepers.find(&game) else { return Some(Reply::OtherGame) };
         let (caller, game) = (self.caller, &game);
         let ledger = match ask {
+            Ask::OfferDelta { delta, offer } => {
+                let base = self.shared.clone()?;
+                let bytes = joined(spawn_blocking(move || delta.apply(&base.to_bytes())).await)?;
+                Some(self.take_offer(&keeper, game, Some(bytes), offer).await?)
+            }
             Ask::Report { known } => return Some(self.report(&keeper, game, &known)),
             Ask::Offer { ledger, offer } => {
-                if let Some(bytes) = ledger {
-                    self.offered = Some(check(bytes).await?);
-                }
-                let ledger = self.offered.clone()?;
-                keeper.take_from_the_studio(&Handed { caller, game, ledger: Some(&ledger) }, offer);
-                Some(ledger)
+                Some(self.take_offer(&keeper, game, ledger, offer).await?)
             }
             Ask::Attest { ledger } => {
                 let ledger = match ledger {
@@ -145,9 +147,29 @@ impl Session {
         Some(Reply::Receipt(self.receipt(&keeper, game, ledger.as_ref()).await))
     }
 
-    fn report(&self, keeper: &GameKeeper, game: &Game, known: &[Digest]) -> Reply {
+    async fn take_offer(
+        &mut self,
+        keeper: &GameKeeper,
+        game: &Game,
+        bytes: Option<Bytes>,
+        offer: Offer,
+    ) -> Option<Ledger> {
+        if let Some(bytes) = bytes {
+            self.offered = Some(check(bytes).await?);
+            self.shared.clone_from(&self.offered);
+        }
+        let ledger = self.offered.clone()?;
+        keeper.take_from_the_studio(
+            &Handed { caller: self.caller, game, ledger: Some(&ledger) },
+            offer,
+        );
+        Some(ledger)
+    }
+
+    fn report(&mut self, keeper: &GameKeeper, game: &Game, known: &[Digest]) -> Reply {
         let OriginReport { ledgers, withdrawals, is_sure, sources, channels, served } =
             self.report_for_this_caller(keeper, game);
+        self.shared = ledgers.first().cloned();
         let copy = |ledger: Ledger| {
             let bytes = ledger.to_bytes();
             let digest = Digest::of(&bytes);

@@ -10,6 +10,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
+use super::delta::Delta;
 use super::line::{self, Link, Reach, Unanswered};
 use super::wire::{Ask, LedgerCopy, Reply, Request};
 use crate::{Error, Offer, OriginReport, Receipt};
@@ -52,6 +53,8 @@ struct Call {
     reported_on: Option<Arc<Link>>,
     /// The last ledger that was sent, and on which link.
     offered: Option<(Arc<Link>, Bytes)>,
+    /// The base of the next delta, and the link whose other end has it.
+    shared: Option<(Arc<Link>, Ledger)>,
 }
 
 impl<T> Answer<T> {
@@ -116,6 +119,8 @@ impl OriginCalls {
                 };
                 let answer = call.ask(request, |reply| read_report(reply, &game, &known)).await;
                 call.reported_on.take_if(|_| answer.given().is_none());
+                let held = answer.given().and_then(|it| it.ledgers.first().cloned());
+                call.shared = call.reported_on.clone().zip(held);
                 (call, answer)
             }
         })
@@ -124,11 +129,18 @@ impl OriginCalls {
     /// Gives each the ledger. An origin reads its sources once more before it answers. Call this again to learn
     /// whether an upload has come through.
     pub fn offer(&mut self, ledger: &Ledger, offer: Offer) -> Vec<(Origin, Answer<Receipt>)> {
-        let bytes = Bytes::from(ledger.to_bytes());
+        let (bytes, ledger) = (Bytes::from(ledger.to_bytes()), ledger.clone());
         self.ask_for_receipts(move |call, link| {
             let last = call.offered.replace((link.clone(), bytes.clone()));
-            let is_there = last.is_some_and(|last| Arc::ptr_eq(&last.0, link) && last.1 == bytes);
-            Some(Ask::Offer { ledger: (!is_there).then(|| bytes.clone()), offer })
+            if last.is_some_and(|last| Arc::ptr_eq(&last.0, link) && last.1 == bytes) {
+                return Some(Ask::Offer { ledger: None, offer });
+            }
+            let base = call.shared.replace((link.clone(), ledger.clone()));
+            let base = base.filter(|it| Arc::ptr_eq(&it.0, link));
+            Some(match base.and_then(|it| Delta::between(&it.1.to_bytes(), &bytes)) {
+                Some(delta) => Ask::OfferDelta { delta, offer },
+                None => Ask::Offer { ledger: Some(bytes.clone()), offer },
+            })
         })
     }
 
@@ -151,7 +163,17 @@ impl OriginCalls {
             line::keep_linked(origin.clone(), network.clone(), events, sender, wanted.clone());
         self.runtime().spawn(linking);
         let (game, has_hung, reported_on, offered) = (self.game.clone(), false, None, None);
-        Ok(Call { game, origin, network, reach, wanted, has_hung, reported_on, offered })
+        Ok(Call {
+            game,
+            origin,
+            network,
+            reach,
+            wanted,
+            has_hung,
+            reported_on,
+            offered,
+            shared: None,
+        })
     }
 
     fn ask_for_receipts(

@@ -9,6 +9,7 @@
 
 mod answers;
 mod calls;
+mod delta;
 mod line;
 mod unserved;
 mod wire;

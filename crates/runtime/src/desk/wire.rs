@@ -11,6 +11,7 @@ use patchswarm_trust::{Digest, Game, Ledger, PatchId, Statement};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::delta::Delta;
 use crate::{Offer, Receipt};
 
 /// The name of such a call. Any change to these messages needs a new number.
@@ -46,6 +47,8 @@ pub(super) enum Ask {
     Offer { ledger: Option<Bytes>, offer: Offer },
     /// With no bytes, the game has no ledger yet.
     Attest { ledger: Option<Bytes> },
+    /// An offer whose base is the ledger that this link has last offered, or last reported as held.
+    OfferDelta { delta: Delta, offer: Offer },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -13,6 +13,8 @@ use crate::Error;
 #[derive(Default)]
 pub struct Origins {
     calls: Option<OriginCalls>,
+    /// What the origins held when they were last heard, which they need not send again.
+    held: Vec<Ledger>,
 }
 
 /// What the origins said before a change.
@@ -76,7 +78,8 @@ impl Origins {
             None => self.calls.insert(OriginCalls::open(&copies.game, &[], Some(request.signer))?),
         };
         calls.add(&all)?;
-        let mut answers = calls.reports(&copies.ledgers);
+        let known = [&copies.ledgers[..], &self.held].concat();
+        let mut answers = calls.reports(&known);
         // A restored home may lack an origin that has been added or moved since.
         let shown = answers.iter().filter_map(|(_, answer)| answer.given()?.ledgers.first());
         let is_news = |it: &&Ledger| {
@@ -85,12 +88,13 @@ impl Origins {
         let more = Vec::from_iter(shown.filter(is_news).flat_map(|it| it.keys().running_origins()));
         if more.iter().any(|it| answers.iter().all(|(called, _)| called != it)) {
             calls.add(&more)?;
-            answers = calls.reports(&copies.ledgers);
+            answers = calls.reports(&known);
         }
         let mut heard = Heard::default();
         for (origin, answer) in answers {
             heard.add(origin, answer);
         }
+        self.held.clone_from(&heard.held);
         Ok(heard)
     }
 

@@ -115,7 +115,10 @@ pub(super) struct Entries {
 
 /// Entries of one kind, each with the change that set it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Table<K: Ord, V>(BTreeMap<K, (ChangeId, V)>);
+#[serde(bound(deserialize = "K: Deserialize<'de>, V: Deserialize<'de>"))]
+pub(super) struct Table<K: Ord, V>(
+    #[serde(deserialize_with = "in_bulk::<_, (K, (ChangeId, V)), _>")] BTreeMap<K, (ChangeId, V)>,
+);
 
 /// Two branches that are being folded into one.
 pub(super) struct Branches<'a> {
@@ -225,6 +228,13 @@ impl ChannelState {
         let is_rollout_valid = self.percent <= 100 && (self.next.is_some() || self.percent == 0);
         is_rollout_valid.then_some(()).ok_or(LedgerError::Rollout)
     }
+}
+
+/// Reads a set or a map as a list of its items, and builds the tree in one pass. serde would search it for each item.
+pub(super) fn in_bulk<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>, C: FromIterator<T>>(
+    input: D,
+) -> Result<C, D::Error> {
+    Ok(Vec::<T>::deserialize(input)?.into_iter().collect())
 }
 
 fn distinct(patches: impl Iterator<Item = PatchId>) -> Vec<PatchId> {

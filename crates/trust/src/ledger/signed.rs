@@ -72,6 +72,7 @@ pub(super) struct Body {
     pub(super) game: Game,
     pub(super) keys: SignedKeys,
     pub(super) change: ChangeId,
+    #[serde(deserialize_with = "super::entries::in_bulk::<_, ChangeId, _>")]
     pub(super) history: BTreeSet<ChangeId>,
     pub(super) withdrawals: BTreeMap<PatchId, Statement>,
     pub(super) entries: Entries,
