@@ -7,13 +7,13 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{
-    Attribute, Attributes, BackoffConfig, Certificate, ClientOptions, GetOptions, ObjectStore,
-    ObjectStoreExt, PutMode, PutOptions, RetryConfig, RetryError, UpdateVersion,
+    Attribute, Attributes, BackoffConfig, Certificate, ClientOptions, GetOptions, GetRange,
+    ObjectStore, ObjectStoreExt, PutMode, PutOptions, RetryConfig, RetryError, UpdateVersion,
 };
 use patchswarm_runtime::files;
 
 use crate::credentials::{Access, Credentials, variable};
-use crate::{Backend, Error, FILE_LEN_MAX, Polled, Stored, Version};
+use crate::{Backend, End, Error, FILE_LEN_MAX, Polled, Stored, Version};
 
 /// For the ledger and its copies, so that a store that hangs is soon reported.
 const SMALL_REQUEST_MAX: Duration = Duration::from_secs(20);
@@ -144,6 +144,23 @@ impl Backend for Bucket {
         let path = self.path(name)?;
         let found = self.runtime.block_on(self.small.head(&path));
         Ok(self.if_present(&path, found)?.map(|it| it.size))
+    }
+
+    fn read_end(&self, name: &str, len: usize) -> Result<Option<End>, Error> {
+        let path = self.path(name)?;
+        let options =
+            GetOptions { range: Some(GetRange::Suffix(len as u64)), ..GetOptions::default() };
+        let read = async {
+            let found = self.small.get_opts(&path, options).await?;
+            let (file_len, version) =
+                (found.meta.size, Version(found.meta.e_tag.clone().unwrap_or_default()));
+            Ok(End { bytes: found.bytes().await?.into(), file_len, version })
+        };
+        match self.if_present(&path, self.runtime.block_on(read)) {
+            // Servers answer in odd ways for an empty file. A real fault shows when the file is read whole.
+            Err(Error::Refused { .. } | Error::Down { .. }) => Ok(None),
+            read => read,
+        }
     }
 
     fn swap(

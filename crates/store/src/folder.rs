@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
 use patchswarm_trust::Digest;
 
-use crate::{Backend, Error, FILE_LEN_MAX, Polled, Stored, Version};
+use crate::{Backend, End, Error, FILE_LEN_MAX, Polled, Stored, Version};
 
 /// A file, since a network file system may lock a folder on one machine only.
 const LOCK: &str = ".lock";
@@ -87,6 +87,14 @@ impl Backend for Folder {
     fn len_of(&self, name: &str) -> Result<Option<u64>, Error> {
         let path = self.path(name);
         Ok(files::if_present(path.metadata()).to("read", &path)?.map(|it| it.len()))
+    }
+
+    fn read_end(&self, name: &str, len: usize) -> Result<Option<End>, Error> {
+        Ok(self.read_large(name)?.map(|whole| End {
+            bytes: whole[whole.len().saturating_sub(len)..].to_vec(),
+            file_len: whole.len() as u64,
+            version: version_of(&whole),
+        }))
     }
 
     fn swap(

@@ -46,6 +46,17 @@ pub struct Stored {
     pub version: Version,
 }
 
+/// The end of a file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct End {
+    /// The last bytes.
+    pub bytes: Vec<u8>,
+    /// The length of the whole file.
+    pub file_len: u64,
+    /// The version of the whole file.
+    pub version: Version,
+}
+
 /// The answer to [`Store::read_if_changed`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Polled {
@@ -71,6 +82,7 @@ trait Backend: std::fmt::Debug + Send + Sync {
     fn read_if_changed(&self, name: &str, known: Option<&Version>) -> Result<Polled, Error>;
     fn read_large(&self, name: &str) -> Result<Option<Vec<u8>>, Error>;
     fn len_of(&self, name: &str) -> Result<Option<u64>, Error>;
+    fn read_end(&self, name: &str, len: usize) -> Result<Option<End>, Error>;
     fn swap(
         &self,
         name: &str,
@@ -140,6 +152,13 @@ impl Store {
             count(&self.read_bytes, &stored.bytes);
         }
         Ok(polled)
+    }
+
+    /// Reads up to `len` bytes from the end of a file. `None` if there is no such file, or it has no end to give.
+    pub fn read_end(&self, name: &str, len: usize) -> Result<Option<End>, Error> {
+        let end = self.backend.read_end(checked(name)?, len)?;
+        end.iter().for_each(|it| count(&self.read_bytes, &it.bytes));
+        Ok(end)
     }
 
     /// A file's length in bytes, or `None` if there is no such file.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use patchswarm_trust::Ledger;
+use patchswarm_trust::{ChangeId, Draft, Ledger, PatchId, ReleaseEntry};
 use serde_json::{Value, json};
 
 use crate::harness::{Launch, MIB, Process};
@@ -175,6 +175,7 @@ in_both_stores!(
     overlapping_pushes_all_land,
     a_restored_store_is_repaired_from_an_origin,
     the_next_command_brings_a_stale_channel_file_up_to_date,
+    a_long_ledgers_copies_are_not_fetched_and_are_still_kept_current,
     a_damaged_ledger_is_made_again_from_its_copies,
     an_origin_reboots_alone_and_players_update_while_it_is_down,
     a_command_that_is_given_a_channel_goes_through_the_store,
@@ -271,6 +272,33 @@ fn the_next_command_brings_a_stale_channel_file_up_to_date(game: &Game) {
         game.start(line).end();
         game.assert_copy_is_current("live");
     }
+}
+
+fn a_long_ledgers_copies_are_not_fetched_and_are_still_kept_current(game: &Game) {
+    game.push("1.0", "live");
+    let first = Ledger::from_bytes(&game.read("ledger")).unwrap();
+    let (mut draft, (_, entry)) =
+        (Draft::after(&first, ChangeId([1; 16])), first.releases().next().unwrap());
+    (0..1000).for_each(|_| {
+        draft.set_release(
+            PatchId(rand::random()),
+            ReleaseEntry { version: "0".into(), ..entry.clone() },
+        )
+    });
+    let key = patchswarm_runtime::files::read_key(&game.launch.path("keys/publisher.key")).unwrap();
+    game.overwrite("ledger", &draft.sign(&key, first.signed_ms()).unwrap().to_bytes());
+    let _origin = game.origin(&["live"]);
+    assert_eq!(game.json("list")["release_count"], 1001);
+
+    let stale = game.read("live.channel");
+    let read = game.push("1.1", "live")["read_bytes"].as_u64().unwrap();
+    assert!(read < stale.len() as u64 * 3 / 2 + 300_000, "{read} of {}", stale.len());
+    for damaged in [&stale[..], b""] {
+        game.overwrite("live.channel", damaged);
+        game.succeed("list");
+        game.assert_copy_is_current("live");
+    }
+    game.assert_gives("live", "1.1");
 }
 
 fn a_damaged_ledger_is_made_again_from_its_copies(game: &Game) {

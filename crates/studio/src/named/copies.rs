@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use patchswarm_store::{Polled, Store, Version};
+use patchswarm_store::{End, Polled, Store, Version};
 use patchswarm_trust::{ChannelFile, Ledger, Relation};
 
 use super::in_lanes;
@@ -14,6 +14,11 @@ use crate::Error;
 
 /// Players ask for this beside the mirror's `objects`.
 const BESIDE_OBJECTS: &str = "objects.statement";
+
+/// A copy's last bytes hold its ledger's signature and renewal, which tell it from every other ledger. A copy that is
+/// longer than the second of these is known by them, and is read whole only if they differ.
+const END_LEN: usize = 256;
+const READ_WHOLE_MAX: usize = 32 << 10;
 
 /// Each lost swap of a copy is another command's write of a ledger that is about as new.
 const ATTEMPTS_MAX: usize = 100;
@@ -24,6 +29,8 @@ pub(super) struct CopyFiles {
     /// The files to write besides the channels' and [`BESIDE_OBJECTS`].
     extra: BTreeSet<String>,
     seen: BTreeMap<String, Seen>,
+    /// Whether every copy is read whole, so that damage anywhere in it shows.
+    is_thorough: bool,
 }
 
 /// One copy as it was last read.
@@ -47,8 +54,9 @@ impl CopyFiles {
         self.extra.insert(name);
     }
 
-    /// Has [`Self::inspect`] also read the channels that the ledger may have lost.
-    pub(super) fn add_channels_in(&mut self, store: &Store) -> Result<(), Error> {
+    /// Has [`Self::inspect`] read each copy whole, and also the channels that the ledger may have lost.
+    pub(super) fn search_thoroughly(&mut self, store: &Store) -> Result<(), Error> {
+        self.is_thorough = true;
         for name in store.children("")?.into_iter().filter(|it| it.ends_with(ChannelFile::SUFFIX)) {
             self.seen.entry(name).or_default();
         }
@@ -65,6 +73,12 @@ impl CopyFiles {
         let names = BTreeSet::from_iter(shared_names(current).chain(self.seen.keys().cloned()));
         let read = |name: &String| {
             let seen = self.seen.get(name).cloned().unwrap_or_default();
+            if let Some(content) =
+                content.as_ref().filter(|_| seen.version.is_none() && !self.is_thorough)
+                && let Some(known) = content.recognise(store, name)?
+            {
+                return Ok((name.clone(), known));
+            }
             Ok((name.clone(), seen.read_again(store, name, content.as_ref())?))
         };
         self.seen = BTreeMap::from_iter(in_lanes(&Vec::from_iter(names), read)?);
@@ -178,6 +192,21 @@ impl<'a> Content<'a> {
     fn of(ledger: &'a Ledger) -> Result<Self, Error> {
         let as_channel = ChannelFile { ledger: ledger.clone(), hints: Vec::new() }.to_bytes()?;
         Ok(Self { ledger, bare: ledger.to_bytes(), as_channel })
+    }
+
+    /// The copy, if it is long and its end shows that it has this ledger.
+    fn recognise(&self, store: &Store, name: &str) -> Result<Option<Seen>, Error> {
+        let expected = self.bytes_for(name);
+        let end =
+            if expected.len() > READ_WHOLE_MAX { store.read_end(name, END_LEN)? } else { None };
+        let is_ours = |end: &End| {
+            end.file_len == expected.len() as u64
+                && end.bytes.len() == END_LEN
+                && expected.ends_with(&end.bytes)
+        };
+        Ok(end
+            .filter(is_ours)
+            .map(|end| Seen { version: Some(end.version), ledger: Some(self.ledger.clone()) }))
     }
 
     fn bytes_for(&self, name: &str) -> &[u8] {

@@ -160,7 +160,7 @@ impl NamedStore {
     fn read_ledgers(&mut self) -> Result<Vec<Ledger>, Error> {
         let current = self.read_current()?;
         if self.is_repairing {
-            self.copies.add_channels_in(&self.store)?;
+            self.copies.search_thoroughly(&self.store)?;
         }
         let mut others = self.copies.inspect(&self.store, current.as_ref())?;
         others.retain(|it| self.is_ours(it));
