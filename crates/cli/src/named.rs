@@ -63,7 +63,7 @@ pub(crate) struct InitArgs {
     #[arg(long, value_name = "TIME", value_parser = patchswarm_store::parse_validity)]
     valid: Option<Duration>,
     /// A time server for the origins, as nts://HOST[:PORT] or ntp://HOST[:PORT]; best given three times
-    #[arg(long = "time-server", value_name = "URL", value_parser = patchswarm_store::parse_time_server)]
+    #[arg(long = "time-server", value_name = "URL")]
     time_servers: Vec<String>,
     // `S3Settings::instance_credentials` says why this is off.
     /// With no other credentials, ask this cloud machine's metadata address for its role's

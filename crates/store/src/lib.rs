@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub use address::{Address, AddressError, parse_direct_url, parse_public_url};
 pub use error::Error;
 use serde::Serialize;
-pub use settings::{S3Settings, Settings, parse_time_server, parse_validity};
+pub use settings::{S3Settings, Settings, parse_validity};
 
 /// No file in a store is longer: the limit of a manifest, which is above those of an object and a ledger.
 const FILE_LEN_MAX: u64 = 65 << 20;

@@ -165,19 +165,8 @@ fn validity<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Duration>, D::
 }
 
 fn time_servers<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<String>, D::Error> {
-    let parse = |name: &String| parse_time_server(name).map_err(serde::de::Error::custom);
-    Vec::deserialize(input)?.iter().map(parse).collect()
-}
-
-/// Checks the form of a time server's name, so that a slip shows before an origin is started.
-pub fn parse_time_server(text: &str) -> Result<String, &'static str> {
-    let is_valid = |url: url::Url| {
-        matches!(url.scheme(), "nts" | "ntp") && url.has_host() && matches!(url.path(), "" | "/")
-    };
-    let is_valid = url::Url::parse(text).is_ok_and(is_valid);
-    is_valid
-        .then(|| text.into())
-        .ok_or("write a time server as nts://HOST[:PORT] or ntp://HOST[:PORT]")
+    let names = Vec::deserialize(input)?;
+    patchswarm_runtime::check_time_servers(&names).map(|()| names).map_err(serde::de::Error::custom)
 }
 
 /// Reads how long a channel holds. An expiry bounds a withdrawal only if it comes.

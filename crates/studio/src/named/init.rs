@@ -164,6 +164,7 @@ fn name_the_store(draft: &mut Draft, settings: &Settings) -> Result<(), Error> {
 
 impl Init {
     fn check(&self) -> Result<(), Error> {
+        patchswarm_runtime::check_time_servers(&self.time_servers)?;
         let mut origins = self.origins.iter().enumerate();
         if files::is_taken(&self.config)? {
             return Err(NamedError::SettingsExist(self.config.clone()).into());
