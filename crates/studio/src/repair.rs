@@ -46,11 +46,13 @@ pub struct Repaired {
 pub fn repair(options: &RepairOptions) -> Result<Repaired, Error> {
     ensure_local(&options.publisher_key)?;
     let key = files::read_key(&options.publisher_key)?;
+    let mut lost = None;
     let (changed, written) = match &options.given {
         Some(given) => repair_folders(given, options, &key)?,
         None => {
             let mut store = NamedStore::open(options.config.as_deref())?;
             let changed = named::repair(&mut store, &key, &options.peers)?;
+            lost = store.ensure_live_releases(&changed.ledger).err();
             (changed, Written { store: Some(store.address()), ..Written::default() })
         }
     };
@@ -65,7 +67,12 @@ pub fn repair(options: &RepairOptions) -> Result<Repaired, Error> {
     let disputed =
         changed.ledger.channels().filter(|(_, it)| it.live.is_none() && !it.former.is_empty());
     let disputed = disputed.map(|(file, _)| named::channel_name(file).into()).collect();
-    Ok(Repaired { written, pending, disputed, failure: changed.unpublished.or(unconfirmed) })
+    Ok(Repaired {
+        written,
+        pending,
+        disputed,
+        failure: changed.unpublished.or(unconfirmed).or(lost),
+    })
 }
 
 fn repair_folders(

@@ -64,6 +64,11 @@ pub(crate) fn bind(draft: &mut Draft, origin: &Origin) {
     set(draft, running, draft.keys().spare_origins().collect());
 }
 
+/// Replaces the keys of the origins that may be added later.
+pub(crate) fn set_spares(draft: &mut Draft, spare: Vec<PeerId>) {
+    set(draft, draft.keys().running_origins().collect(), spare);
+}
+
 fn set(draft: &mut Draft, running: Vec<Origin>, mut spare: Vec<PeerId>) {
     spare.retain(|key| running.iter().all(|it| it.key != *key));
     let running =

@@ -408,6 +408,24 @@ fn init_imports_a_site_of_the_last_release() {
     let pushed = game.json(&format!("{push} --exclude *.pdb"));
     assert_eq!(pushed["deltas"][0]["from"], "v4");
     assert!(pushed["base_bytes"].as_u64().unwrap() > 0);
+
+    // No origin runs, so nobody holds the amendment yet.
+    game.start(&format!("amend v7 --add-origin 127.0.0.1:9403 --origins-down {key}")).end();
+    let origins = game.json("list")["origins"].to_string();
+    assert!(origins.contains("127.0.0.1:9403"), "{origins}");
+}
+
+#[test]
+fn an_open_game_stays_open_when_init_imports_it() {
+    let mut game = Game::before_init(None);
+    crate::channels::add_release(&game.launch, 1, "--product sky --open --name 1");
+    game.succeed(&format!("{} --copy", crate::channels::promotion(1, "www/live.channel")));
+    game.launch.copy("r1", "keys");
+    let said = game.json(&game.init_line().replace(" --open", ""));
+    game.pin = said["game"].as_str().unwrap().into();
+    let _origin = game.origin(&["live"]);
+    game.push("2", "live");
+    game.assert_gives("live", "2");
 }
 
 #[test]
@@ -434,6 +452,41 @@ fn a_push_that_is_run_again_makes_no_second_release_and_undoes_no_later_one() {
     game.start("push v1.1 --to live --version 1.1").expect_failure(5, "another --version");
     assert_eq!(game.live("live"), "1.1");
     assert_eq!(game.json("list")["releases"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_push_that_is_run_again_undoes_no_promotion() {
+    let game = Game::in_a_folder();
+    game.push("1.0", "live");
+    game.push("2.0", "beta");
+    game.push("1.1", "live");
+    game.succeed("promote 2.0 --to live");
+    game.start(&game.push_line("1.1", "live")).expect_failure(5, "promote 1.1 --to live");
+    assert_eq!(game.live("live"), "2.0");
+
+    game.push("2.1", "live");
+    game.succeed("promote 2.0 --to live");
+    game.start(&game.push_line("2.1", "live")).expect_failure(5, "promote 2.1 --to live");
+    assert_eq!(game.live("live"), "2.0");
+}
+
+#[test]
+fn repair_fails_while_a_channel_names_a_release_that_the_store_has_lost() {
+    let game = Game::in_a_folder();
+    game.push("1.0", "live");
+    let _origin = game.origin(&["live"]);
+    let names = ["ledger", "live.channel", "objects.statement"];
+    let backup = names.map(|it| game.read(it));
+    let lost = game.push("1.1", "live")["patch"].as_str().unwrap().to_owned();
+    fs::remove_dir_all(game.launch.path(&format!("www/releases/{lost:.16}"))).unwrap();
+    names.iter().zip(backup).for_each(|(name, bytes)| game.overwrite(name, &bytes));
+
+    game.start("repair").expect_failure(5, "1.1 on live");
+    game.start(&game.push_line("1.2", "live")).expect_failure(5, "promote a release");
+    game.succeed("promote 1.0 --to live");
+    game.succeed("repair");
+    game.push("1.2", "live");
+    game.assert_gives("live", "1.2");
 }
 
 #[test]

@@ -49,8 +49,16 @@ pub enum NamedError {
     NoSuchRelease(String),
     #[error("several releases are called {name:?}; give the id of one: {ids}")]
     SeveralReleases { name: String, ids: String },
-    #[error("{0} is missing from the store, or damaged; restore it, or push again with --no-base")]
+    #[error(
+        "{0} is missing from the store, or damaged; restore it, or promote a release that the store has, \
+         and then push the build as a new version"
+    )]
     LostManifest(String),
+    #[error(
+        "the ledger is mended, but the store lacks files of {0}, so updates may fail; restore them, or \
+         promote a release that the store has, and then push the build as a new version"
+    )]
+    LostLive(String),
     #[error(
         "{name}, which the release {version} needs, is missing from the store or damaged; restore it, or \
          push the build as a new version with --no-base"
@@ -63,7 +71,7 @@ pub enum NamedError {
     #[error("give --version a name of 1 to 255 bytes, on one line, with no space at either end")]
     VersionName,
     #[error(
-        "{channel} has the later release {live}, and a push never takes a channel back; if that is meant, \
+        "{channel} has gone on to {live}, and a push never takes a channel back; if that is meant, \
          run `patchswarm promote {version} --to {channel}`"
     )]
     OlderThanLive { version: String, channel: String, live: String },
@@ -157,6 +165,7 @@ impl NamedError {
             | Self::OtherAddresses
             | Self::ChannelInTheWay(_)
             | Self::LostManifest(_)
+            | Self::LostLive(_)
             | Self::LostObject { .. }
             | Self::VersionTaken(_)
             | Self::OlderThanLive { .. }

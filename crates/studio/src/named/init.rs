@@ -11,11 +11,11 @@ use patchswarm_trust::{
 
 use super::site::Site;
 use super::{NamedError, NamedStore, channel_name};
-use crate::Error;
 use crate::change::{Changed, Copies, Delivery, Home, Request, Swap, change};
 use crate::folders::key_copy_in;
 use crate::origin_keys::{SPARES_FILE, draw, origin_name, spares_in, spares_text};
 use crate::paths::folder_of;
+use crate::{Error, roster};
 
 /// What `init` is given.
 #[derive(Clone, Debug)]
@@ -95,7 +95,8 @@ pub fn init(init: &Init) -> Result<Initialised, Error> {
     let changed = change(&mut home, &request, |draft, _| {
         name_the_store(draft, &settings)?;
         if !draft.keys().origins.is_empty() {
-            return init.ensure_same_origins(draft);
+            init.ensure_same_origins(draft)?;
+            return keys.supply_spares(draft);
         }
         keys.enter(draft, &init.origins);
         // Signing shows whatever is wrong with an address, before any key is written.
@@ -244,10 +245,9 @@ impl NewStore {
         } else if game.owner() != key || game.product() != init.product {
             return Err(taken.into());
         }
-        let store = NamedStore {
-            is_repairing: true,
-            ..NamedStore::with(store, init.settings(game.pin())?)
-        };
+        let mut settings = init.settings(game.pin())?;
+        settings.open |= site.as_ref().is_some_and(Site::is_open);
+        let store = NamedStore { is_repairing: true, ..NamedStore::with(store, settings) };
         Ok(Self { store, game, site })
     }
 
@@ -311,8 +311,21 @@ impl NewKeys {
         draft.keys_mut().admission = Some(self.admission.key.id());
     }
 
+    /// A game from before ledgers has no spare origins, and `amend` could add none to the releases pushed for it.
+    fn supply_spares(&self, draft: &mut Draft) -> Result<(), Error> {
+        if draft.keys().spare_origins().next().is_some() {
+            return Ok(());
+        }
+        roster::set_spares(draft, self.spares.iter().map(Identity::id).collect());
+        self.write_spares()
+    }
+
     fn write(&self) -> Result<(), Error> {
         [&self.admission].into_iter().chain(&self.origins).try_for_each(KeyFile::write)?;
+        self.write_spares()
+    }
+
+    fn write_spares(&self) -> Result<(), Error> {
         if !self.spares.is_empty() && !files::exists(&self.spares_file)? {
             files::write_new(
                 &self.spares_file,

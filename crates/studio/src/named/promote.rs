@@ -263,11 +263,26 @@ impl Promoting<'_> {
 
 impl NamedStore {
     /// Whether the store has this release's manifest, and all its objects.
-    pub(crate) fn has_release(&self, ledger: &Ledger, manifest: &Manifest) -> Result<bool, Error> {
-        match self.manifest(ledger, manifest.id()) {
+    pub(crate) fn has_release(&self, ledger: &Ledger, patch: PatchId) -> Result<bool, Error> {
+        match self.manifest(ledger, patch) {
             Err(Error::Named(NamedError::LostManifest(_))) => Ok(false),
             found => Ok(self.missing_objects(&found?, |_| true)?.is_empty()),
         }
+    }
+
+    /// Fails if a channel names a release that the store has lost. Origins give back only the ledger after a restore.
+    pub(crate) fn ensure_live_releases(&self, ledger: &Ledger) -> Result<(), Error> {
+        let mut lost = Vec::new();
+        for (file, state) in ledger.channels() {
+            for patch in state.named().filter(|it| ledger.withdrawal(*it).is_none()) {
+                if let Some(entry) = ledger.release(patch)
+                    && !self.has_release(ledger, patch)?
+                {
+                    lost.push(format!("{} on {}", entry.version, channel_name(file)));
+                }
+            }
+        }
+        if lost.is_empty() { Ok(()) } else { Err(NamedError::LostLive(lost.join(", ")).into()) }
     }
 
     /// Gives the next promotion this validity, if it is one, in place of the settings'.

@@ -112,7 +112,7 @@ impl Job<'_> {
             // Another push may have finished since this one started, on a machine whose clock is ahead.
             let highest = draft.releases().map(|(_, it)| it.number).max().unwrap_or(0);
             let number = push.recipe.number.unwrap_or(unix_ms().max(highest.saturating_add(1)));
-            ensure_no_step_back(draft, &self.file, version, number)?;
+            ensure_no_step_back(draft, &self.file, version, number, None)?;
             // An earlier run of this push was killed, or is stuck and must not commit beside this one.
             let earlier = draft.open_pushes().filter(|(_, it)| it.version == *version);
             for stale in Vec::from_iter(earlier.map(|(id, _)| id)) {
@@ -189,7 +189,7 @@ impl Job<'_> {
         let (version, draft) = (&self.recipe.version, Draft::after(ledger, ledger.change()));
         placing::ensure_stands(&draft, patch)?;
         let number = ledger.release(patch).map_or(0, |it| it.number);
-        ensure_no_step_back(&draft, &self.file, version, number)?;
+        ensure_no_step_back(&draft, &self.file, version, number, Some(patch))?;
 
         let scratch = Scratch::new()?;
         let recipe = self.recipe(store, ledger, Some(patch), &scratch)?;
@@ -312,19 +312,20 @@ fn ensure_version_is_free(draft: &Draft, version: &str) -> Result<(), NamedError
     if is_taken { Err(NamedError::VersionTaken(version.into())) } else { Ok(()) }
 }
 
-/// An old job that is run again must not undo the releases after its own.
+/// An old job that is run again must not undo the releases after its own. Numbers alone do not show those, since a
+/// promotion may have replaced the `stored` release with one that was pushed before it.
 fn ensure_no_step_back(
     draft: &Draft,
     file: &str,
     version: &str,
     number: u64,
+    stored: Option<PatchId>,
 ) -> Result<(), NamedError> {
-    let standing =
-        draft.channel(file).and_then(|it| it.live).filter(|it| draft.withdrawal(*it).is_none());
-    let Some(live) = standing.and_then(|it| draft.release(it)).filter(|it| it.number > number)
-    else {
-        return Ok(());
-    };
+    let Some(state) = draft.channel(file) else { return Ok(()) };
+    let was_replaced = stored.is_some_and(|it| state.former.contains(&it));
+    let standing = state.live.filter(|it| draft.withdrawal(*it).is_none());
+    let live = standing.and_then(|it| draft.release(it));
+    let Some(live) = live.filter(|it| was_replaced || it.number > number) else { return Ok(()) };
     let (version, channel) = (version.into(), channel_name(file).into());
     Err(NamedError::OlderThanLive { version, channel, live: live.version.clone() })
 }

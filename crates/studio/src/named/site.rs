@@ -62,6 +62,12 @@ impl Site {
         self.folders.game()
     }
 
+    /// Whether every live release admits players who have no ticket.
+    pub(super) fn is_open(&self) -> bool {
+        let mut live = self.channels.iter().map(|it| it.release(it.live()?));
+        live.all(|it| it.is_ok_and(|it| it.manifest.terms().open))
+    }
+
     pub(super) fn read(&mut self) -> Result<Copies, Error> {
         self.folders.read()
     }

@@ -44,7 +44,7 @@ pub(super) fn promote(
     let mut trial = Draft::after(&ledger, ChangeId::random(&mut rand::rng()));
     enter(&mut trial)?;
     trial.sign(key, unix_ms())?;
-    if !store.has_release(&ledger, manifest)? {
+    if !store.has_release(&ledger, manifest.id())? {
         let Address::Folder(folder) = store.settings().address() else {
             return Err(NamedError::NotInTheBucket.into());
         };
