@@ -62,6 +62,11 @@ The model leaves out expiry, rollouts, pruning, a withdrawal that travels alone,
 - A granted key can fill the ledger to its limit with withdrawals or history, and a ledger that follows must keep the former. Before `grant` exists, a granted key needs a lower limit than the owner's.
 - Readers cannot tell which entries a granted key has changed, so its thief can amend and unlock too.
 
+## The signer's clock
+
+A trial with runners whose clocks were wrong found two faults. One push from a runner that was two hours behind moved every channel's expiry into the past, since all count from the ledger's signature. Refusing such a command, as `renew` does, would let one runner
+that is ahead block even a withdrawal. So a command now signs the later of its own time and the last ledger's, and stopping a key clears that. A runner that was ten days ahead dated its release after every ticket's expiry; the date is now the earlier of the entry's and the promotion's, so promoting again mends it.
+
 ## Fuzzing
 
 The target `ledger` lets a granted key sign any body, and asks that no stop is lost, no key changes, and the owner can still sign a ledger that follows. It found nothing in 3.6 million inputs (180 s).

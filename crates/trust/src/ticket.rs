@@ -82,6 +82,9 @@ impl GameGrant {
             it.serves(patch) && self.channels.contains(&Self::channel_hash(name))
         });
         let added_ms = ledger.and_then(|it| it.release(patch)).map(|it| it.added_ms);
+        // The clock that entered the release may have been ahead. A promotion then puts that right.
+        let naming = ledger.into_iter().flat_map(|it| it.channels()).filter(|it| it.1.names(patch));
+        let added_ms = added_ms.map(|ms| naming.map(|(_, it)| it.promoted_ms).fold(ms, u64::min));
         match self.expires_ms.zip(added_ms) {
             _ if manifest.game().is_none_or(|it| it.id() != self.game) => {
                 Err(VerifyError::TicketGame)

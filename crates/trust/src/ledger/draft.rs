@@ -39,6 +39,9 @@ pub struct Draft {
     entries: Entries,
     /// The latest signature of any copy so far.
     signed_ms: u64,
+    /// The latest signature or renewal of any copy. A signer whose clock is behind goes by this, so that
+    /// no channel expires sooner. Stopping a key clears it, since a thief may have signed any time.
+    renewed_ms: u64,
 }
 
 impl Draft {
@@ -54,6 +57,7 @@ impl Draft {
             withdrawals: BTreeMap::new(),
             entries: Entries::default(),
             signed_ms: 0,
+            renewed_ms: 0,
         }
     }
 
@@ -115,6 +119,10 @@ impl Draft {
             let are_they_later = branches.are_they_later;
             self.fold_keys(&theirs.keys, side, are_they_later);
             self.signed_ms = self.signed_ms.max(theirs.signed_ms);
+        }
+        // An earlier ledger's time may have been cleared since.
+        if !self.history.contains(&theirs.change) || self.history.len() == ledger.change_count() {
+            self.renewed_ms = self.renewed_ms.max(ledger.renewed_ms());
         }
         self.follow(ledger);
     }
@@ -187,7 +195,7 @@ impl Draft {
             }
             None => return Err(LedgerError::NeedsOwner),
         };
-        let (key, signed_ms) = (signer.id(), now_ms);
+        let (key, signed_ms) = (signer.id(), now_ms.max(self.renewed_ms));
         let body =
             Body { game, keys, change, history, withdrawals, entries, signer: key, signed_ms };
         Ledger::sign(body, signer)
@@ -244,6 +252,7 @@ impl Draft {
         }
         let game = self.game.handed_over(owner, next);
         self.game = game.is_valid().then_some(game).ok_or(LedgerError::Handover)?;
+        self.renewed_ms = 0;
         let granted = std::mem::take(&mut self.keys.grants);
         self.keys.revoked.extend(granted.into_keys().filter(|key| *key != next));
         Ok(())
@@ -269,7 +278,9 @@ impl Draft {
     /// Stops a key for good.
     pub fn revoke(&mut self, key: PeerId) {
         self.keys.grants.remove(&key);
-        self.keys.revoked.insert(key);
+        if self.keys.revoked.insert(key) {
+            self.renewed_ms = 0;
+        }
     }
 
     /// See [`Ledger::withdrawal`].

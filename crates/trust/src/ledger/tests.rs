@@ -43,7 +43,8 @@ fn promote(draft: &mut Draft, channel: &str, manifest: &Manifest, at_ms: u64) {
         ReleaseEntry { version, number: 1, signer, added_ms: at_ms, left_ms: None, ways_back };
     draft.set_release(manifest.id(), entry);
     let (live, valid_ms) = (Some(manifest.id()), Some(100));
-    draft.set_channel(channel, ChannelState { live, valid_ms, ..ChannelState::default() });
+    let state = ChannelState { live, valid_ms, promoted_ms: at_ms, ..ChannelState::default() };
+    draft.set_channel(channel, state);
 }
 
 fn withdraw(draft: &mut Draft, patch: PatchId) {
@@ -142,6 +143,19 @@ fn a_renewal_puts_off_the_expiry_and_changes_nothing_else() {
     assert_eq!(ledger.renewed(&identity(GRANTED), 5000), Err(LedgerError::NotTheRenewer));
     let later = handed_over(&ledger, 2);
     assert_eq!(later.renewed(&identity(RENEWER), 5000), Err(LedgerError::NotTheRenewer));
+}
+
+#[test]
+fn a_clock_that_is_behind_brings_no_expiry_forward_unless_a_key_is_stopped() {
+    let renewed = first().renewed(&identity(RENEWER), 9000).unwrap();
+    let changed = fold(&[first(), renewed.clone()], &[]).sign(&identity(GRANTED), 2000).unwrap();
+    assert_eq!(changed.expires_ms(LIVE), Some(9100));
+    let revoked = after(&changed, 3, PUBLISHER, |it| it.revoke(identity(RENEWER).id()));
+    assert_eq!(revoked.expires_ms(LIVE), Some(3100));
+    let stored = [changed, renewed, revoked];
+    let copies = Copies { game: &game(), signer: game().owner(), stored: &stored, held: &[] };
+    let later = Draft::merging(copies, change(4)).sign(&identity(PUBLISHER), 4000).unwrap();
+    assert_eq!(later.expires_ms(LIVE), Some(4100));
 }
 
 #[test]
@@ -381,4 +395,8 @@ fn a_games_ticket_admits_to_its_channels_releases_from_before_its_expiry() {
         assert!(ticket.verify(&live, &identity(STRANGER).id()).is_err());
         assert_eq!(ticket.to_string().parse(), Ok(ticket));
     }
+    // A release that a clock far ahead has entered is put right by its next promotion.
+    let state = ChannelState { promoted_ms: 1500, ..ledger.channel(BETA).unwrap().clone() };
+    let again = after(&ledger, 3, PUBLISHER, |it| it.set_channel(BETA, state));
+    assert_eq!(ticket(game(), &[], Some(2000)).admits(&beta.with_ledger(&again).0, &peer), Ok(()));
 }
