@@ -1,11 +1,22 @@
 //! Why a studio's command failed. Each message says what to do.
 
+mod named;
+
 use std::path::PathBuf;
 
 use patchswarm_runtime::Code;
 use patchswarm_trust::{LedgerError, ManifestError, PeerId};
 
-use crate::OutOfReach;
+pub use self::named::NamedError;
+
+/// A noted folder that could not be read.
+#[derive(Clone, Debug)]
+pub struct OutOfReach {
+    /// Where the folder was.
+    pub folder: PathBuf,
+    /// The note that lists it.
+    pub note: PathBuf,
+}
 
 /// A failure of one of the studio's commands.
 #[derive(Debug, thiserror::Error)]
@@ -16,7 +27,7 @@ pub enum Error {
     #[error(transparent)]
     Store(#[from] patchswarm_store::Error),
     #[error(transparent)]
-    Named(#[from] crate::named::NamedError),
+    Named(#[from] NamedError),
     #[error(transparent)]
     Ledger(#[from] LedgerError),
     #[error("other commands kept changing the ledger for five minutes; run this again")]

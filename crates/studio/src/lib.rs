@@ -17,6 +17,7 @@
 //! the `failure` in its report says why.
 
 mod amend;
+mod base_note;
 pub mod change;
 mod error;
 mod folders;
@@ -36,6 +37,7 @@ mod repair;
 mod roster;
 mod seeder_list;
 mod site;
+mod store;
 mod subject;
 mod telling;
 mod unlock;
@@ -43,8 +45,8 @@ mod vouch;
 mod withdraw;
 
 pub use amend::{Amendment, OriginMove, amend};
-pub use error::Error;
-pub use folders::{OutOfReach, Written};
+pub use error::{Error, OutOfReach};
+pub use folders::Written;
 pub use launch::LaunchOptions;
 pub use promote::{Advice, PromoteOptions, Promotion, VALID, promote};
 pub use publish::{Published, publish};

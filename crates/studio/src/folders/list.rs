@@ -10,7 +10,7 @@ use patchswarm_update::Release;
 use super::note;
 use crate::paths::{PUBLIC, folder_of, has_keys, real_path, unless_forbidden};
 use crate::site::RELEASES;
-use crate::{Error, import};
+use crate::{Error, OutOfReach, import};
 
 /// How many of the latest `--out` folders are kept up to date. An older one still is when a command names it.
 const OUTS_MAX: usize = 32;
@@ -40,15 +40,6 @@ pub(super) enum Role {
     /// Holds a file that the command line names.
     Named,
     Noted,
-}
-
-/// A noted folder that could not be read.
-#[derive(Clone, Debug)]
-pub struct OutOfReach {
-    /// Where the folder was.
-    pub folder: PathBuf,
-    /// The note that lists it.
-    pub note: PathBuf,
 }
 
 impl FolderList {

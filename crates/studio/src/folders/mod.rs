@@ -18,13 +18,12 @@ use patchswarm_trust::{ChangeId, Draft, Game, Hint, KeyRole, Ledger, Manifest, P
 
 pub(crate) use self::copies::{Kind, LedgerCopy, is_a_release, key_copy_in};
 pub(crate) use self::list::FolderList;
-pub use self::list::OutOfReach;
 pub use self::writing::Written;
 use self::{copies::Fault, list::Role};
 use crate::change::{Copies, Home, Swap};
 use crate::given::{Channel, Given, Located};
-use crate::named::NamedStore;
 use crate::paths::{folder_of, public_manifest};
+use crate::store::NamedStore;
 use crate::{Error, import};
 
 /// Another command holds the folders for as long as it copies a release.

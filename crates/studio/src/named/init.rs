@@ -1,5 +1,7 @@
 //! `init` and `repair`: the two commands that write a store's addresses into its ledger.
 
+mod site;
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,7 +11,7 @@ use patchswarm_trust::{
     ChannelState, Draft, Game, Identity, Ledger, ORIGINS_MAX, Origin, PeerId, RosterOrigin,
 };
 
-use super::site::Site;
+use self::site::Site;
 use super::{NamedError, NamedStore, channel_name};
 use crate::change::{Changed, Copies, Delivery, Home, Request, Swap, change};
 use crate::folders::key_copy_in;
@@ -247,7 +249,7 @@ impl NewStore {
         }
         let mut settings = init.settings(game.pin())?;
         settings.open |= site.as_ref().is_some_and(Site::is_open);
-        let store = NamedStore { is_repairing: true, ..NamedStore::with(store, settings) };
+        let store = NamedStore::with(store, settings).repairing();
         Ok(Self { store, game, site })
     }
 

@@ -16,7 +16,7 @@ pub use self::summary::{Delta, Dropped, Summary};
 use crate::folders::{Folders, LedgerCopy, key_copy_in, note};
 use crate::launch::{Launch, LaunchOptions, Subject, ensure_absent};
 use crate::paths::{PUBLIC, folder_of, public_manifest};
-use crate::{Error, in_clear};
+use crate::{Error, base_note, in_clear};
 
 /// What goes into a release, whether `release` or `push` makes it. The fields are those of a [`Recipe`].
 #[derive(Clone, Debug, Default)]
@@ -150,7 +150,7 @@ fn make(
             if recipe.seal.is_some() {
                 in_clear::note(out, &release)?;
             }
-            bases::note(out, recipe.base.as_ref())?;
+            base_note::write(out, recipe.base.as_ref())?;
             inherited::note(out, &release, recipe)
         })?;
         Ok(release)

@@ -11,9 +11,9 @@ use patchswarm_update::Release;
 use super::folders::let_all_read;
 use super::objects::has;
 use crate::Error;
+use crate::base_note;
 use crate::in_clear::InClear;
 use crate::paths::{manifest_at, public_manifest, real_path};
-use crate::release::bases;
 
 /// The folder beside a channel that has one for each release's manifest.
 pub(crate) const RELEASES: &str = "releases";
@@ -44,7 +44,7 @@ pub(crate) fn copy(source: &Source, site: &Path, is_sealed: bool) -> Result<(), 
     let patch =
         if manifest.layout().has_objects() { site.join(name) } else { to.with_file_name(name) };
     let mut sources = vec![from.with_file_name(name), given.with_file_name(name)];
-    sources.extend(bases::folders(from, manifest, &[&from.with_file_name("..")])?);
+    sources.extend(base_note::folders(from, manifest, &[&from.with_file_name("..")])?);
     let in_clear = InClear::read(&if is_sealed { source.noting_folders()? } else { Vec::new() })?;
     if is_sealed {
         ensure_nothing_shows(manifest, &sources, &in_clear, &patch)?;

@@ -7,12 +7,12 @@ use patchswarm_store::{Address, Store};
 use patchswarm_trust::{ChannelFile, Draft, Game, Hint, PatchId, PeerId, WebUrl};
 use patchswarm_update::Release;
 
-use super::objects::Scratch;
 use super::{Init, NamedError, NamedStore};
 use crate::Error;
 use crate::change::{Copies, Home};
 use crate::folders::{FolderList, Folders, Wanted};
 use crate::given::Channel;
+use crate::named::objects::Scratch;
 
 pub(super) struct Site {
     folders: Folders,
