@@ -19,7 +19,7 @@ use crate::patch::{
 };
 use crate::record::Record;
 use crate::report::Reports;
-use crate::state::{Kept, State, is_any_unlisted};
+use crate::state::{Kept, Resume, State, is_any_unlisted};
 use crate::workers::joined;
 use crate::{
     Act, Cleared, Controls, Ending, Error, KeeperSetup, Keepers, Options, Part, Report, Tell,
@@ -148,17 +148,7 @@ fn open(
     let stored =
         if stored == Stored::Nothing && state.has_labels() { Stored::OnlyLabels } else { stored };
 
-    let mut resume = state.resume();
-    if options.selected.is_some() {
-        if !resume.contacts.iter().any(|it| it.seeder) {
-            let seeders = state.seeders_of_other_releases();
-            resume.unproven += seeders.len();
-            resume.contacts.extend(seeders);
-        }
-        if let Err(error) = state.forget_old_releases() {
-            tracing::warn!(%error, "the notes of old releases were not deleted");
-        }
-    }
+    let resume = resume_of(options, &state);
     let waited = match stored {
         Stored::Everything => Duration::ZERO,
         Stored::Nothing | Stored::OnlyLabels | Stored::Unknown => {
@@ -186,16 +176,24 @@ fn open(
         seed: rand::random(),
     };
     let kept = Kept { evidence, floods, memos: journal };
-    Ok(Some(Opened {
-        settings,
-        state,
-        kept,
-        custody,
-        found,
-        is_confirmed: is_confirmed.get(),
-        clock,
-        record,
-    }))
+    let is_confirmed = is_confirmed.get();
+    Ok(Some(Opened { settings, state, kept, custody, found, is_confirmed, clock, record }))
+}
+
+/// An update that knows no seeder begins with those of its last release, and tidies up after older ones.
+fn resume_of(options: &Options, state: &State) -> Resume {
+    let mut resume = state.resume();
+    if options.selected.is_some() {
+        if !resume.contacts.iter().any(|it| it.seeder) {
+            let seeders = state.seeders_of_other_releases();
+            resume.unproven += seeders.len();
+            resume.contacts.extend(seeders);
+        }
+        if let Err(error) = state.forget_old_releases() {
+            tracing::warn!(%error, "the notes of old releases were not deleted");
+        }
+    }
+    resume
 }
 
 /// Asks before a save that no running peer makes. `None` if the peer was stopped meanwhile.

@@ -59,16 +59,7 @@ pub(crate) struct Launch {
 impl Launch {
     pub(crate) fn new(plan: Plan, options: Options) -> Result<Self> {
         let plan = Arc::new(plan);
-        let demand: f64 =
-            plan.peers.iter().filter(|it| it.role == Role::Player).map(|it| it.down_mbit).sum();
-        anyhow::ensure!(
-            plan.mirrors.iter().all(|mirror| mirror.up_mbit >= demand),
-            "the simulator cannot share out a mirror's uplink; raise its up_mbit to {demand}, or use `run`"
-        );
-        anyhow::ensure!(
-            !plan.is_update(),
-            "the simulator has no installs for changed_percent; use `run`"
-        );
+        ensure_simulable(&plan)?;
         let scale = Scale::new(plan.patch_bytes, options.block_len)?;
         let mut patch = vec![0; scale.small.size() as usize];
         Patch::new(plan.seed, scale.small.size()).fill(0, &mut patch);
@@ -105,6 +96,8 @@ impl Launch {
         let list = SeederList::sign(plan.listed_seeders(listed), &publisher)?;
         let manifest = Manifest::publish(&patch[..], scale.small.clone(), terms, &publisher)?;
         let manifest = Arc::new(manifest.with_seeders(list)?);
+        let ledgers_rng = self::rng(plan.seed, "ledgers");
+        let publisher = Publisher::new(&plan, &manifest, &publisher, ledgers_rng);
 
         for (host, identity) in identities.iter().enumerate() {
             map.register(identity.id(), host);
@@ -114,12 +107,7 @@ impl Launch {
             !plan.cuts.is_empty() || first.is_some_and(|host| plan.loses_all_origins(host));
         Ok(Self {
             whole_file: Arc::new(File::new(&patch, &patch)),
-            publisher: Publisher::new(
-                &plan,
-                &manifest,
-                &publisher,
-                self::rng(plan.seed, "ledgers"),
-            ),
+            publisher,
             coven: Arc::default(),
             names: Register::default(),
             culprits: Register::default(),
@@ -175,6 +163,20 @@ impl Launch {
         let groups = others.chunk_by(|&a, &b| peers[a].group == peers[b].group);
         groups.flat_map(|group| group.sample(rng, CONTACTS_PER_GROUP)).map(contact).collect()
     }
+}
+
+fn ensure_simulable(plan: &Plan) -> Result<()> {
+    let demand: f64 =
+        plan.peers.iter().filter(|it| it.role == Role::Player).map(|it| it.down_mbit).sum();
+    anyhow::ensure!(
+        plan.mirrors.iter().all(|mirror| mirror.up_mbit >= demand),
+        "the simulator cannot share out a mirror's uplink; raise its up_mbit to {demand}, or use `run`"
+    );
+    anyhow::ensure!(
+        !plan.is_update(),
+        "the simulator has no installs for changed_percent; use `run`"
+    );
+    Ok(())
 }
 
 /// A random stream of its own for each purpose, so that a change to one leaves the others alone.

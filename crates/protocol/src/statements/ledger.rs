@@ -265,7 +265,6 @@ impl Shared {
             is_replaced: self.ledgers.is_replaced
                 || (follows && !channels().any(|(_, it)| it.names(id))),
             ledger: self.mark(),
-            ..Word::default()
         }
     }
 }
