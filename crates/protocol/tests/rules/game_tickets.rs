@@ -54,7 +54,8 @@ fn private_beta(rig: &Rig, ledger: &Ledger, added_ms: u64) -> Ledger {
     next(ledger, 2, |draft| {
         draft.set_release(patch, entry);
         draft.set_channel(CHANNEL, ChannelState { live: Some(OTHER), ..Default::default() });
-        draft.set_channel(BETA, ChannelState { live: Some(patch), ..Default::default() });
+        let (live, promoted_ms) = (Some(patch), added_ms);
+        draft.set_channel(BETA, ChannelState { live, promoted_ms, ..Default::default() });
     })
 }
 
