@@ -13,6 +13,7 @@ Three fault sweeps took 551 to 573 s each. Then the embedding, emulation, month 
 | `3ab50bef` | 14:01 | 19,864 | One test failed, which a change of the clocks' default had broken just before. |
 | `679e4b4b` | 13:09 | 17,925 | Passed. |
 | `679e4b4b`, again | 11:52 | 16,155 | One test failed, for [a race of its own](#what-went-wrong). |
+| `9b85134d`, with that fixed | 12:39 | 17,014 | Passed. |
 
 The machine was a quiet virtual one with 32 cores of an AMD EPYC. Each run began with no `target`. A machine's first run also downloaded the crates and installed Debian's packages.
 We did not time the old script on that machine.
@@ -83,7 +84,7 @@ Four things would have been lost silently:
 
 - **Chromium complains when it has only loopback.** Its own pages log "Slow network is detected", which the dashboard's tests take for an error of our page. It is now told that the network is fast.
 - **A crowded machine showed a race in a test.** `one_page_has_every_release_and_tells_of_a_channel_or_a_release_that_fails` puts an obstacle in an origin's store, for a release that no channel lists yet.
-  The origin rightly clears its store of such releases, once, and sometimes did so just afterwards. The test now waits for that clearing. Twelve copies at once on a busy machine failed 8 times in 60 before, and never in 36 after.
+  The origin rightly clears its store of such releases, once, and sometimes did so just afterwards. The test now waits for that clearing. Twelve copies at once on a busy machine failed 8 times in 60 before, and never in 96 after.
   Other tests may hide such races. They ran at most 32 at a time before, on cores that were mostly idle.
 - **We guessed that the update's crash sweeps needed lanes.** They already share their steps out with rayon; the 204 s that we had measured were on one thread.
 - **`random_channels` cannot have lanes.** Each of its six histories is one chain of sixty steps, and takes 250 s. It starts early.
