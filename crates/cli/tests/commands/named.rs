@@ -602,6 +602,16 @@ fn init_never_replaces_a_game_and_may_be_run_again() {
 }
 
 #[test]
+fn a_second_init_keeps_the_options_that_it_leaves_out() {
+    let game = Game::before_init(None);
+    game.succeed(&format!("{} --direct {} --valid 7d", game.init_line(), game.url));
+    game.push("1.0", "live");
+    game.succeed(&format!("{} --config two.toml", game.init_line().replace(" --open", "")));
+    assert_eq!(game.launch.read("two.toml"), game.launch.read("patchswarm.toml"));
+    assert!(game.json("list")["channels"]["live"]["expires_ms"].is_u64());
+}
+
+#[test]
 fn init_refuses_what_cannot_work_and_writes_nothing() {
     let game = Game::before_init(None);
     let cached = crate::web::scripted(|_, caller| crate::web::reply(caller, 200, b"round 0"));

@@ -165,6 +165,17 @@ fn name_the_store(draft: &mut Draft, settings: &Settings) -> Result<(), Error> {
     Ok(())
 }
 
+/// An option that a second `init` leaves out keeps the value that the running game has.
+fn inherit(settings: &mut Settings, ledger: &Ledger) {
+    let Some(named) = &ledger.keys().store else { return };
+    settings.open |= named.is_open;
+    if settings.direct.is_none() && settings.url == named.url {
+        settings.direct.clone_from(&named.direct);
+    }
+    let valid_ms = ledger.channels().find_map(|(_, it)| it.valid_ms);
+    settings.valid = settings.valid.or(valid_ms.map(Duration::from_millis));
+}
+
 impl Init {
     fn check(&self) -> Result<(), Error> {
         patchswarm_runtime::check_time_servers(&self.time_servers)?;
@@ -234,7 +245,7 @@ impl NewStore {
     fn open(store: Store, init: &Init, publisher: &KeyFile) -> Result<Self, Error> {
         let (key, taken) = (publisher.key.id(), NamedError::StoreTaken(init.store.to_string()));
         let stored = store.read(Store::LEDGER)?.map(|it| Ledger::from_bytes(&it));
-        let (game, site) = match stored {
+        let (game, site) = match &stored {
             Some(Ok(ledger)) => (ledger.game().clone(), None),
             Some(Err(_)) => return Err(NamedError::DamagedLedger(init.store.to_string()).into()),
             None => match Site::find(&store, init, key)? {
@@ -249,6 +260,9 @@ impl NewStore {
         }
         let mut settings = init.settings(game.pin())?;
         settings.open |= site.as_ref().is_some_and(Site::is_open);
+        if let Some(Ok(ledger)) = &stored {
+            inherit(&mut settings, ledger);
+        }
         let store = NamedStore::with(store, settings).repairing();
         Ok(Self { store, game, site })
     }
