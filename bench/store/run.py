@@ -2,12 +2,12 @@
 """Times the studio's commands against a MinIO bucket, in a network namespace of its own.
 
     bench/store/run.py hotfix PATCHSWARM [--earlier PATCHSWARM] [--gb 3]
-    bench/store/run.py history PATCHSWARM --lengthen target/quick/examples/lengthen [--folder] [--rtt-ms 20]
+    bench/store/run.py history PATCHSWARM --lengthen target/quick/examples/lengthen [--folder]
 
 `hotfix` changes one line of a game and ships it from an empty runner: by `push`, and by copying the bucket down,
 `release --base`, `promote --copy` and copying it up. The bytes are all that crossed the loopback interface.
 `history` times each command with 5 and with 5,000 releases in the ledger, in turns, with an origin running.
-Needs minio, rclone, curl, unshare, ip and tc. The files go to TMPDIR.
+Needs minio, rclone, curl, unshare and ip. The files go to TMPDIR.
 """
 
 import argparse
@@ -183,15 +183,11 @@ def main() -> None:
     parser.add_argument("--gb", type=float, default=3)
     parser.add_argument("--lengthen", type=Path, default=Path("target/quick/examples/lengthen"))
     parser.add_argument("--folder", action="store_true", help="use a folder as the store")
-    parser.add_argument("--rtt-ms", type=float, default=0, help="delay every packet, and limit it to 1,500 bytes")
     options = parser.parse_args()
     if "OWN_NETWORK" not in os.environ:
         os.environ["OWN_NETWORK"] = "1"
         os.execvp("unshare", ["unshare", "-rn", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", *sys.orig_argv])
     program = options.program.resolve()
-    if options.rtt_ms:
-        run(Path(), "ip link set lo mtu 1500")
-        run(Path(), f"tc qdisc add dev lo root netem delay {options.rtt_ms / 2}ms limit 100000")
     with tempfile.TemporaryDirectory() as name, running(Path(name), "minio server --address 127.0.0.1:9000 data"):
         make_bucket()
         if options.what == "hotfix":

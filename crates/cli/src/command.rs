@@ -6,9 +6,9 @@ use clap::{Parser, Subcommand};
 use clap_complete::Shell;
 
 use crate::args::{GetArgs, OriginArgs, PeerArgs, SeedArgs};
-use crate::named::{InitArgs, ListArgs, PushArgs, RepairArgs};
 use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
+use crate::studio::named::{InitArgs, ListArgs, PushArgs, RepairArgs, RollbackArgs};
 use crate::studio::{
     AmendArgs, ListSeedersArgs, PromoteArgs, RenewArgs, UnlockArgs, VouchArgs, WithdrawArgs,
 };
@@ -28,6 +28,8 @@ pub(crate) enum Command {
     Init(InitArgs),
     /// Upload what is new in a build to the game's store, and make it live on a channel
     Push(PushArgs),
+    /// Withdraw a channel's live release, and step back on every channel in the store that has it
+    Rollback(RollbackArgs),
     /// Show the channels and releases in the game's store
     List(ListArgs),
     /// Compress a game's build, make deltas from older ones, and sign it all with new keys

@@ -11,7 +11,6 @@ mod failure;
 mod get;
 mod http;
 mod log;
-mod named;
 mod offline;
 mod orders;
 mod outlet;
@@ -34,6 +33,7 @@ use args::OriginArgs;
 pub use command::Cli;
 use command::{Command, EvidenceCommand};
 use screen::Voice;
+use studio::named;
 
 impl Cli {
     /// Reads the command line and the environment, or says what is wrong with them and exits.
@@ -89,6 +89,10 @@ impl Cli {
             Command::Installed(args) => Voice::with_json(args.json),
             Command::Init(args) => Voice::with_json(args.common.json),
             Command::Push(args) => Voice::with_json(args.common.json),
+            Command::Rollback(args) => Voice::with_json(args.common.json),
+            Command::Withdraw(args) => Voice::with_json(args.common.json),
+            Command::Amend(args) => Voice::with_json(args.common.json),
+            Command::Unlock(args) => Voice::with_json(args.common.json),
             Command::List(args) => Voice::with_json(args.common.json),
             Command::Repair(args) => Voice::with_json(args.json),
             Command::Promote(args) => Voice::with_json(args.json),
@@ -97,6 +101,7 @@ impl Cli {
         let result = match self.command {
             Command::Init(args) => named::init(&args),
             Command::Push(args) => named::push(args),
+            Command::Rollback(args) => named::rollback(args),
             Command::List(args) => named::list(&args),
             Command::Repair(args) => named::repair(args),
             Command::Publish(args) => publish::publish(args),

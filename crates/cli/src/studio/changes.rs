@@ -3,24 +3,24 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use patchswarm_studio::change::Outcome;
-use patchswarm_studio::{Amendment, OriginMove, Report, Selection, Told, UnlockOptions};
+use patchswarm_studio::{Amendment, OriginMove, Report, Selection, UnlockOptions, Upload};
 use patchswarm_trust::Origin;
+use serde_json::json;
 
-use super::{finish, print_written};
+use super::{finish, named, parse_peer, print_told, print_written};
 use crate::args::parse_origin;
 use crate::failure::Failure;
-use crate::screen::print;
+use crate::screen::{answer, print};
 
 #[derive(Debug, Args)]
-struct SelectionArgs {
+pub(crate) struct SelectionArgs {
     /// The patch's manifest, or a channel that lists it; for a game in a store, also a version's name
     manifest: PathBuf,
     /// The settings of a game in a store [default: patchswarm.toml]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// The game's publisher.key
-    #[arg(long, value_name = "FILE", default_value = crate::named::PUBLISHER_KEY)]
+    #[arg(long, value_name = "FILE", default_value = named::PUBLISHER_KEY)]
     publisher_key: PathBuf,
     /// The release's --name or id; the command acts on no other [default: a channel's live one]
     #[arg(long, value_name = "VERSION")]
@@ -28,12 +28,15 @@ struct SelectionArgs {
     /// A seeder or player to tell besides the origins; may be repeated
     #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse_peer)]
     peers: Vec<Origin>,
+    /// Print one line of JSON, for a script
+    #[arg(long)]
+    pub(crate) json: bool,
 }
 
 #[derive(Debug, Args)]
 pub(crate) struct AmendArgs {
     #[command(flatten)]
-    common: SelectionArgs,
+    pub(crate) common: SelectionArgs,
     /// Add an origin here; its origin-N.key is written beside the publisher's key
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_origin)]
     add_origin: Vec<String>,
@@ -66,7 +69,7 @@ pub(crate) struct AmendArgs {
 #[derive(Debug, Args)]
 pub(crate) struct WithdrawArgs {
     #[command(flatten)]
-    common: SelectionArgs,
+    pub(crate) common: SelectionArgs,
     /// One line that players are shown
     #[arg(long, value_name = "TEXT", default_value = "no reason was given")]
     reason: String,
@@ -75,7 +78,7 @@ pub(crate) struct WithdrawArgs {
 #[derive(Debug, Args)]
 pub(crate) struct UnlockArgs {
     #[command(flatten)]
-    common: SelectionArgs,
+    pub(crate) common: SelectionArgs,
     /// The unlock.key that `release --sealed` wrote; a push needs none or, after a handover, the key that signed it
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
@@ -99,16 +102,17 @@ pub(crate) struct VouchArgs {
 impl SelectionArgs {
     fn into_selection(self) -> Selection {
         crate::log::install_for_warnings();
-        let Self { manifest, config, publisher_key, release, peers } = self;
+        let Self { manifest, config, publisher_key, release, peers, .. } = self;
         Selection { manifest, config, publisher_key, release, peers }
     }
 }
 
 pub(crate) fn withdraw(args: WithdrawArgs) -> Result<(), Failure> {
+    let event = args.common.json.then_some("withdrawn");
     let report = patchswarm_studio::withdraw(&args.common.into_selection(), &args.reason)?;
     let is_a_release = report.release.is_some();
-    let outcome = print_report(report);
-    if is_a_release {
+    let outcome = print_report(report, event);
+    if is_a_release && event.is_none() {
         print(
             "to promote another release on each channel that lists this one, even after a rollback",
         );
@@ -126,12 +130,14 @@ pub(crate) fn amend(args: AmendArgs) -> Result<(), Failure> {
         origins_down: args.origins_down,
         address_is_free: args.address_is_free,
     };
-    print_report(patchswarm_studio::amend(&args.common.into_selection(), &amendment)?)
+    let event = args.common.json.then_some("amended");
+    print_report(patchswarm_studio::amend(&args.common.into_selection(), &amendment)?, event)
 }
 
 pub(crate) fn unlock(args: UnlockArgs) -> Result<(), Failure> {
     let options = UnlockOptions { key: args.key, origins_down: args.origins_down };
-    print_report(patchswarm_studio::unlock(&args.common.into_selection(), &options)?)
+    let event = args.common.json.then_some("unlocked");
+    print_report(patchswarm_studio::unlock(&args.common.into_selection(), &options)?, event)
 }
 
 pub(crate) fn vouch(args: VouchArgs) -> Result<(), Failure> {
@@ -143,7 +149,17 @@ pub(crate) fn vouch(args: VouchArgs) -> Result<(), Failure> {
     finish(vouched.failure)
 }
 
-fn print_report(report: Report) -> Result<(), Failure> {
+/// With the name of an `event`, prints JSON. A command that has failed then prints only its error.
+fn print_report(report: Report, event: Option<&str>) -> Result<(), Failure> {
+    if let Some(event) = event {
+        finish(report.announcement.failure)?;
+        let upload = |it: &Upload| json!({ "file": it.file.to_string_lossy(), "url": it.url.to_string_lossy() });
+        return answer(json!({
+            "event": event,
+            "secrets": Vec::from_iter(report.secrets.iter().map(|it| it.to_string_lossy())),
+            "uploads": Vec::from_iter(report.uploads.iter().map(upload)),
+        }));
+    }
     if let Some(release) = &report.release {
         print(format_args!("release    {}", release.location.display()));
         print(format_args!("version    {}", release.label));
@@ -158,27 +174,6 @@ fn print_report(report: Report) -> Result<(), Failure> {
         print(format_args!("to upload  {} as {}", upload.file.display(), upload.url.display()));
     }
     finish(report.announcement.failure)
-}
-
-fn print_told(told: &[Told]) {
-    for Told { origin: Origin { address, .. }, outcome, has_moved } in told {
-        print(match outcome {
-            _ if *has_moved && outcome.is_an_answer() => {
-                format!("told       {address}, from which that origin has been moved")
-            }
-            _ if *has_moved => format!("still yes  {address}, if an origin was left running there"),
-            Outcome::Receipt => format!("told       {address}"),
-            Outcome::NotSaved => format!("not saved  {address}"),
-            Outcome::OtherVersion => format!("mismatch   {address}"),
-            Outcome::NoAnswer => format!("no answer  {address}"),
-            _ => format!("pending    {address} {outcome}"),
-        });
-    }
-}
-
-pub(crate) fn parse_peer(text: &str) -> Result<Origin, &'static str> {
-    let (key, address) = patchswarm_studio::parse_key_and_address(text)?;
-    Ok(Origin { key, address: address.to_string() })
 }
 
 fn parse_move(text: &str) -> Result<OriginMove, &'static str> {

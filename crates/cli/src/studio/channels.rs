@@ -10,9 +10,8 @@ use patchswarm_studio::{PromoteOptions, Promotion, RenewOptions};
 use patchswarm_trust::{Ledger, UrlError, WebUrl};
 use patchswarm_update::Release;
 
-use super::{finish, print_written};
+use super::{finish, named, print_written};
 use crate::failure::Failure;
-use crate::named;
 use crate::screen::{answer, print};
 
 #[derive(Debug, Args)]

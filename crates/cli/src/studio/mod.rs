@@ -2,13 +2,16 @@
 
 mod changes;
 mod channels;
+pub(crate) mod named;
 
 use std::path::PathBuf;
 
-use patchswarm_studio::{ListedSeeders, Written};
+use patchswarm_studio::change::Outcome;
+use patchswarm_studio::{ListedSeeders, Told, Written};
+use patchswarm_trust::Origin;
 
 pub(crate) use self::changes::{
-    AmendArgs, UnlockArgs, VouchArgs, WithdrawArgs, amend, parse_peer, unlock, vouch, withdraw,
+    AmendArgs, UnlockArgs, VouchArgs, WithdrawArgs, amend, unlock, vouch, withdraw,
 };
 pub(crate) use self::channels::{PromoteArgs, RenewArgs, promote, renew};
 use crate::failure::Failure;
@@ -66,4 +69,25 @@ pub(crate) fn print_written(written: &Written) {
 /// A command that has printed what it did may have failed all the same.
 pub(crate) fn finish(failure: Option<patchswarm_studio::Error>) -> Result<(), Failure> {
     failure.map_or(Ok(()), |it| Err(it.into()))
+}
+
+fn print_told(told: &[Told]) {
+    for Told { origin: Origin { address, .. }, outcome, has_moved } in told {
+        print(match outcome {
+            _ if *has_moved && outcome.is_an_answer() => {
+                format!("told       {address}, from which that origin has been moved")
+            }
+            _ if *has_moved => format!("still yes  {address}, if an origin was left running there"),
+            Outcome::Receipt => format!("told       {address}"),
+            Outcome::NotSaved => format!("not saved  {address}"),
+            Outcome::OtherVersion => format!("mismatch   {address}"),
+            Outcome::NoAnswer => format!("no answer  {address}"),
+            _ => format!("pending    {address} {outcome}"),
+        });
+    }
+}
+
+fn parse_peer(text: &str) -> Result<Origin, &'static str> {
+    let (key, address) = patchswarm_studio::parse_key_and_address(text)?;
+    Ok(Origin { key, address: address.to_string() })
 }

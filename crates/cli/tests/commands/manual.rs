@@ -130,7 +130,7 @@ fn the_manuals_commands_ship_a_game_through_a_store() {
     reader.run_all(&commands::<3>("docs/store.md", "Ship a build"));
     reader.run(&update);
     assert_holds(&reader.launch, "game", "game-1.1");
-    reader.run_all(&commands::<2>("docs/store.md", "Change or stop a release"));
+    reader.run_all(&commands::<1>("docs/store.md", "Change or stop a release"));
     reader.run(&update);
     assert_holds(&reader.launch, "game", "game-1.0");
 }

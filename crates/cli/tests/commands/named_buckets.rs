@@ -14,7 +14,10 @@ fn proxy(game: &Game) -> &Proxy {
 }
 
 /// Holds up the first PUT whose path has this text. Returns a way to learn that it has come, and a way to let it go on.
-fn hold_a_put(game: &Game, text: &'static str) -> (mpsc::Receiver<()>, mpsc::Sender<()>) {
+pub(crate) fn hold_a_put(
+    game: &Game,
+    text: &'static str,
+) -> (mpsc::Receiver<()>, mpsc::Sender<()>) {
     let ((has_come, came), (go_on, goes_on)) = (mpsc::channel(), mpsc::channel());
     let first = Mutex::new(Some(goes_on));
     proxy(game).set(move |method, path| {

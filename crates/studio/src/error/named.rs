@@ -115,6 +115,31 @@ pub enum NamedError {
          this again once the store is back"
     )]
     WithdrawalUnstored(Box<crate::Error>, usize),
+    #[error("nothing is live on a channel called {0}; `patchswarm list` shows the channels")]
+    NothingLive(String),
+    #[error(
+        "{channel} has had no older release than {version} that still stands; promote or push another there, \
+         and run `patchswarm withdraw {version}`"
+    )]
+    NothingEarlier { channel: String, version: String },
+    #[error(
+        "{channel} has {live}, so nothing was rolled back; to stop {version}, run `patchswarm withdraw {version}`"
+    )]
+    NotLive { channel: String, version: String, live: String },
+    #[error(
+        "{channel} has been rolled back from {last} already, for another reason; add --release {live} to \
+         withdraw that one too, or --release {last} to confirm the last rollback"
+    )]
+    RolledBackAlready { channel: String, last: String, live: String },
+    #[error(
+        "{0} has changed meanwhile, so nothing was rolled back; run `patchswarm repair` if the store was \
+         restored, see `patchswarm list`, and name the release to withdraw with --release"
+    )]
+    RollbackOvertaken(String),
+    #[error(
+        "{cause}; the store has the rollback, so confirm it with `patchswarm rollback {channel} --release {version}`"
+    )]
+    RollbackUnconfirmed { cause: Box<super::Error>, channel: String, version: String },
     #[error("{} exists already; delete it, or give --config another name", .0.display())]
     SettingsExist(PathBuf),
     #[error(
@@ -157,7 +182,13 @@ impl NamedError {
             | Self::OriginTwice(_)
             | Self::ProductName
             | Self::UnfitRelease(_) => Code::Usage,
-            Self::Unpublished(error) | Self::WithdrawalUnstored(error, _) => error.code(),
+            Self::NothingLive(_) | Self::NothingEarlier { .. } => Code::Usage,
+            Self::NotLive { .. } | Self::RolledBackAlready { .. } | Self::RollbackOvertaken(_) => {
+                Code::Conflict
+            }
+            Self::RollbackUnconfirmed { cause: error, .. }
+            | Self::Unpublished(error)
+            | Self::WithdrawalUnstored(error, _) => error.code(),
             Self::DamagedLedger(_) | Self::NoAdmissionKey => Code::Manifest,
             Self::NoLedger(_)
             | Self::NoCopy(_)

@@ -12,6 +12,7 @@ mod list;
 mod objects;
 mod promote;
 mod push;
+mod rollback;
 mod selected;
 
 use patchswarm_trust::{ChannelFile, PatchId, ReleaseEntry};
@@ -23,6 +24,7 @@ pub use self::promote::{Destination, Promoted, PromotionState, promote};
 pub(crate) use self::promote::{Promoting, hand_over};
 pub(crate) use self::push::unlock_key;
 pub use self::push::{BaseChoice, Push, Pushed, push};
+pub use self::rollback::{Rollback, RolledBack, rollback};
 pub(crate) use self::selected::Selected;
 pub use crate::error::NamedError;
 pub use crate::store::NamedStore;

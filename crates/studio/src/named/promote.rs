@@ -106,6 +106,27 @@ pub(crate) fn hand_over(
     Ok(if is_done { Ok(()) } else { draft.hand_over(previous, next.id()) }?)
 }
 
+/// Origins may have been moved or added since the release was signed.
+pub(super) fn follow_the_roster(draft: &mut Draft, manifest: &Manifest) {
+    let (patch, terms) = (manifest.id(), roster::terms_of(draft, manifest));
+    let mut origins = Vec::from_iter(terms.origins.iter().map(|it| it.address.clone()));
+    let listed = origins.clone();
+    for running in draft.keys().running_origins() {
+        match manifest.origin_index(&running.key).map(usize::from) {
+            Some(index) if index < origins.len() => origins[index] = running.address,
+            Some(index) if index == origins.len() => origins.push(running.address),
+            _ => {}
+        }
+    }
+    if origins != listed {
+        let known = draft.servers(patch).cloned().unwrap_or_default();
+        draft.set_servers(
+            patch,
+            Servers { origins, mirrors: terms.mirrors, imported: None, ..known },
+        );
+    }
+}
+
 impl Promoting<'_> {
     /// `commit` is part of the first change.
     pub(crate) fn run(
@@ -163,7 +184,7 @@ impl Promoting<'_> {
         if self.yields_to_later && is_later {
             return Ok(Step::Superseded);
         }
-        self.follow_the_roster(draft);
+        follow_the_roster(draft, self.manifest);
         if state.live == Some(patch) || self.is_ready(&heard.reports, file) {
             return placing::put(draft, file, patch, placing, unix_ms()).map(|()| Step::Placed);
         } else if !state.serves(patch) {
@@ -172,27 +193,6 @@ impl Promoting<'_> {
             draft.set_channel(file, state);
         }
         Ok(Step::Staged)
-    }
-
-    /// Origins may have been moved or added since the release was signed.
-    fn follow_the_roster(&self, draft: &mut Draft) {
-        let (patch, terms) = (self.manifest.id(), roster::terms_of(draft, self.manifest));
-        let mut origins = Vec::from_iter(terms.origins.iter().map(|it| it.address.clone()));
-        let listed = origins.clone();
-        for running in draft.keys().running_origins() {
-            match self.manifest.origin_index(&running.key).map(usize::from) {
-                Some(index) if index < origins.len() => origins[index] = running.address,
-                Some(index) if index == origins.len() => origins.push(running.address),
-                _ => {}
-            }
-        }
-        if origins != listed {
-            let known = draft.servers(patch).cloned().unwrap_or_default();
-            draft.set_servers(
-                patch,
-                Servers { origins, mirrors: terms.mirrors, imported: None, ..known },
-            );
-        }
     }
 
     /// Waiting is of no use if no origin that follows the channel answers.

@@ -59,6 +59,7 @@ fn no_player_gets_a_release_whose_end_was_confirmed() {
     println!("seeds {seeds:?}: {counts:?}");
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
     assert!(counts.installs > 0 && counts.refusals > 0 && counts.confirmed_changes > 0);
+    assert!(counts.confirmed_stops > 0);
 }
 
 impl Life {
@@ -148,10 +149,11 @@ impl Life {
     fn draw_order(&mut self) -> Order {
         let channel = *CHANNELS.choose(&mut self.rng).unwrap();
         let version = self.model.recent_version(self.rng.random_range(0..3));
-        match self.rng.random_range(0..10) {
+        match self.rng.random_range(0..12) {
             0..4 => self.model.next_push(channel),
             4..6 => Order::Promote { version, channel },
             6..9 => Order::Withdraw { version },
+            9..11 => Order::Rollback { channel },
             _ => Order::Repair,
         }
     }

@@ -9,6 +9,7 @@ pub(super) enum Order {
     Push { version: u32, channel: &'static str },
     Promote { version: u32, channel: &'static str },
     Withdraw { version: u32 },
+    Rollback { channel: &'static str },
     Repair,
 }
 
@@ -30,6 +31,7 @@ pub(super) enum Outcome {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Counts {
     pub(super) confirmed_changes: usize,
+    pub(super) confirmed_stops: usize,
     pub(super) installs: usize,
     pub(super) refusals: usize,
     restores: usize,
@@ -42,6 +44,9 @@ pub(super) struct Model {
     possible: BTreeMap<&'static str, BTreeSet<u32>>,
     /// The same, by the commands of this round alone.
     of_this_round: BTreeMap<&'static str, BTreeSet<u32>>,
+    /// The same, by all commands so far. A rollback chooses among these.
+    ever: BTreeMap<&'static str, BTreeSet<u32>>,
+    is_rollback_in_this_round: bool,
     withdrawn: BTreeSet<u32>,
     /// Until the next confirmed change.
     loss: Option<Loss>,
@@ -56,6 +61,12 @@ impl Outcome {
         let is_confirmed = match order {
             Order::Push { .. } | Order::Promote { .. } => said["state"] == "live",
             Order::Withdraw { .. } | Order::Repair => code == Some(0),
+            Order::Rollback { .. } => {
+                let version = said["version"].as_str().filter(|_| code == Some(0));
+                let withdrawal =
+                    version.map(|it| Order::Withdraw { version: it[1..].parse().unwrap() });
+                return withdrawal.map_or(Self::Nothing, Self::Confirmed);
+            }
         };
         if is_confirmed { Self::Confirmed(order.clone()) } else { Self::Nothing }
     }
@@ -65,6 +76,7 @@ impl Counts {
     pub(super) fn plus(self, other: &Self) -> Self {
         Self {
             confirmed_changes: self.confirmed_changes + other.confirmed_changes,
+            confirmed_stops: self.confirmed_stops + other.confirmed_stops,
             installs: self.installs + other.installs,
             refusals: self.refusals + other.refusals,
             restores: self.restores + other.restores,
@@ -98,9 +110,14 @@ impl Model {
     /// A promotion may take effect from the moment at which its command starts.
     pub(super) fn begin(&mut self, order: &Order) {
         if let Order::Push { version, channel } | Order::Promote { version, channel } = order {
-            for releases in [&mut self.possible, &mut self.of_this_round] {
+            for releases in [&mut self.possible, &mut self.of_this_round, &mut self.ever] {
                 releases.entry(channel).or_default().insert(*version);
             }
+        }
+        self.is_rollback_in_this_round |= matches!(order, Order::Rollback { .. });
+        if self.is_rollback_in_this_round {
+            // A rollback of any channel may take each other one back too.
+            (self.possible, self.of_this_round) = (self.ever.clone(), self.ever.clone());
         }
     }
 
@@ -131,7 +148,8 @@ impl Model {
                 Outcome::Nothing => {}
             }
         }
-        (self.of_this_round, self.is_loss_in_this_round) = Default::default();
+        (self.of_this_round, self.is_loss_in_this_round, self.is_rollback_in_this_round) =
+            Default::default();
     }
 
     fn confirm(&mut self, order: &Order) {
@@ -141,8 +159,11 @@ impl Model {
             Order::Push { channel, .. } | Order::Promote { channel, .. } => {
                 self.possible.insert(channel, self.of_this_round[channel].clone());
             }
-            Order::Withdraw { version } => _ = self.withdrawn.insert(*version),
-            Order::Repair => {}
+            Order::Withdraw { version } => {
+                self.counts.confirmed_stops += 1;
+                self.withdrawn.insert(*version);
+            }
+            Order::Rollback { .. } | Order::Repair => {}
         }
     }
 }

@@ -137,6 +137,7 @@ impl Stage {
                 format!("promote v{version} --to {channel} --wait {wait}")
             }
             Order::Withdraw { version } => format!("withdraw v{version}"),
+            Order::Rollback { channel } => format!("rollback {channel}"),
             Order::Repair => "repair".into(),
         };
         let mut command = self.launch.command(&format!("{line} --json"));
@@ -150,6 +151,7 @@ impl Stage {
         let (code, errors) = process.end();
         let said = process.seen.last().cloned().unwrap_or_default();
         self.note(format!("  {line}: {code:?} {} {}", said["state"], errors.trim()));
+        assert!(!errors.contains("Usage:"), "{line}: {errors}");
         Ended { code, said }
     }
 

@@ -1,4 +1,4 @@
-//! The commands for a game in a store: `init`, `push`, `promote --to`, `list` and `repair`.
+//! The commands for a game in a store: `init`, `push`, `promote --to`, `rollback`, `list` and `repair`.
 
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -15,11 +15,11 @@ use patchswarm_studio::{RepairOptions, Repaired};
 use patchswarm_trust::Origin;
 use serde_json::json;
 
+use super::{finish, parse_peer, print_told, print_written};
 use crate::failure::Failure;
 use crate::publish::SwarmArgs;
 use crate::release::{Bar, RecipeArgs, print_summary};
 use crate::screen::answer;
-use crate::studio::{finish, parse_peer, print_written};
 
 /// The key that signs for a game in a store, unless another is given.
 pub(crate) const PUBLISHER_KEY: &str = "keys/publisher.key";
@@ -105,6 +105,23 @@ pub(crate) struct PushArgs {
     /// How long an origin may take to fetch the release
     #[arg(long, value_name = "TIME", default_value = WAIT, value_parser = humantime::parse_duration)]
     wait: Duration,
+    /// The game's publisher.key
+    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
+    publisher_key: PathBuf,
+    #[command(flatten)]
+    pub(crate) common: CommonArgs,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct RollbackArgs {
+    /// The channel, such as live
+    channel: String,
+    /// One line that players are shown
+    #[arg(long, value_name = "TEXT")]
+    reason: Option<String>,
+    /// The release to withdraw; the command acts on no other [default: the live one or, after a rollback, the same again]
+    #[arg(long, value_name = "VERSION")]
+    release: Option<String>,
     /// The game's publisher.key
     #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
     publisher_key: PathBuf,
@@ -213,6 +230,30 @@ pub(crate) fn push(args: PushArgs) -> Result<(), Failure> {
     let (read, written) = (HumanBytes(traffic.read_bytes), HumanBytes(traffic.written_bytes));
     answer(format_args!("store      {}: read {read}, wrote {written}", store.address()))?;
     print_promoted(&pushed.promoted, false)
+}
+
+pub(crate) fn rollback(args: RollbackArgs) -> Result<(), Failure> {
+    crate::log::install_for_warnings();
+    let RollbackArgs { channel, reason, release, publisher_key, common } = args;
+    let (mut store, key) =
+        (NamedStore::open(Some(&common.config))?, files::read_key(&publisher_key)?);
+    let done = named::rollback(&mut store, &named::Rollback { channel, release, reason }, &key)?;
+    if !common.json {
+        let again = if done.repeated {
+            ", by an earlier rollback; to go further back, give --release"
+        } else {
+            ""
+        };
+        answer(format_args!("withdrawn  {} ({}){again}", done.patch, done.version))?;
+        for (name, live) in &done.channels {
+            let live = live.as_deref().unwrap_or("nothing earlier, so promote a release there");
+            answer(format_args!("channel    {name}: {live}"))?;
+        }
+        print_told(&done.announcement.told);
+    } else if done.announcement.failure.is_none() {
+        answer(event("rolled_back", json!(done)))?;
+    }
+    finish(done.announcement.failure)
 }
 
 pub(crate) fn repair(args: RepairArgs) -> Result<(), Failure> {

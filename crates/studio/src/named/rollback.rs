@@ -1,0 +1,165 @@
+//! `rollback`: withdraws a channel's live release, and steps back on every channel that has it, in one swap.
+//!
+//! A withdrawal cannot be undone, so the command never guesses. After a rollback the same command line means the same
+//! release, until the channel is promoted again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use patchswarm_runtime::unix_ms;
+use patchswarm_trust::{ChannelState, Draft, Identity, Manifest, PatchId, Statement};
+use serde::Serialize;
+
+use super::promote::follow_the_roster;
+use super::{NamedError, NamedStore, channel_file, channel_name, find_release};
+use crate::placing::{self, Placing};
+use crate::telling::{Act, Announcement};
+use crate::{Error, roster};
+
+/// What to roll back.
+#[derive(Clone, Debug)]
+pub struct Rollback {
+    /// The channel's name.
+    pub channel: String,
+    /// The name or id of the release to withdraw. It must be live on the channel, or withdrawn already.
+    pub release: Option<String>,
+    /// One line that players are shown.
+    pub reason: Option<String>,
+}
+
+/// The outcome of a rollback. The store has it.
+#[derive(Debug, Serialize)]
+pub struct RolledBack {
+    /// The withdrawn release.
+    pub patch: PatchId,
+    /// What that was called.
+    pub version: String,
+    /// Whether an earlier run had done it all, so that this one has only asked the origins again.
+    pub repeated: bool,
+    /// The live release of the given channel, and of each other that had the withdrawn one. `None` for one that had
+    /// no earlier release, and gives players nothing until its next promotion.
+    pub channels: BTreeMap<String, Option<String>>,
+    /// The origins' answers. It has a failure until each has given a receipt.
+    #[serde(skip)]
+    pub announcement: Announcement,
+}
+
+/// Withdraws the live release of a channel, and makes live again what each channel had before it.
+pub fn rollback(
+    store: &mut NamedStore,
+    rollback: &Rollback,
+    signer: &Identity,
+) -> Result<RolledBack, Error> {
+    let (file, ledger) = (channel_file(&rollback.channel)?, store.ledger()?);
+    let known = Draft::after(&ledger, ledger.change());
+    let patch = rollback.target(&known, &file)?;
+    let (manifest, version) = (store.manifest(&ledger, patch)?, version_of(&known, patch));
+    let steps = steps_back(&known, patch).into_values().flatten();
+    let earlier = steps.map(|it| store.manifest(&ledger, it)).collect::<Result<Vec<_>, _>>()?;
+    let reason = rollback.reason.as_deref().unwrap_or("it has been rolled back");
+    let withdrawal = Statement::withdrawal(patch, signer, reason)?;
+    store.concerning(patch);
+
+    let act = Act { manifest: &manifest, signer, peers: &[], live_on: None };
+    let changed = act.change(store, |draft, _| {
+        // A hotfix may have gone live meanwhile, or the origins may know more than a restored store.
+        if rollback.target(draft, &file)? != patch {
+            return Err(NamedError::RollbackOvertaken(rollback.channel.clone()).into());
+        }
+        let (steps, was_withdrawn) = (steps_back(draft, patch), draft.withdrawal(patch).is_some());
+        draft.withdraw(patch, withdrawal.clone());
+        for (file, to) in &steps {
+            to.iter().try_for_each(|to| step_back(draft, file, *to, &earlier))?;
+        }
+        let repeated = was_withdrawn && steps.values().all(Option::is_none);
+        let standing = |file: &String| draft.channel(file)?.live.filter(|it| *it != patch);
+        let live = |file: &String| {
+            (channel_name(file).into(), standing(file).map(|it| version_of(draft, it)))
+        };
+        Ok((repeated, steps.keys().chain([&file]).map(live).collect()))
+    })?;
+    let ((repeated, channels), mut announcement) = act.announce(changed)?;
+    let origins = roster::origins_of(&manifest, &announcement.ledger);
+    announcement.fail(announcement.lack_of_receipts(&origins));
+    announcement.failure = announcement.failure.take().map(|cause| {
+        let (channel, version) = (rollback.channel.clone(), version.clone());
+        NamedError::RollbackUnconfirmed { cause: cause.into(), channel, version }.into()
+    });
+    Ok(RolledBack { patch, version, repeated, channels, announcement })
+}
+
+impl Rollback {
+    /// The release to withdraw.
+    fn target(&self, draft: &Draft, file: &str) -> Result<PatchId, NamedError> {
+        let channel = || self.channel.clone();
+        let state = draft.channel(file).ok_or_else(|| NamedError::NothingLive(channel()))?;
+        let live = state.live.ok_or_else(|| NamedError::NothingLive(channel()))?;
+        let target = match (&self.release, last_rollback(draft, state)) {
+            (Some(name), _) => find_release(draft.releases(), name)?,
+            (None, None) => live,
+            (None, Some(last)) => {
+                let given = draft.withdrawal(last).and_then(|it| it.reason_for(last));
+                if self.reason.as_deref().is_some_and(|it| Some(it) != given) {
+                    let (last, live) = (version_of(draft, last), version_of(draft, live));
+                    return Err(NamedError::RolledBackAlready { channel: channel(), last, live });
+                }
+                last
+            }
+        };
+        let version = version_of(draft, target);
+        match target == live {
+            true if release_before(draft, state).is_none() => {
+                Err(NamedError::NothingEarlier { channel: channel(), version })
+            }
+            false if draft.withdrawal(target).is_none() => Err(NamedError::NotLive {
+                channel: channel(),
+                version,
+                live: version_of(draft, live),
+            }),
+            _ => Ok(target),
+        }
+    }
+}
+
+/// The withdrawn release from which the channel's last promotion stepped back, if it did.
+fn last_rollback(draft: &Draft, state: &ChannelState) -> Option<PatchId> {
+    let (live, last) = (state.live?, *state.former.first()?);
+    let is_one = draft.withdrawal(last).is_some()
+        && draft.release(last)?.number > draft.release(live)?.number;
+    // A live release that has been withdrawn since is what a rollback must leave.
+    (is_one && draft.withdrawal(live).is_none()).then_some(last)
+}
+
+/// The release that was last live on the channel, among those that are older than its live one and still stand. A
+/// newer one was left on purpose.
+fn release_before(draft: &Draft, state: &ChannelState) -> Option<PatchId> {
+    let number = draft.release(state.live?)?.number;
+    state.former.iter().copied().find(|patch| {
+        let entry = draft.release(*patch).filter(|it| !draft.keys().revoked.contains(&it.signer));
+        draft.withdrawal(*patch).is_none() && entry.is_some_and(|it| it.number < number)
+    })
+}
+
+/// Where each channel goes on which this release is live.
+fn steps_back(draft: &Draft, patch: PatchId) -> BTreeMap<String, Option<PatchId>> {
+    let having = draft.channels().filter(|(_, state)| state.live == Some(patch));
+    having.map(|(file, state)| (file.into(), release_before(draft, state))).collect()
+}
+
+fn step_back(
+    draft: &mut Draft,
+    file: &str,
+    to: PatchId,
+    manifests: &[Manifest],
+) -> Result<(), Error> {
+    let state = draft.channel(file).cloned().unwrap_or_default();
+    let valid = state.valid_ms.map(Duration::from_millis);
+    let placing =
+        Placing { earlier: state.earlier.len(), valid, site: None, can_serve_too: &|_| true };
+    manifests.iter().filter(|it| it.id() == to).for_each(|it| follow_the_roster(draft, it));
+    placing::put(draft, file, to, &placing, unix_ms())
+}
+
+fn version_of(draft: &Draft, patch: PatchId) -> String {
+    draft.release(patch).map_or_else(|| format!("{patch:.16}"), |it| it.version.clone())
+}
