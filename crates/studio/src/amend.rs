@@ -45,7 +45,7 @@ pub struct OriginMove {
 
 /// Where an amendment finds and leaves things, besides the ledger.
 pub(crate) struct Surroundings<'a> {
-    /// The other releases that an origin moves with.
+    /// The other releases for which an origin is added or moved too.
     pub(crate) others: &'a [Manifest],
     /// The folders that may hold spare origins' keys. An added origin's is written to the first.
     pub(crate) key_folders: &'a [PathBuf],
@@ -56,8 +56,9 @@ pub(crate) struct Surroundings<'a> {
 /// Given a channel and no release, an origin is moved for every release that the channel lists.
 pub fn amend(selection: &Selection, amendment: &Amendment) -> Result<Report, Error> {
     if let Some(mut selected) = Selected::open(selection)? {
-        let others =
-            if amendment.move_origins.is_empty() { Vec::new() } else { selected.others()? };
+        let keeps_the_origins =
+            amendment.move_origins.is_empty() && amendment.add_origins.is_empty();
+        let others = if keeps_the_origins { Vec::new() } else { selected.others()? };
         let key_folders = &[folder_of(&selection.publisher_key)];
         let (act, home) = selected.act();
         let (secrets, announcement) =
@@ -157,6 +158,7 @@ impl Amendment {
         }
         for address in &self.add_origins {
             self.add_origin(draft, manifest, &mut servers, address)?;
+            others.iter().for_each(|other| roster::apply_to(draft, other));
         }
         self.change_mirrors(&mut servers, manifest)?;
         set_servers(draft, manifest, servers)?;

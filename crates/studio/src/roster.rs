@@ -53,6 +53,27 @@ fn replace(draft: &mut Draft, manifest: &Manifest) {
     set(draft, running, manifest.terms().spare_origins.clone());
 }
 
+/// Gives a release the roster's addresses, since origins may have been moved or added after it was signed.
+pub(crate) fn apply_to(draft: &mut Draft, manifest: &Manifest) {
+    let (patch, terms) = (manifest.id(), terms_of(draft, manifest));
+    let mut origins = Vec::from_iter(terms.origins.iter().map(|it| it.address.clone()));
+    let listed = origins.clone();
+    for running in draft.keys().running_origins() {
+        match manifest.origin_index(&running.key).map(usize::from) {
+            Some(index) if index < origins.len() => origins[index] = running.address,
+            Some(index) if index == origins.len() => origins.push(running.address),
+            _ => {}
+        }
+    }
+    if origins != listed {
+        let known = draft.servers(patch).cloned().unwrap_or_default();
+        draft.set_servers(
+            patch,
+            Servers { origins, mirrors: terms.mirrors, imported: None, ..known },
+        );
+    }
+}
+
 /// Notes that an origin has been added or moved.
 pub(crate) fn bind(draft: &mut Draft, origin: &Origin) {
     let mut running = Vec::from_iter(draft.keys().running_origins());

@@ -1,10 +1,10 @@
 //! `withdraw`: stopping a release for good.
 
-use patchswarm_runtime::exchange_statements;
+use patchswarm_runtime::{Code, exchange_statements};
 use patchswarm_trust::Statement;
 
 use crate::change::Home;
-use crate::named::{NamedError, Selected};
+use crate::named::{NamedError, Selected, withdraw_at_the_origins};
 use crate::subject::{Report, Selection, Subject};
 use crate::telling::{Act, Announcement};
 use crate::{Error, roster};
@@ -13,7 +13,14 @@ use crate::{Error, roster};
 ///
 /// The report has a failure until every origin of the release has the withdrawal, and has seen it at its source.
 pub fn withdraw(selection: &Selection, reason: &str) -> Result<Report, Error> {
-    if let Some(mut selected) = Selected::open(selection)? {
+    let selected = Selected::open(selection).map_err(|error| match error {
+        Error::Store(_) if error.code() != Code::Usage => {
+            let told = withdraw_at_the_origins(selection, reason).unwrap_or(0);
+            NamedError::WithdrawalUnstored(error.into(), told).into()
+        }
+        error => error,
+    })?;
+    if let Some(mut selected) = selected {
         let (act, home) = selected.act();
         let announcement = withdraw_in(home, &act, reason)?;
         return Ok(selected.report(announcement));

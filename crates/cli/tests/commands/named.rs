@@ -354,6 +354,32 @@ fn a_withdrawal_reaches_the_origins_while_the_store_is_gone() {
 }
 
 #[test]
+fn a_version_is_withdrawn_at_the_origins_while_no_copy_of_the_store_can_be_read() {
+    let game = Game::in_a_folder();
+    game.push("1.0", "live");
+    game.push("1.1", "beta");
+    let mut origin = game.origin(&["live", "beta"]);
+    game.assert_gives("beta", "1.1");
+    fs::rename(game.launch.path("www"), game.launch.path("gone")).unwrap();
+    game.start("withdraw 1.1 --reason crashes").expect_failure(1, "1 origin(s) have taken it");
+    origin.expect("withdrawn");
+
+    fs::create_dir(game.launch.path("alone")).unwrap();
+    game.launch.copy("keys/publisher.key", "alone/key");
+    let line = "withdraw 1.0 --publisher-key alone/key";
+    game.start(line).expect_failure(1, "0 origin(s)");
+    let key = patchswarm_runtime::files::read_key(&game.launch.path("keys/origin-0.key")).unwrap();
+    let peer = format!("--peer {}@127.0.0.1:{}", key.id(), game.launch.port);
+    game.start(&format!("{line} {peer}")).expect_failure(1, "1 origin(s)");
+
+    fs::rename(game.launch.path("gone"), game.launch.path("www")).unwrap();
+    game.update("beta").expect_failure(11, "crashes");
+    assert_eq!(game.push("1.2", "live")["state"], "live");
+    assert_eq!(Ledger::from_bytes(&game.read("ledger")).unwrap().withdrawals().count(), 2);
+    game.assert_gives("live", "1.2");
+}
+
+#[test]
 fn release_and_promote_still_work_in_a_folder_that_is_a_store() {
     let game = Game::in_a_folder();
     game.push("1.0", "live");
@@ -553,19 +579,21 @@ fn a_sealed_push_is_unlocked_with_the_publishers_key_alone() {
 }
 
 #[test]
-fn an_amendment_holds_for_later_pushes() {
+fn an_added_origin_holds_for_other_channels_and_later_pushes() {
     let game = Game::in_a_folder();
     game.push("1.0", "live");
+    game.push("2.0", "beta");
     let _origin = game.origin(&["live"]);
     let second = format!("127.0.0.1:{}", crate::harness::free_port());
     game.succeed(&format!("amend 1.0 --add-origin {second}"));
     game.push("1.1", "live");
-    let manifest =
-        patchswarm_runtime::load_manifest(&game.launch.path("www/live.channel"), None).unwrap();
     let spare =
         patchswarm_runtime::files::read_key(&game.launch.path("keys/origin-1.key")).unwrap();
-    let added = &manifest.terms().origins[1];
-    assert_eq!((added.key, &added.address), (spare.id(), &second));
+    for channel in ["www/live.channel", "www/beta.channel"] {
+        let manifest = patchswarm_runtime::load_manifest(&game.launch.path(channel), None).unwrap();
+        let added = &manifest.terms().origins[1];
+        assert_eq!((added.key, &added.address), (spare.id(), &second));
+    }
     game.start("withdraw 1.0").expect_failure(7, &second);
 }
 

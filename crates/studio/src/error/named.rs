@@ -111,8 +111,8 @@ pub enum NamedError {
     )]
     NotInTheBucket,
     #[error(
-        "{0}; so the store lacks this withdrawal, though {1} origin(s) have taken it and stop the release. Run \
-         this again once the store is back"
+        "{0}; so the store lacks this withdrawal. {1} origin(s) have taken it, and --peer KEY@ADDR names others. \
+         Run this again once the store is back"
     )]
     WithdrawalUnstored(Box<crate::Error>, usize),
     #[error("nothing is live on a channel called {0}; `patchswarm list` shows the channels")]

@@ -10,6 +10,7 @@
 mod init;
 mod list;
 mod objects;
+mod outage;
 mod promote;
 mod push;
 mod rollback;
@@ -20,6 +21,7 @@ use patchswarm_trust::{ChannelFile, PatchId, ReleaseEntry};
 pub(crate) use self::init::repair;
 pub use self::init::{Init, Initialised, init};
 pub use self::list::{ListedChannel, ListedPush, ListedRelease, Listing};
+pub(crate) use self::outage::withdraw_at_the_origins;
 pub use self::promote::{Destination, Promoted, PromotionState, promote};
 pub(crate) use self::promote::{Promoting, hand_over};
 pub(crate) use self::push::unlock_key;

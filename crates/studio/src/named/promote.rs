@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::unix_ms;
-use patchswarm_trust::{Draft, Identity, Ledger, Manifest, PatchId, Servers};
+use patchswarm_trust::{Draft, Identity, Ledger, Manifest, PatchId};
 use serde::Serialize;
 
 use super::{NamedError, NamedStore, channel_file, channel_name, find_release};
@@ -106,27 +106,6 @@ pub(crate) fn hand_over(
     Ok(if is_done { Ok(()) } else { draft.hand_over(previous, next.id()) }?)
 }
 
-/// Origins may have been moved or added since the release was signed.
-pub(super) fn follow_the_roster(draft: &mut Draft, manifest: &Manifest) {
-    let (patch, terms) = (manifest.id(), roster::terms_of(draft, manifest));
-    let mut origins = Vec::from_iter(terms.origins.iter().map(|it| it.address.clone()));
-    let listed = origins.clone();
-    for running in draft.keys().running_origins() {
-        match manifest.origin_index(&running.key).map(usize::from) {
-            Some(index) if index < origins.len() => origins[index] = running.address,
-            Some(index) if index == origins.len() => origins.push(running.address),
-            _ => {}
-        }
-    }
-    if origins != listed {
-        let known = draft.servers(patch).cloned().unwrap_or_default();
-        draft.set_servers(
-            patch,
-            Servers { origins, mirrors: terms.mirrors, imported: None, ..known },
-        );
-    }
-}
-
 impl Promoting<'_> {
     /// `commit` is part of the first change.
     pub(crate) fn run(
@@ -184,7 +163,7 @@ impl Promoting<'_> {
         if self.yields_to_later && is_later {
             return Ok(Step::Superseded);
         }
-        follow_the_roster(draft, self.manifest);
+        roster::apply_to(draft, self.manifest);
         if state.live == Some(patch) || self.is_ready(&heard.reports, file) {
             return placing::put(draft, file, patch, placing, unix_ms()).map(|()| Step::Placed);
         } else if !state.serves(patch) {

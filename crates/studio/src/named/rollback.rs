@@ -10,7 +10,6 @@ use patchswarm_runtime::unix_ms;
 use patchswarm_trust::{ChannelState, Draft, Identity, Manifest, PatchId, Statement};
 use serde::Serialize;
 
-use super::promote::follow_the_roster;
 use super::{NamedError, NamedStore, channel_file, channel_name, find_release};
 use crate::placing::{self, Placing};
 use crate::telling::{Act, Announcement};
@@ -156,7 +155,7 @@ fn step_back(
     let valid = state.valid_ms.map(Duration::from_millis);
     let placing =
         Placing { earlier: state.earlier.len(), valid, site: None, can_serve_too: &|_| true };
-    manifests.iter().filter(|it| it.id() == to).for_each(|it| follow_the_roster(draft, it));
+    manifests.iter().filter(|it| it.id() == to).for_each(|it| roster::apply_to(draft, it));
     placing::put(draft, file, to, &placing, unix_ms())
 }
 

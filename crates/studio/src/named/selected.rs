@@ -52,7 +52,7 @@ impl Selected {
         (act, &mut self.store)
     }
 
-    /// The other releases that servers carry, or that were withdrawn after being live. An origin moves for all.
+    /// The other releases that servers carry, or that were withdrawn after being live.
     pub(crate) fn others(&self) -> Result<Vec<Manifest>, Error> {
         let channels = || self.ledger.channels().map(|(_, state)| state);
         let former = channels().flat_map(|it| it.former.iter().copied());

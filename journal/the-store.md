@@ -1,0 +1,76 @@
+# Shipping through a store
+
+## The problem
+
+A studio could not ship from an empty runner, or to a bucket. `release --base` and `promote` needed local files, so each job copied the whole bucket down and up again, and [two jobs that overlapped undid a hotfix](bugs/overlapping-jobs-undo-a-hotfix.md).
+[The ledger](the-ledger.md) gives a game one state. This entry is about keeping it in a folder or a bucket, and about `init`, `push` and `rollback`. [The manual](../docs/store.md) has the result.
+
+## Which buckets
+
+The design rests on a conditional PUT. A first probe raced eight writers through the `object_store` crate, for 1,000 swaps:
+
+| server | swaps lost |
+| --- | --- |
+| MinIO 2025-01-20 | none |
+| SeaweedFS 4.18 | none |
+| rclone 1.73.3 | 547 to 618 |
+| Garage 2.2.0 | 872 to 874 |
+
+So `init` tests the store: three conditions one after another, and then eight races of eight writers. CI runs MinIO, and rclone as a store to refuse. No cloud's bucket has been tried. The crate's own folder backend has no swap, so a folder has our lock, sync and rename.
+
+With no credentials the crate asks a cloud's metadata address, which elsewhere hangs or reaches a stranger. We therefore find the credentials ourselves, before any client exists, and leave that address to the setting `instance_credentials`. That setting and the web identity have been tested only as far as being chosen.
+
+## Choices
+
+| question | options | choice, and why |
+| --- | --- | --- |
+| How are the channels' copies written? | overwrite; a lock in the bucket; compare-and-swap | Compare-and-swap, and only by a ledger that follows the copy. An overwrite lets a paused command put an older one back, and a lock needs a lease and a clock. Any command, even `list`, replaces a copy that a killed one has left. |
+| One id for a command, or one for each attempt? | | Each attempt. A write that lands late could otherwise not be told from the next attempt's. |
+| When does a release go live? | at once; once an origin serves it | It is first listed as served, which has origins fetch it. If no origin that follows the channel answers, it goes live as `pending`, since a game's first push comes before any origin. |
+| Two pushes overlap on one channel | the last to finish wins; the later number wins | The later number. The slow one prints `superseded`, which equals running the two in order. |
+| A job is run again | refuse; make a second release; compare the builds | Compare. The same build only finishes its promotion. That costs one more hashing, and a forgotten `--version` is refused only after it. |
+| Where is a sealed push's key? | a file; derived from the signing key | Derived, since the file would vanish with the runner. Whoever has the publisher's key can therefore read a sealed release. |
+| `rollback` is run again | step back again; confirm the same one | The same one, since a withdrawal is for good. It steps back only to older releases, so a channel whose last release was newer and is withdrawn has been rolled back, and the ledger needs no field for that. |
+
+## A hotfix from an empty runner
+
+`bench/store/run.py hotfix` changes one line inside a 100 MB pak of a 3 GB game of random bytes. MinIO and all files are in memory, on loopback, with no origin running. The ways take turns, three times, on 25 cores of a busy machine. The bytes are all that crossed the interface.
+
+| way | time | bytes moved | of the game |
+| --- | --- | --- | --- |
+| `push`, a `quick` build | 2.7, 2.3 and 2.4 s | 6.0, 5.9 and 7.3 MB | 0.20 to 0.24% |
+| 7b128498: `rclone copy` down, `release --base`, `promote --copy`, and up | 7.3, 7.7 and 7.7 s | 3,011 to 3,013 MB | 100.4% |
+
+Loopback flatters the earlier way: at 1 Gbit/s its bytes alone take 24 s. The first push took 15.6 s.
+
+## A long history
+
+The aim was that no command is more than twice as slow with 5,000 releases as with five. **That is narrowly missed.** The ledger then has 785 KB, and each change writes it whole, to the store and to every copy.
+
+`bench/store/run.py history` runs each command nine times on each ledger, in turns, against MinIO in memory, with two channels and one origin. The old releases are entries with no files. These are medians in milliseconds, for five releases and then for 5,000. The load average was 180 to 440 on 32 cores, so ratios near 2 are within the noise.
+
+| command | at first | with deltas to origins | and copies known by their ends | and trees built in one pass |
+| --- | --- | --- | --- | --- |
+| `list` | 9, 19 | 9, 19 | 11, 24 | 15, 29 |
+| `push` | 1,318, 1,700 | 1,281, 1,388 | 1,333, 1,552 | 1,331, 1,538 |
+| `promote` | 48, 357 | 45, 89 | 50, 107 | 55, 122 |
+| `amend` | 44, 333 | 46, 82 | 47, 117 | 54, 111 |
+| `renew` | 20, 313 | 20, 57 | 29, 74 | 51, 76 |
+| `repair` | 21, 308 | 20, 43 | 29, 75 | 42, 64 |
+| `unlock` | 44, 350 | 44, 86 | 52, 108 | 53, 119 |
+| `withdraw` | 45, 352 | 44, 95 | 49, 114 | 55, 103 |
+| the worst ratio | 15.9 | 2.9 | 2.6 | 2.2 |
+
+- **Deltas gained 260 ms on every change.** We had expected the bucket to be the cost, but it was handing the ledger to the origin over a new link. It now goes as a zstd frame against the one that the origin has just reported.
+- **Knowing a copy by its last 256 bytes gained no time that shows here.** It spares each command 785 KB for each channel, which only a real line would feel. We could not add a delay, since the machine had no `netem`.
+- **Building the trees in one pass** removed insertions that were about 15% of `list`'s processor time by `perf`. That is lost in the noise too. The rest is page faults, copying and hashing.
+
+What is left is 15 to 70 ms. Only a smaller ledger would remove it, by pruning or by a history that is not listed whole.
+
+## What went wrong
+
+- A lost swap counted as a success if its change was in the history. A renewal adds no change, so one that had been overtaken passed for done. The routine's first unit test showed it.
+- MinIO refuses a swap without reading its body, which can reset the connection, and the crate does not repeat a conditional write. `init` then called a sound store down. We repeat it ourselves, which the condition makes safe.
+- A push took its number when it started, and its base when it entered the ledger. One that finished in between made the number too low. The number is now drawn on entering, above every other.
+- With the store down, the manual said to give `withdraw` the channel's URL, which is down too. It now changes the ledger that the origins hold.
+- The random histories gave `withdraw` an option that it lacked, and took the refusal for an allowed outcome, so at first they tested no withdrawal. They now count confirmed ones.
