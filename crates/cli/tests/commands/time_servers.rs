@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 
 use crate::harness::{Launch, MIB, Process, SLOWLY, free_port};
 use crate::http::Site;
+use crate::named::Game;
 
 const A_MINUTE_FAST: &str = "#include <time.h>
     #include <unistd.h>
@@ -127,6 +128,25 @@ fn an_origin_quotes_its_time_server_by_either_protocol() {
             assert_eq!(player.count("admitted"), 0);
         }
     }
+}
+
+#[test]
+fn an_origin_judges_a_channels_expiry_by_its_time_server() {
+    let (Some(launch), server) = (launch(), Server::new()) else { return };
+    let _server = server.start(&launch, false);
+    let game = Game::before_init(None);
+    let pin = game.json(&format!("{} --valid 1h", game.init_line()))["game"].take();
+    let game = Game { pin: pin.as_str().unwrap().into(), ..game };
+    game.push("1.0", "live");
+    game.launch.write("shift", [3 * 3_600_000_000, 0].map(i64::to_le_bytes).as_flattened());
+    let mut origin = game.start(&format!(
+        "origin --follow www/live.channel --store origin --key keys/origin-0.key --json --no-http \
+         --listen 127.0.0.1:{} --clock-shift shift {}",
+        game.launch.port,
+        server.by_ntp()
+    ));
+    origin.expect("started");
+    game.assert_gives("live", "1.0");
 }
 
 #[test]

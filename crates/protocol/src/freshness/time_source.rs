@@ -48,6 +48,8 @@ pub(crate) struct TimeSource {
     /// What the user was last told.
     is_abstaining: bool,
     is_doubted: bool,
+    /// While the own clock is doubted: the servers' last Unix time, and when they gave it.
+    pub(crate) better_time: Option<(u64, Time)>,
 }
 
 impl TimeSource {
@@ -127,6 +129,7 @@ impl TimeSource {
     fn check_own_clock(&mut self, cx: &mut Context, [earliest_ms, latest_ms]: StatedTime) {
         let error_ms = cx.wall_ms.wrapping_sub(cx.wall_ms.clamp(earliest_ms, latest_ms)) as i64;
         let is_doubted = error_ms.saturating_abs() > cx.skew_ms();
+        self.better_time = is_doubted.then_some((latest_ms, cx.now));
         if std::mem::replace(&mut self.is_doubted, is_doubted) != is_doubted {
             cx.report(if is_doubted { Event::Doubted { error_ms } } else { Event::Admitted });
         }

@@ -13,6 +13,7 @@ impl Node {
 
     pub(super) fn advance_seals(&mut self) {
         if let Some(time) = self.time_source.conclude(&mut self.cx) {
+            self.statements.set_better_time(self.time_source.better_time);
             self.answer_seals(Queue::Held, time);
         }
         let is_due = self.seals_due_at().is_some_and(|due| due <= self.cx.now);

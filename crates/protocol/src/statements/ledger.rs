@@ -255,8 +255,10 @@ impl Shared {
         let id = self.manifest.id();
         let channels = || self.manifest.ledger().into_iter().flat_map(Ledger::channels);
         let follows = self.manifest.followed().is_some();
+        let carried = |(ms, at): (u64, Time)| ms.saturating_add((self.now - at).as_millis() as u64);
+        let now_ms = self.better_time.map_or(self.wall_ms, carried);
         let is_served = !follows
-            || channels().any(|(name, it)| it.serves(id) && !self.has_expired(name, self.wall_ms));
+            || channels().any(|(name, it)| it.serves(id) && !self.has_expired(name, now_ms));
         let is_sure = self.ledgers.keeper_is_sure != Some(false)
             && self.ledgers.offered_at.is_none_or(|at| self.now - at > KEEPERS_TIME);
         let may_confirm = is_sure && self.manifest.stands() && is_served;

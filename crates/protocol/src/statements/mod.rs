@@ -80,6 +80,8 @@ struct Shared {
     contacts: Vec<Contact>,
     now: Time,
     wall_ms: u64,
+    /// A Unix time from an origin's time servers and when it came, while they show its own clock wrong.
+    better_time: Option<(u64, Time)>,
     /// When we started, or last woke.
     awake_since: Time,
     /// Bits a second.
@@ -114,6 +116,7 @@ impl Statements {
             peer: None,
             now: now.monotonic,
             wall_ms: now.wall_ms,
+            better_time: None,
             awake_since: now.monotonic,
             uplink: u64::MAX,
             rng: ChaCha12Rng::from_seed(blake3::derive_key("patchswarm 1 questions", &seed)),
@@ -224,6 +227,11 @@ impl Statements {
 
     pub(crate) fn is_withdrawn(&self) -> bool {
         self.withdrawn.is_some()
+    }
+
+    /// An origin judges a channel's expiry by this, and by its own clock if it is `None`.
+    pub(crate) fn set_better_time(&mut self, time: Option<(u64, Time)>) {
+        self.cx.better_time = time;
     }
 
     /// For an origin's next [stamp](Stamp::word). It speaks for those that it is linked to,
