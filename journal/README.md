@@ -140,6 +140,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Changing a launch after it has begun](statements.md)
 - [Only a yes changes a game](only-a-yes.md)
 - [An origin after a start](an-origin-after-a-start.md)
+- [A game on a CDN alone](a-cdn-alone.md)
 - [Channels](channels.md)
 - [Sealed releases and parts](sealed-releases-and-parts.md)
 - [Attacking a live game](attacking-a-live-game.md)

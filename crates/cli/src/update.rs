@@ -272,7 +272,7 @@ pub(crate) fn status(args: &StatusArgs) -> Result<(), Failure> {
         answer("sealed     it can be downloaded now, and installed once it is unlocked")?;
     }
     if !status.confirmed && status.withdrawn.is_none() {
-        answer("unsure     no origin has confirmed that this is the latest")?;
+        answer("unsure     no server has confirmed that this is the latest")?;
     }
     for part in &status.parts {
         let label = if part.chosen { "with part " } else { "without   " };

@@ -42,6 +42,8 @@ pub(crate) struct Need {
 
 pub(crate) struct Needs {
     silence_max: Duration,
+    /// Without origins, no link is worth waiting for.
+    pub(crate) expects_links: bool,
     /// When we last had a direct link, and when we last wanted nothing.
     linked_at: Time,
     sated_at: Time,
@@ -51,6 +53,7 @@ impl Needs {
     pub(crate) fn new(now: Time, key_interval: Duration) -> Self {
         Self {
             silence_max: (key_interval * SILENT_INTERVALS).max(SILENCE_MIN),
+            expects_links: true,
             linked_at: now,
             sated_at: now,
         }
@@ -70,7 +73,9 @@ impl Needs {
             if supply.stamped_at.is_some() { self.silence_max } else { FIRST_BLOCK_MAX };
         let reason = if refused {
             Reason::Refused
-        } else if since(self.linked_at) > UNLINKED_MAX {
+        } else if since(self.linked_at) > UNLINKED_MAX
+            || !(self.expects_links || supply.has_direct_link)
+        {
             Reason::NoLink
         } else if since(supply.stamped_at.unwrap_or(self.sated_at)) > self.silence_max {
             Reason::NoOrigin

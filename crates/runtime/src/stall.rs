@@ -29,6 +29,8 @@ pub enum Stall {
     NoKeys,
     /// There are neighbours, but none sends anything of use.
     NoBlocks,
+    /// The game has no origins, and no mirror sends anything of use.
+    NoMirror,
 }
 
 impl Stall {
@@ -45,6 +47,7 @@ impl Stall {
             Self::NoPeers => "no peer can be reached",
             Self::NoKeys => "waiting for keys to check blocks with",
             Self::NoBlocks => "no neighbour is sending blocks",
+            Self::NoMirror => "the game's web server sends nothing",
         }
     }
 
@@ -58,7 +61,7 @@ impl Stall {
             }
             Self::OtherVersion => "use the version of this program that the publisher runs",
             Self::UdpBlocked => "allow UDP to that port in your firewall, or use another network",
-            Self::OriginDown => {
+            Self::OriginDown | Self::NoMirror => {
                 "check this computer's connection and firewall; if they work, the publisher's \
                  servers are down"
             }

@@ -45,6 +45,7 @@ pub(crate) fn withdraw_in(
     });
     // A withdrawal needs no store in order to act, so the origins get it by itself.
     let changed = changed.map_err(|error| match error {
+        _ if act.manifest.terms().origins.is_empty() && act.peers.is_empty() => error,
         Error::Store(_) | Error::InDoubt(_) | Error::Contended | Error::Named(_) => {
             let withdrawn = act.manifest.amended_by_any([&withdrawal]);
             let origins = [&act.manifest.terms().origins, act.peers].concat();

@@ -42,7 +42,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let status = status(&options, &controls)?;
     println!("version {} needs {} more bytes", status.latest.version, status.download_bytes);
     if !status.confirmed {
-        println!("no origin has confirmed that this is the latest version");
+        println!("no server has confirmed that this is the latest version");
     }
     if verb == "status" || status.up_to_date {
         return Ok(());

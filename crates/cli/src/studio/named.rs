@@ -48,8 +48,8 @@ pub(crate) struct InitArgs {
     /// Where the web serves the store's files, so that URL/NAME.channel is a channel
     #[arg(long, value_name = "URL", value_parser = parse_public_url)]
     url: String,
-    /// Where players reach an origin; give one for each
-    #[arg(long = "origin", value_name = "HOST:PORT", required = true, num_args = 1..)]
+    /// Where players reach an origin; give one for each, or none and --direct for a game on a CDN alone
+    #[arg(long = "origin", value_name = "HOST:PORT", num_args = 1..)]
     #[arg(value_parser = crate::args::parse_origin)]
     origins: Vec<String>,
     /// Where the web serves the store's files with no cache, such as the bucket's own URL
@@ -61,6 +61,7 @@ pub(crate) struct InitArgs {
     open: bool,
     /// How long channels hold after each change or renewal [default: for ever]
     #[arg(long, value_name = "TIME", value_parser = patchswarm_store::parse_validity)]
+    #[arg(requires = "origins")]
     valid: Option<Duration>,
     /// A time server for the origins, as nts://HOST[:PORT] or ntp://HOST[:PORT]; best given three times
     #[arg(long = "time-server", value_name = "URL")]
@@ -174,7 +175,7 @@ pub(crate) fn init(args: &InitArgs) -> Result<(), Failure> {
             ..S3Settings::from_environment()
         },
     })?;
-    if args.time_servers.is_empty() {
+    if args.time_servers.is_empty() && !args.origins.is_empty() {
         tracing::warn!(
             "there are no time servers, so each origin goes by its own clock alone; list three in `time_servers` \
              in {}",

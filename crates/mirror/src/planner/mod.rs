@@ -116,9 +116,11 @@ impl Planner {
     pub fn new(manifest: &Manifest, now: Time, seed: u64) -> Self {
         let layout = manifest.layout();
         let generation_len = layout.block_len() * usize::from(FULL);
+        let mut needs = Needs::new(now, manifest.terms().key_interval);
+        needs.expects_links = !manifest.terms().origins.is_empty();
         Self {
             layout: layout.clone(),
-            needs: Needs::new(now, manifest.terms().key_interval),
+            needs,
             mirrors: BTreeMap::new(),
             fetches: BTreeMap::new(),
             window_max: (WINDOW_BYTES / generation_len).clamp(WINDOW.0, WINDOW.1),

@@ -141,7 +141,8 @@ impl Turns for Caller<'_> {
                     self.lookups.look_up(origin, self.links.local_addr());
                 }
                 Output::Statements(Order::Unconfirmed(why)) => {
-                    tell(unconfirmed(why, self.links.has_met_an_origin_of_another_version()))
+                    let is_other = self.links.has_met_an_origin_of_another_version();
+                    tell(unconfirmed(why, self.links.manifest(), is_other))
                 }
                 Output::Statements(Order::Superseded(by)) => tell(superseded(by)),
                 Output::Statements(Order::Changed(_)) => {}

@@ -33,6 +33,9 @@ pub fn report_failure(options: &Options, code: Code) {
 fn send(options: &Options, code: Code) -> Result<(), Error> {
     let manifest = amended_manifest(&options.state, &options.manifest);
     let manifest = manifest.unwrap_or_else(|_| options.manifest.clone());
+    if manifest.terms().origins.is_empty() {
+        return Ok(());
+    }
     // A full disk may have had no room for an identity.
     let identity = kept_identity(&options.place(&options.state));
     let identity = identity.unwrap_or_else(|| Identity::generate(&mut rand::rng()));

@@ -176,7 +176,9 @@ impl Mirrors {
     }
 
     fn start(&mut self, fetch: Fetch) {
-        if let Some(reason) = self.planner.reason().filter(|it| !self.told_reasons.contains(it)) {
+        // A game with no origins has no other source, so there is nothing to explain.
+        let reason = self.planner.reason().filter(|_| !self.manifest.terms().origins.is_empty());
+        if let Some(reason) = reason.filter(|it| !self.told_reasons.contains(it)) {
             self.told_reasons.push(reason);
             self.news.push(Report::MirrorUsed { reason });
         }

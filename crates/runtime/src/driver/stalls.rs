@@ -106,6 +106,7 @@ impl Stalls {
         let fault = self.found.as_ref().filter(|_| is_cut_off);
         let fault = fault.and_then(|(stall, origin)| Some(((*stall)?, Some(origin.as_str()))));
         let (reason, origin) = match fault {
+            _ if at.terms.origins.is_empty() => (Stall::NoMirror, None),
             _ if at.progress.refused => (Stall::ClockRefused, None),
             _ if at.turned_away && at.progress.links == 0 => (Stall::TurnedAway, None),
             Some(fault) => fault,

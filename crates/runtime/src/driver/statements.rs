@@ -75,7 +75,8 @@ impl Driver {
                 return Err(Error::ChannelExpired);
             }
             Order::Unconfirmed(why) => {
-                self.news.push(unconfirmed(why, self.links.has_met_an_origin_of_another_version()))
+                let is_other = self.links.has_met_an_origin_of_another_version();
+                self.news.push(unconfirmed(why, self.links.manifest(), is_other))
             }
             Order::Superseded(by) if self.needs_a_live_release() => {
                 let live = by.release;

@@ -34,8 +34,15 @@ pub(crate) fn superseded(Superseded { release, channel, manifest }: Superseded) 
 }
 
 /// What the user is told while there is no confirmation.
-pub(crate) fn unconfirmed(reason: Why, has_met_another_version: bool) -> Report {
+pub(crate) fn unconfirmed(
+    reason: Why,
+    manifest: &patchswarm_trust::Manifest,
+    has_met_another_version: bool,
+) -> Report {
+    let has_no_origins = manifest.terms().origins.is_empty();
     let cause = match reason {
+        Why::NoAnswer if has_no_origins => "the game's store does not answer, or only a cache does",
+        Why::Damaged if has_no_origins => "a copy of the publisher's statement is damaged",
         Why::NoAnswer | Why::Damaged if has_met_another_version => {
             "an origin speaks another version of the protocol, so this program or the publisher's \
              servers must be upgraded"

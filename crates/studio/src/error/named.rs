@@ -153,6 +153,13 @@ pub enum NamedError {
         "this game's origins are {0}; give those to --origin, and change them afterwards with `amend`"
     )]
     OtherOrigins(String),
+    #[error("this game has no origins; leave out --origin, and add one afterwards with `amend`")]
+    HasNoOrigins,
+    #[error(
+        "a game with no origin needs a direct URL, where players confirm each release past any cache; give \
+         `init` --direct or --origin, and keep `direct` in the settings"
+    )]
+    NobodyConfirms,
     #[error("--origin names {0} twice")]
     OriginTwice(String),
     #[error("give --product a name of at most 255 bytes, on one line, with no space at either end")]
@@ -180,6 +187,8 @@ impl NamedError {
             | Self::KeyInStore(_)
             | Self::OtherOrigins(_)
             | Self::OriginTwice(_)
+            | Self::HasNoOrigins
+            | Self::NobodyConfirms
             | Self::ProductName
             | Self::UnfitRelease(_) => Code::Usage,
             Self::NothingLive(_) | Self::NothingEarlier { .. } => Code::Usage,

@@ -34,7 +34,7 @@ pub struct Init {
     pub url: String,
     /// See [`Settings::direct`].
     pub direct: Option<String>,
-    /// The `HOST:PORT` of each origin.
+    /// The `HOST:PORT` of each origin. With none, the game is open and needs a direct URL.
     pub origins: Vec<String>,
     /// See [`Settings::open`].
     pub open: bool,
@@ -137,6 +137,9 @@ pub(crate) fn repair(
     }
     change(store, &Request { peers, ..request }, |draft, _| {
         match draft.game().owner() == signer.id() {
+            true if settings.direct.is_none() && draft.keys().running_origins().count() == 0 => {
+                Err(NamedError::NobodyConfirms.into())
+            }
             true => name_the_store(draft, &settings),
             false => Ok(()),
         }
@@ -184,7 +187,9 @@ impl Init {
             return Err(NamedError::SettingsExist(self.config.clone()).into());
         } else if !super::is_a_name(&self.product) {
             return Err(NamedError::ProductName.into());
-        } else if !(1..=ORIGINS_MAX).contains(&self.origins.len()) {
+        } else if self.origins.is_empty() && self.direct.is_none() {
+            return Err(NamedError::NobodyConfirms.into());
+        } else if self.origins.len() > ORIGINS_MAX {
             let count = patchswarm_trust::TermsError::OriginCount(self.origins.len());
             return Err(Error::Ledger(count.into()));
         } else if let Some((_, twice)) = origins.find(|(at, it)| self.origins[..*at].contains(it)) {
@@ -209,6 +214,7 @@ impl Init {
         match known.len() == self.origins.len() && known.iter().all(|it| self.origins.contains(it))
         {
             true => Ok(()),
+            false if known.is_empty() => Err(NamedError::HasNoOrigins.into()),
             false => Err(NamedError::OtherOrigins(known.join(", ")).into()),
         }
     }
@@ -223,7 +229,8 @@ impl Init {
         };
         let Self { product, url, direct, open, valid, time_servers, s3, config, .. } = self.clone();
         let s3 = if matches!(store, Address::Folder(_)) { S3Settings::default() } else { s3 };
-        let exclude = Vec::new();
+        // Launchers that have never had a ticket must go on working once an origin is added.
+        let (open, exclude) = (open || self.origins.is_empty(), Vec::new());
         Ok(Settings {
             game,
             product,

@@ -35,7 +35,7 @@ pub struct Destination {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PromotionState {
-    /// An origin serves the release, and every origin has the change.
+    /// An origin serves the release, and every origin has the change. A game with none needs only the store.
     Live,
     /// The channel names the release, but some origin lacks the change, or none serves the release yet.
     Pending,
@@ -220,11 +220,11 @@ impl Promoting<'_> {
         let (patch, is_confirmed) = (self.manifest.id(), changed.is_confirmed());
         // Folding a fork may have left the channel with another release, or with none.
         let is_named = changed.ledger.channel(file).is_some_and(|it| it.names(patch));
+        let is_served = self.is_served(&changed.receipts)
+            || changed.ledger.keys().running_origins().count() == 0;
         let state = match changed.value {
             Step::Superseded => PromotionState::Superseded,
-            _ if is_named && is_confirmed && self.is_served(&changed.receipts) => {
-                PromotionState::Live
-            }
+            _ if is_named && is_confirmed && is_served => PromotionState::Live,
             _ => PromotionState::Pending,
         };
         let (version, channel) = (self.version(&changed.ledger), channel_name(file).into());

@@ -127,7 +127,9 @@ impl Job<'_> {
         let (release, recipe) = self
             .upload(store, &entered.ledger, id, base)
             .inspect_err(|error| self.abandon(store, id, error))?;
-        (self.watcher)("waiting for an origin", 0, 0);
+        if !release.manifest().terms().origins.is_empty() {
+            (self.watcher)("waiting for an origin", 0, 0);
+        }
         let promoting = Promoting {
             manifest: release.manifest(),
             destination: &push.destination,
