@@ -5,6 +5,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use patchswarm_runtime::Code;
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
 use patchswarm_trust::Digest;
 
@@ -56,7 +57,13 @@ impl Folder {
         files::write_durably(&path, bytes, Readers::Everyone).map_err(|error| {
             // On a full disk the draft has taken the last of the room.
             fs::remove_file(files::with_suffix(&path, ".new")).ok();
-            error.into()
+            match error.code() {
+                Code::NoSpace => Error::Full {
+                    file: path.display().to_string(),
+                    reason: "its disk is full".into(),
+                },
+                _ => error.into(),
+            }
         })
     }
 }

@@ -525,6 +525,37 @@ fn a_push_follows_one_from_a_machine_whose_clock_is_ahead() {
 }
 
 #[test]
+fn no_two_channels_differ_only_in_case() {
+    let game = Game::in_a_folder();
+    game.push("1.0", "live");
+    game.start("promote 1.0 --to Live").expect_failure(2, "only in case");
+}
+
+#[test]
+fn a_folder_that_is_full_gives_a_clear_error_and_loses_nothing() {
+    let game = Game::in_a_folder();
+    game.push("1.0", "live");
+    let push = game.push_line("1.1", "live");
+    // The store's drafts end in `.new`, and the scratch folder's objects do not.
+    let no_room = r#"
+        int *__errno_location(void);
+        char *strstr(const char *, const char *);
+        int fsync(int file) {
+            char link[64], path[4096] = {0};
+            __builtin_sprintf(link, "/proc/self/fd/%d", file);
+            readlink(link, path, sizeof path - 1);
+            if (!strstr(path, "www/objects/") || !strstr(path, ".new")) return 0;
+            return *__errno_location() = 28, -1;
+        }"#;
+    let mut command = game.command(&push);
+    game.launch.preload(&mut command, no_room);
+    Process::spawn(command).expect_failure(8, "the store has no room");
+    assert_eq!((game.live("live"), &game.json("list")["pushes"]), (json!("1.0"), &json!([])));
+    game.succeed(&push);
+    game.assert_gives("live", "1.1");
+}
+
+#[test]
 fn a_push_to_a_channel_that_no_origin_follows_does_not_wait() {
     let game = Game::in_a_folder();
     game.push("1.0", "live");

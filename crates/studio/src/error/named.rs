@@ -140,6 +140,8 @@ pub enum NamedError {
         "{cause}; the store has the rollback, so confirm it with `patchswarm rollback {channel} --release {version}`"
     )]
     RollbackUnconfirmed { cause: Box<super::Error>, channel: String, version: String },
+    #[error("the game has a channel called {0}, and no other may differ from that only in case")]
+    ChannelCase(String),
     #[error("{} exists already; delete it, or give --config another name", .0.display())]
     SettingsExist(PathBuf),
     #[error(
@@ -181,6 +183,7 @@ impl NamedError {
             | Self::NoSuchRelease(_)
             | Self::SeveralReleases { .. }
             | Self::VersionName
+            | Self::ChannelCase(_)
             | Self::NotForAStore
             | Self::NotInTheBucket
             | Self::StoppedRelease(_)

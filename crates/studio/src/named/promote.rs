@@ -271,7 +271,13 @@ impl NamedStore {
 
     /// A new channel's file must not replace another game's, or one that was never imported.
     pub(crate) fn ensure_channel_is_free(&self, ledger: &Ledger, file: &str) -> Result<(), Error> {
-        if ledger.channel(file).is_none()
+        // Some file systems would take the two for one file.
+        let mut names = ledger.channels().map(|(name, _)| name);
+        if let Some(twin) =
+            names.find(|it| ledger.channel(file).is_none() && it.eq_ignore_ascii_case(file))
+        {
+            return Err(NamedError::ChannelCase(channel_name(twin).into()).into());
+        } else if ledger.channel(file).is_none()
             && let Some(found) = self.store.read_versioned(file)?
             && !Ledger::from_copy(&found.bytes).is_ok_and(|it| self.is_ours(&it))
         {
