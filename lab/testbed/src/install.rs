@@ -28,7 +28,8 @@ pub(crate) fn release(
     fs::create_dir(&key_folder)?;
     keys.into_iter().try_for_each(|(name, text)| fs::write(key_folder.join(name), text))?;
     let mut command = Command::new(program);
-    command.args(["release", "--level=1", "--keep="]).arg(build_folder(folder, 0.0));
+    // With some seeds every large file differs, and the build looks like a folder of only the changed files.
+    command.args(["release", "--level=1", "--keep=", "--force"]).arg(build_folder(folder, 0.0));
     write_build(plan, 0.0, &build_folder(folder, 0.0))?;
     for older in plan.older_versions() {
         write_build(plan, older, &build_folder(folder, older))?;

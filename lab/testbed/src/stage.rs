@@ -173,7 +173,7 @@ impl<'a> Stage<'a> {
                 .map(|(place, it)| (format!("origin-{place}"), &self.identities[it]));
             let keys = origins
                 .chain([("publisher".into(), publisher), ("admission".into(), &self.admission)]);
-            let keys = keys.map(|(name, key)| (format!("{name}.key"), key.to_text()));
+            let keys = keys.map(|(name, key)| (format!("{name}.key"), key.to_checked_text()));
             return install::release((plan, &self.folder), &self.programs.peer, &terms, keys);
         }
         let mut patch = BufWriter::with_capacity(1 << 20, File::create(self.folder.patch())?);
