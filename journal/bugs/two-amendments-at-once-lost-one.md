@@ -11,9 +11,11 @@ address was in force.
 arrived.
 
 **Fix.** `amend` and `withdraw` take turns by a lock on the publisher's key's folder. No lock reaches another machine, but a peer shows its statement
-before it confirms ours. So the later command sees what it has replaced, says so, and exits with 5.
+before it confirms ours. So the later command sees what it has crossed, says so, and exits with 5.
 
-**Test.** `amendments_that_are_started_together_all_take_effect` and `one_that_replaces_an_amendment_from_another_machine_says_so` in
+The first version of the ledger lost that: the fold kept one list, and the command exited with 0 though its own change was gone. It now compares the origins' forks with the list that it built on.
+
+**Test.** `amendments_that_are_started_together_all_take_effect` and `of_two_amendments_that_cross_none_is_lost_in_silence` in
 `crates/cli/tests/commands/amendments.rs`.
 
 **Cost.** A command waits for up to 30 s for another.

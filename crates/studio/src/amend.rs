@@ -99,17 +99,31 @@ pub(crate) fn amend_in(
     amendment: &Amendment,
     surroundings: &Surroundings,
 ) -> Result<(Vec<PathBuf>, Announcement), Error> {
+    let patches =
+        Vec::from_iter([act.manifest].into_iter().chain(surroundings.others).map(Manifest::id));
+    let mut built_on = Vec::new();
     let changed = act.change(home, |draft, heard| {
         placing::ensure_stands(draft, act.manifest.id())?;
         if let Some(deadline) = amendment.deadline {
             draft.set_deadline(act.manifest.id(), deadline);
             return Ok(Vec::new());
         }
+        built_on = Vec::from_iter(patches.iter().map(|&it| (it, draft.servers(it).cloned())));
         amendment.change_servers(draft, heard, act.manifest, surroundings.others)?;
         let added = amendment.added(draft, act.manifest).into_iter();
         added.map(|it| AddedOrigin::find(it, act, surroundings.key_folders)).collect()
     })?;
+    // A fold keeps only one of two lists that were changed at once.
+    let has_crossed = changed.crossed.iter().any(|other| {
+        built_on
+            .iter()
+            .any(|(patch, ours)| other.servers(*patch).is_some_and(|it| Some(it) != ours.as_ref()))
+    });
     let (added, mut announcement) = act.announce(changed)?;
+    if has_crossed {
+        announcement.fail(Some(Error::AmendmentsCrossed));
+        return Ok((Vec::new(), announcement));
+    }
     // An origin that this amendment moves may still run where it was.
     for told in &mut announcement.told {
         let index = act.manifest.origin_index(&told.origin.key).map(usize::from);

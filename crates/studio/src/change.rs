@@ -101,6 +101,8 @@ pub struct Changed<T> {
     pub receipts: Vec<OriginOutcome>,
     /// Why some copy could not be written. The origins were told all the same.
     pub unpublished: Option<Error>,
+    /// The origins' ledgers that were made without this change, and were folded in after it.
+    pub crossed: Vec<Ledger>,
     /// The origins that must all give a receipt.
     required: Vec<Origin>,
     peers: Vec<Origin>,
@@ -144,13 +146,20 @@ pub fn change_with<T>(
             break;
         }
         // The change itself is made, so a failure here only leaves it unconfirmed.
-        let Ok(Attempt { ledger, origins: listed, .. }) =
-            commit(origins, home, request, |_, _| Ok(()))
+        let forks = |_: &mut Draft, heard: &Heard| {
+            let is_a_fork = |it: &&Ledger| {
+                !changed.ledger.has_seen(it.change()) && !it.has_seen(changed.ledger.change())
+            };
+            Ok(Vec::from_iter(heard.held.iter().filter(is_a_fork).cloned()))
+        };
+        let Ok(Attempt { value: forks, ledger, origins: listed }) =
+            commit(origins, home, request, forks)
         else {
             break;
         };
         let attempt = Attempt { value: changed.value, ledger, origins: listed };
-        changed = announce(attempt, origins, home, request);
+        let crossed = [changed.crossed, forks].concat();
+        changed = Changed { crossed, ..announce(attempt, origins, home, request) };
     }
     Ok(changed)
 }
@@ -258,7 +267,8 @@ fn announce<T>(
     let roster = Vec::from_iter(ledger.keys().running_origins());
     let required = if roster.is_empty() { of_the_home } else { roster };
     let receipts = origins.tell(&ledger, request.delivery);
-    Changed { value, ledger, receipts, unpublished, required, peers: request.peers.to_vec() }
+    let (crossed, peers) = (Vec::new(), request.peers.to_vec());
+    Changed { value, ledger, receipts, unpublished, crossed, required, peers }
 }
 
 impl Copies {

@@ -223,6 +223,11 @@ pub enum Error {
     )]
     ChannelWentOn(String),
     #[error(
+        "another amendment was made at the same time, and only one of the two is in force; run both again, one \
+         after the other, and until then start no origin with a key that the other has written"
+    )]
+    AmendmentsCrossed,
+    #[error(
         "{0} is gone, and may have held a withdrawal, and no origin is sure of the ledger; mount the site and \
          run this again or, to make it anew, add --origins-down if nobody can have withdrawn the release"
     )]
@@ -297,16 +302,16 @@ pub enum Error {
 impl Error {
     /// The error's kind, which is also the command's exit code.
     pub fn code(&self) -> Code {
+        use ManifestError::{Read, SizeChanged};
+
         match self {
             Self::Runtime(error) | Self::Unwritten(error) => error.code(),
             Self::Store(error) => error.code(),
             Self::Named(error) => error.code(),
             Self::Update(error) => error.code(),
-            Self::PatchChanged(_)
-            | Self::Publish {
-                reason: ManifestError::Read(_) | ManifestError::SizeChanged(_),
-                ..
-            } => Code::System,
+            Self::PatchChanged(_) | Self::Publish { reason: Read(_) | SizeChanged(_), .. } => {
+                Code::System
+            }
             Self::Statement(_)
             | Self::Publish { .. }
             | Self::NotAFile(_)
@@ -333,6 +338,7 @@ impl Error {
             Self::OutInUse(_) | Self::FolderInUse(_) => Code::InUse,
             Self::Contended
             | Self::NeedsRepair
+            | Self::AmendmentsCrossed
             | Self::WouldOverwrite(_)
             | Self::OriginKeyTaken(_)
             | Self::ClockBehind(_)

@@ -96,6 +96,35 @@ fn an_amendment_builds_on_one_that_another_machine_has_made() {
     assert_eq!(manifest.terms().mirrors, ["http://localhost:1/a", "http://localhost:1/b"]);
 }
 
+/// The slow one has read the ledger, and is held at its first write while the other runs.
+#[test]
+fn of_two_amendments_that_cross_none_is_lost_in_silence() {
+    let (launch, laptop) = (Launch::new(MIB, "--open"), Launch::new(1, ""));
+    let mut origin = distant_origin(&launch, 0, launch.port);
+    for name in ["pub/patch.manifest", "pub/publisher.key"] {
+        laptop.write(name, launch.read(name));
+    }
+    let line = |mirror| format!("amend {AS_PUBLISHER} --add-mirror http://localhost:1/{mirror}");
+    let mut slow = launch.command(&line("b"));
+    let held_once = r#"int fsync(int file) {
+        if (access("held", F_OK)) for (creat("held", 0600); access("go", F_OK);) usleep(10000);
+        return 0;
+    }"#;
+    launch.preload(&mut slow, held_once);
+    let mut slow = Process::spawn(slow);
+    while !launch.has("held") {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    laptop.succeed(&line("a"));
+    origin.expect("amended");
+    launch.write("go", "");
+    slow.expect_failure(5, "run both again");
+    laptop.succeed(&line("a"));
+    launch.succeed(&line("b"));
+    let manifest = load_manifest(&launch.path("pub/patch.manifest"), None).unwrap();
+    assert_eq!(manifest.terms().mirrors.len(), 2);
+}
+
 #[test]
 fn a_removal_that_nobody_heard_of_can_be_run_again() {
     let launch = Launch::new(1000, "--open --mirror http://localhost:1/a");
