@@ -174,6 +174,19 @@ fn with_no_time_servers_a_wrong_origin_refuses_right_players_who_correct_themsel
     assert_eq!(broken, [Promise::RightClockIsServed; 4], "{report}");
 }
 
+/// The same limit, though each of the two clocks is within the skew of the true time.
+#[test]
+fn so_does_one_whose_small_error_is_opposite_to_a_players() {
+    let groups =
+        [("east", "origin", 1, 0.3), ("slow", "player", 1, -0.3), ("home", "player", 6, 0.0)];
+    let drawn = scenario(&groups, "");
+    let drawn = Scenario { time_service: Some(false), correct_clocks: true, ..drawn };
+    let report = simulate(&drawn, Options::default()).unwrap();
+    assert_eq!((report.players_saved, report.clocks.refusals), (7, 1), "{report}");
+    let broken = Vec::from_iter(report.violations.iter().map(|it| it.promise));
+    assert_eq!(broken, [Promise::RightClockIsServed], "{report}");
+}
+
 /// The launches that the usual draw passes over, because of what becomes of the origins' clocks.
 #[test]
 fn random_launches_with_wrong_origins_keep_every_promise() {

@@ -126,8 +126,10 @@ fn a_hotfix_on_a_copy_leaves_the_staged_release_to_nobody() {
     let launch = studio("--open");
     launch.succeed(&promotion(1, WWW));
     ["copy", "cache"].iter().for_each(|it| launch.copy("www", it));
-    promote_past(&launch, &promotion(3, WWW), COPY);
-    promote_past(&launch, &promotion(2, COPY), WWW);
+    promote_past(&launch, &format!("{} --copy", promotion(3, WWW)), COPY);
+    promote_past(&launch, &format!("{} --copy", promotion(2, COPY)), WWW);
+    // The player can find both manifests, so only the ledger keeps the staged release from it.
+    ["www", "copy"].iter().for_each(|it| launch.copy(&format!("{it}/releases"), "cache/releases"));
     let _origin = serving_both(&launch, &format!("{COPY} {WWW}"));
     update(&launch, "cache/live.channel", "--ask-for 1s").end();
     assert!(!launch.has("game/version") || launch.read("game/version") == [2]);

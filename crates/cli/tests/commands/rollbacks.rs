@@ -90,6 +90,22 @@ fn an_amendment_writes_over_nothing_that_may_be_a_withdrawal() {
     assert!(launch.read(&statement) == torn && code == Some(3), "{code:?}: {said}");
 }
 
+/// The origin is called after the files have been read, and before they are written.
+#[test]
+fn nor_over_one_that_comes_while_it_runs() {
+    let (launch, manifest) = (promoted(&[1], ""), "r1/public/release.manifest");
+    let whole = crate::withdrawals::withdrawal_of(&launch, manifest, "r1/publisher.key");
+    let (statement, torn) = (format!("{manifest}.statement"), &whole[..whole.len() - 1]);
+    let silent = std::net::UdpSocket::bind(("127.0.0.1", launch.port)).unwrap();
+    silent.set_read_timeout(Some(crate::harness::PATIENCE)).unwrap();
+    let amend = format!("amend {manifest} --publisher-key r1/publisher.key --deadline 1h");
+    let mut amend = Process::spawn(launch.command(&format!("{amend} --origins-down")));
+    silent.recv(&mut [0; 2000]).unwrap();
+    launch.write(&statement, torn);
+    let (code, said) = amend.end();
+    assert!(launch.read(&statement) == torn && code == Some(3), "{code:?}: {said}");
+}
+
 #[test]
 fn a_withdrawal_reaches_the_sites_copy_of_a_release_that_is_listed_by_its_url() {
     let launch = promoted(&[1], "");

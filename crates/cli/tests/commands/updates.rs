@@ -239,7 +239,10 @@ pub(crate) fn withdraw_elsewhere(launch: &Launch, options: &str) {
     let line = format!("withdraw publishers --publisher-key publishers.key {options}");
     // An origin in the studio's own folder takes the withdrawal, but gives no receipt while that folder lacks it.
     let (code, said) = Process::spawn(launch.command(&line)).end();
-    assert!(code == Some(0) || said.contains("does not find the change"), "{said}");
+    assert!(
+        code == Some(0) || (code == Some(7) && said.contains("does not find the change")),
+        "{said}"
+    );
     // It would lie beside the players' copies of the manifest too.
     let id = patchswarm_runtime::files::read_manifest(&launch.path(MANIFEST)).unwrap().id();
     fs::remove_file(launch.path(&format!("withdrawn-{id:.16}.statement"))).unwrap();
