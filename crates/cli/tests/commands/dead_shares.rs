@@ -90,6 +90,22 @@ fn an_origin_in_the_studios_folder_gives_no_receipt_for_a_withdrawal_that_lies_o
 }
 
 #[test]
+fn a_new_origin_in_the_studios_folder_confirms_no_release_that_a_dead_share_has_withdrawn() {
+    let launch = withdrawn_on_the_share();
+    spoil(&launch, SHARE);
+    let _origin = origin(&launch, "r1/public", "");
+    let (code, said) = update(&launch, FIRST, "--ask-for 1s").end();
+    assert!(!launch.has("game/version"), "{code:?}: {said}");
+}
+
+#[test]
+fn a_new_origin_in_the_studios_folder_stops_a_release_that_a_sound_share_has_withdrawn() {
+    let launch = withdrawn_on_the_share();
+    let _origin = origin(&launch, "r1/public", "");
+    update(&launch, FIRST, "").expect_failure(11, "crashes");
+}
+
+#[test]
 fn vouch_says_what_to_do_about_a_dead_share() {
     let launch = withdrawn_on_the_share();
     spoil(&launch, SHARE);

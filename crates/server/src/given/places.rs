@@ -1,10 +1,11 @@
 //! Where an origin that is given its manifests reads the ledger.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_runtime::{Error, Options, SourceKind, is_url, statement_location};
-use patchswarm_trust::{Game, Manifest};
+use patchswarm_trust::{Game, Ledger, Manifest};
 use patchswarm_update::Release;
 
 use super::GivenRelease;
@@ -58,13 +59,38 @@ fn places_of(
     for out in own_folders(location, &options.manifest, key)? {
         let manifest = out.join("public").join(Release::MANIFEST);
         let beside_key = out.join(format!("{:.16}.ledger", game.id()));
+        let sites = channels_that_may_stop(&out, &beside_key, &options.manifest);
         copies.extend([statement_location(&manifest), beside_key].map(|it| (it, SourceKind::Copy)));
+        copies.extend(sites.into_iter().map(|it| (it, SourceKind::Copy)));
         // An earlier program's withdrawal may lie there too.
         if !location.is_some_and(|it| it.canonicalize().is_ok_and(|it| it == manifest)) {
             options.also_at.push(manifest);
         }
     }
     Ok(copies)
+}
+
+/// The channels on the sites in `out`'s note that have withdrawn the release, or whose disk fails. A command
+/// that was given only a site and a key from elsewhere does not find `out`. The other sites are no sources, or
+/// each that was ever deleted or left behind would hold up every receipt.
+fn channels_that_may_stop(out: &Path, beside_key: &Path, manifest: &Manifest) -> Vec<PathBuf> {
+    let note = std::fs::read(out.join("folders.txt")).unwrap_or_default();
+    let known = std::fs::read(beside_key).ok().and_then(|it| Ledger::from_copy(&it).ok());
+    let channels_on = |line: &str| {
+        let (relative, whole) = line.split_once('\t').unwrap_or((line, line));
+        let site = out.join(relative).canonicalize().unwrap_or_else(|_| out.join(whole));
+        known.iter().flat_map(Ledger::channels).map(move |(name, _)| site.join(name))
+    };
+    let may_stop = |copy: &PathBuf| match std::fs::read(copy) {
+        Ok(bytes) => {
+            Ledger::from_copy(&bytes).is_ok_and(|it| it.withdrawal(manifest.id()).is_some())
+        }
+        Err(error) => !matches!(
+            error.kind(),
+            ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::PermissionDenied
+        ),
+    };
+    files::text(&note).lines().flat_map(channels_on).filter(may_stop).collect()
 }
 
 /// The folders of its manifest and its key, if `release` has written them for this release. Servers are given the other
