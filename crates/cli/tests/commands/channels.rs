@@ -237,6 +237,11 @@ fn nothing_else_of_the_publishers_passes_for_the_channel() {
     assert_holds(&launch, "game", "v2");
 }
 
+/// Only a change that stops a key may be dated before the last one.
+pub(crate) fn let_it_be_backdated(draft: &mut Draft) {
+    draft.revoke(patchswarm_trust::PeerId([7; 32]));
+}
+
 #[test]
 fn an_expired_channel_is_refused_until_the_renewal_key_alone_has_renewed_it() {
     let (launch, _) = mirrored_studio();
@@ -244,7 +249,8 @@ fn an_expired_channel_is_refused_until_the_renewal_key_alone_has_renewed_it() {
     assert_gives(&launch, LIVE, "v1");
     // The next change was signed eight days ago.
     let key = read_key(&launch.path("r1/publisher.key")).unwrap();
-    let draft = Draft::after(&file.ledger, ChangeId([7; 16]));
+    let mut draft = Draft::after(&file.ledger, ChangeId([7; 16]));
+    let_it_be_backdated(&mut draft);
     file.ledger = draft.sign(&key, unix_ms() - 8 * 86_400_000).unwrap();
     launch.write(LIVE, file.to_bytes().unwrap());
     update(&launch, LIVE, "--unconfirmed").expect_failure(13, "has expired");

@@ -58,6 +58,9 @@ pub(crate) fn rewrite_channel(
     change(&mut state, &mut hints);
     let mut draft = Draft::after(&ledger, ChangeId::random(&mut rand::rng()));
     draft.set_channel(LIVE, state);
+    if now_ms < ledger.renewed_ms() {
+        crate::channels::let_it_be_backdated(&mut draft);
+    }
     let ledger = draft.sign(&read_key(&launch.path("r1/publisher.key")).unwrap(), now_ms).unwrap();
     replace(launch, LIVE, &ChannelFile { ledger, hints }.to_bytes().unwrap());
 }

@@ -55,6 +55,8 @@ fn nor_on_that_of_a_stale_one_whose_path_is_spelled_anew_or_whose_copy_has_rotte
     assert!(has(&launch, 2));
     promote(&launch, 3, "--earlier 0");
     expect(&mut server, "dropped", &launch, 1);
+    // The two are dropped in either order.
+    let_it_tidy(&mut server);
     assert!(!has(&launch, 2));
 }
 
