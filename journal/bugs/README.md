@@ -8,22 +8,11 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
-| S1 | [A first install takes another game's channel](a-first-install-takes-another-games-channel.md) | new | partly mended |
-| S1 | [A first install with no pin takes any publisher](a-first-install-with-no-pin-takes-any-publisher.md) | B80 | partly mended |
-| S1 | [A lone origin with an old disk says yes to a withdrawn release](a-lone-origin-with-an-empty-disk-says-yes.md) | new | partly mended |
-| S1 | [A manifest passes for a channel whose name has no suffix](a-manifest-passes-for-a-channel-with-no-suffix.md) | B70 | partly mended |
-| S1 | [A retired key still speaks for its releases](a-retired-key-still-speaks-for-its-releases.md) | B82 | partly mended |
-| S1 | [A retired publisher's key still makes an origin](a-retired-publisher-key-still-makes-an-origin.md) | new | partly mended |
-| S1 | [A stale channel takes back a game that came by a manifest](a-stale-channel-takes-back-what-a-manifest-installed.md) | new | partly mended |
-| S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new | partly mended |
+| S1 | [An origin's disk and its source both lose a withdrawal](an-origins-disk-and-source-both-lose-a-withdrawal.md) | new | no fix is possible |
 | S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | partly mended |
-| S1 | [Renewing an old copy of a channel undoes a promotion](a-renewal-of-another-copy-undoes-a-promotion.md) | B75 | partly mended |
 | S1 | [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) | B76 | no fix is possible |
 | S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
-| S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | partly mended |
-| S1 | [`withdraw` with a key in a folder of its own misses the release's other sites](withdraw-with-the-new-key-misses-copies.md) | new | partly mended |
 | S2 | [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) | B9 | partly mended |
-| S2 | [A hotfix draws a second key for an origin that the beta has added](a-hotfix-gets-a-second-key-for-an-origin.md) | new | partly mended |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
 | S2 | [A large beta that exchanges a small program cannot be left](a-beta-that-swaps-a-helper-cannot-be-left.md) | new | open |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
@@ -33,7 +22,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | partly mended |
 | S2 | [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) | new | partly mended |
 | S2 | [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) | new | no fix is possible |
-| S2 | [A sealed replacement in another channel forgets a pre-load's parts](a-replaced-pre-load-in-the-live-channel-loses-its-parts.md) | new | partly mended |
 | S2 | [A short outage of a volume ended a download or a server](a-short-outage-ends-a-download-or-a-server.md) | new | partly mended |
 | S2 | [A slow bridge sent everyone every proof](a-bridge-sent-everyone-every-proof.md) | new | partly mended |
 | S2 | [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) | K19f | open |
@@ -48,7 +36,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Players that are short of processor time collect proofs at full speed](starved-players-collect-proofs-at-full-speed.md) | B16, B87 | partly mended |
 | S2 | [Some faults of real runs were seen once, and not traced](some-faults-of-real-runs-never-came-again.md) | B89, B97, B98, B104, B110 | open |
 | S2 | [Some stress launches miss a deadline, for causes that have not been traced](some-late-launches-are-untraced.md) | B17, B93, B95, B100, B101 | open |
-| S2 | [Staging a release stops the live channel](staging-stops-the-live-channel.md) | new | no fix is possible |
 | S2 | [The only bridge across a cut died before its link had opened](a-bridge-dies-before-its-link-opens.md) | new | partly mended |
 | S2 | [When a crowd of attackers turns at once, evidence queues on slow lines](evidence-waits-on-slow-lines.md) | K15 | partly mended |
 | S2 | [When a region's servers fail, its players mob some of the others](a-regions-players-mob-the-surviving-seeders.md) | B20, B88 | partly mended |
@@ -63,19 +50,14 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
 | S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
 | S3 | [A hotfix strands an earlier run's proof](a-hotfix-strands-an-earlier-runs-proof.md) | new | open |
-| S3 | [A hotfix with one file of a pre-load made that older](a-backported-fix-makes-a-pre-load-older.md) | new | partly mended |
 | S3 | [A later part waits while the last part's peer stays as a witness](a-later-part-waits-for-a-witness.md) | new | open |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | B44 | open |
 | S3 | [A pause in a handshake puts off the next dial to an origin](a-pause-in-a-handshake-puts-off-the-next-dial.md) | new | open |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | partly mended |
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
-| S3 | [A stale channel is passed over, and not refused](a-stale-channel-is-passed-over-and-not-refused.md) | new | no fix is possible |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
-| S3 | [After a hotfix, a pre-load with the default number was refused as older](a-hotfix-makes-a-pre-load-older.md) | B113 | partly mended |
-| S3 | [After a power cut, an update on a short disk may fetch its objects again](a-short-disk-plans-twice-after-a-power-cut.md) | new | open |
-| S3 | [After the upgrade, one look at a stale server makes a game refuse its own channel](a-stale-server-takes-an-upgraded-games-home.md) | new | open |
 | S3 | [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) | new | no fix is possible |
 | S3 | [An obstacle in a later part was met only after the game had been changed](a-later-parts-obstacle-is-met-after-the-change.md) | new | partly mended |
 | S3 | [An origin of a very large patch needs more memory than was promised](an-origin-of-a-very-large-patch-needs-more-memory.md) | B115 | open |
@@ -117,6 +99,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A file that a killed `update` had just set aside could be lost in a power cut during the next](file-set-aside-was-lost-in-a-later-power-cut.md) | new | mended |
 | S1 | [A file that another account had open was deleted with what it then wrote](another-users-open-file-is-deleted-with-its-writes.md) | B66 | mended |
 | S1 | [A filter's 404 says yes to a release of an earlier format](a-filters-404-says-yes-to-an-earlier-format.md) | B61 | mended |
+| S1 | [A first install takes another game's channel](a-first-install-takes-another-games-channel.md) | new | mended |
+| S1 | [A first install with no pin takes any publisher](a-first-install-with-no-pin-takes-any-publisher.md) | B80 | mended |
 | S1 | [A folder of only the changed files deletes the rest of the game](a-folder-of-changed-files-deletes-the-rest.md) | B64 | mended |
 | S1 | [A folder that the player made let a withdrawn release into an untouched game](a-folder-of-saves-let-a-withdrawn-release-in.md) | new | mended |
 | S1 | [A following origin with an old state folder says yes](a-following-origin-with-an-old-state-folder-says-yes.md) | new | mended |
@@ -134,7 +118,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A link that became an empty folder stayed a link, and the game was called ready](link-stayed-where-a-release-has-an-empty-folder.md) | F5 | mended |
 | S1 | [A link that had closed excused a withdrawal whose upload was cut short](a-closed-link-excused-a-cut-upload.md) | new | mended |
 | S1 | [A list of seeders is misread as it was saved](a-saved-list-of-seeders-is-misread.md) | new | mended |
+| S1 | [A lone origin with an old disk says yes to a withdrawn release](a-lone-origin-with-an-empty-disk-says-yes.md) | new | mended |
 | S1 | [A machine that was left running answered for an origin that had been moved](an-old-machine-answered-for-a-moved-origin.md) | new | mended |
+| S1 | [A manifest passes for a channel whose name has no suffix](a-manifest-passes-for-a-channel-with-no-suffix.md) | B70 | mended |
 | S1 | [A name that changed only its spelling was deleted, on disks that fold names](update-deleted-a-respelled-name.md) | F6 | mended |
 | S1 | [A neighbour that an update had had long ago excused a withdrawal that was cut short](an-old-link-excused-a-cut-withdrawal.md) | new | mended |
 | S1 | [A new channel revives a retired renewal key](a-new-channel-revives-a-retired-renewal-key.md) | new | mended |
@@ -174,6 +160,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A restored origin keeps a vouch under `--also`](a-restored-origin-keeps-a-vouch-under-also.md) | new | mended |
 | S1 | [A resumed `get` whose download was whole saved a withdrawn patch](a-resumed-download-was-saved-unasked.md) | new | mended |
 | S1 | [A resumed download did not ask an origin that it heard had moved](a-resumed-download-did-not-follow-a-moved-origin.md) | new | mended |
+| S1 | [A retired key still speaks for its releases](a-retired-key-still-speaks-for-its-releases.md) | B82 | mended |
+| S1 | [A retired publisher's key still makes an origin](a-retired-publisher-key-still-makes-an-origin.md) | new | mended |
 | S1 | [A rollback deletes a part that only a fetch left out](a-rollback-deletes-a-part-that-only-a-fetch-left-out.md) | new | mended |
 | S1 | [A rollback from another folder misses an origin](a-rollback-from-another-folder-misses-an-origin.md) | new | mended |
 | S1 | [A rollback in the other order withdraws the good release](a-rollback-in-the-other-order-withdraws-the-good-release.md) | B122 | mended |
@@ -205,6 +193,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A stale channel installs a release that was rolled back](a-stale-channel-installs-a-release-that-was-rolled-back.md) | B68 | mended |
 | S1 | [A stale channel of format 1 undoes a rollback](a-format-1-channel-undoes-a-rollback.md) | new | mended |
 | S1 | [A stale channel takes a game back to the old game's last hotfix](a-stale-channel-rolls-back-to-a-later-hotfix.md) | new | mended |
+| S1 | [A stale channel takes back a game that came by a manifest](a-stale-channel-takes-back-what-a-manifest-installed.md) | new | mended |
 | S1 | [A stale channel takes back what another channel has installed](a-stale-channel-undoes-another.md) | new | mended |
 | S1 | [A stale manifest takes back a game that has no record](a-lost-record-lets-a-stale-manifest-roll-back.md) | new | mended |
 | S1 | [A stopped release leaves a sealed base's bytes readable](a-stopped-release-leaves-a-sealed-base-readable.md) | new | mended |
@@ -252,6 +241,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [An origin confirmed a withdrawal before it was on the disk](a-confirmed-withdrawal-was-lost.md) | O7 | mended |
 | S1 | [An origin gives private channels to strangers](an-origin-gives-private-channels-to-strangers.md) | new | mended |
 | S1 | [An origin hands production the staged release](an-origin-hands-production-the-staged-release.md) | new | mended |
+| S1 | [An origin mixes up two channels of one name](an-origin-mixes-up-two-channels-of-one-name.md) | new | mended |
 | S1 | [An origin on a new machine says yes to a withdrawn release](an-origin-with-an-empty-disk-says-yes.md) | B3 | mended |
 | S1 | [An origin served on beside a withdrawal that had not been renamed](a-statement-was-found-only-once-renamed.md) | new | mended |
 | S1 | [An origin that follows no channel let `renew` undo a promotion](an-origin-that-follows-nothing-lets-renew-undo-a-promotion.md) | new | mended |
@@ -299,7 +289,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [One game's handover signs for every game](one-games-handover-signs-for-every-game.md) | new | mended |
 | S1 | [One mod made a save pass for an old version's file](a-save-at-a-once-shipped-path-is-moved.md) | B65 | mended |
 | S1 | [One read error at a start deleted an origin's only proof](a-read-error-deleted-a-proof.md) | J1 | mended |
+| S1 | [Overlapping jobs undo a hotfix](overlapping-jobs-undo-a-hotfix.md) | new | mended |
 | S1 | [Putting back a staged pak overwrote a file that the player had just put there](putting-back-a-pak-overwrote-a-file.md) | F8 | mended |
+| S1 | [Renewing an old copy of a channel undoes a promotion](a-renewal-of-another-copy-undoes-a-promotion.md) | B75 | mended |
 | S1 | [Running `withdraw` again, as advised, withdraws the good release](withdraw-run-again-withdraws-the-good-release.md) | new | mended |
 | S1 | [Saves stayed behind if a folder was there under both spellings](saves-stay-behind-if-both-spellings-are-there.md) | B77 | mended |
 | S1 | [Secret keys could end up in what is published](secret-keys-were-published.md) | O9 | mended |
@@ -356,6 +348,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`publish` signed a mix of two versions](publish-signed-a-mix.md) | new | mended |
 | S1 | [`release` overwrote the payloads of an earlier release](release-overwrote-earlier-payloads.md) | new | mended |
 | S1 | [`release` signed a file cut short if it grew meanwhile](release-signed-a-growing-file.md) | F9 | mended |
+| S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | mended |
+| S1 | [`status` believed a stale cache](status-believes-a-stale-cache.md) | new | mended |
 | S1 | [`status` keeps a handover from an install](status-keeps-a-handover-from-an-install.md) | new | mended |
 | S1 | [`unlock` gives out the key of a release whose withdrawal was confirmed](unlock-gives-out-the-key-of-a-confirmed-withdrawal.md) | new | mended |
 | S1 | [`unlock` takes an origin's silence for no withdrawal](unlock-gives-out-a-withdrawn-releases-key.md) | B78 | mended |
@@ -376,6 +370,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`withdraw` passed over the address that the release lists](withdraw-passed-over-an-origins-listed-address.md) | new | mended |
 | S1 | [`withdraw` skips a public folder that has no statement](withdraw-skips-an-earlier-formats-public-folder.md) | new | mended |
 | S1 | [`withdraw` succeeds though the web folder was not written](withdraw-succeeds-though-the-web-folder-was-not-written.md) | new | mended |
+| S1 | [`withdraw` with a key in a folder of its own misses the release's other sites](withdraw-with-the-new-key-misses-copies.md) | new | mended |
 | S2 | [1,100 tickets could keep an isolated peer from its only way in](guest-queue-shuts-out.md) | K12 | mended |
 | S2 | [A Rust launcher gets no yes behind a redirect](rust-gets-no-yes-behind-a-redirect.md) | new | mended |
 | S2 | [A URL's token showed on the dashboard and in logs](a-urls-token-shows-on-the-dashboard-and-in-logs.md) | new | mended |
@@ -434,6 +429,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A handover keeps a serial that is used up](a-handover-keeps-a-used-up-serial.md) | new | mended |
 | S2 | [A holder's answer came just after a round of inquiries, and cost an interval](a-holders-late-answer-was-ignored.md) | new | mended |
 | S2 | [A hostile relay made a player keep memory without limit](a-relay-filled-its-client.md) | T7 | mended |
+| S2 | [A hotfix draws a second key for an origin that the beta has added](a-hotfix-gets-a-second-key-for-an-origin.md) | new | mended |
 | S2 | [A hotfix overwrote a stopped fetch's evidence](a-hotfix-overwrites-a-stopped-fetchs-evidence.md) | new | mended |
 | S2 | [A kept file that may not be read stopped every rewrite in place](an-unreadable-kept-file-stops-a-rewrite.md) | new | mended |
 | S2 | [A key that was replaced comes back with a restored site](a-replaced-renewal-key-comes-back.md) | new | mended |
@@ -511,6 +507,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A running player never looked beside its manifest again](a-running-player-never-looked-beside-its-manifest.md) | new | mended |
 | S2 | [A running server read the amendment beside its manifest, and threw it away](a-running-server-ignored-an-amendment-beside-it.md) | new | mended |
 | S2 | [A sealed live channel is called fine](a-sealed-live-channel-is-called-fine.md) | new | mended |
+| S2 | [A sealed replacement in another channel forgets a pre-load's parts](a-replaced-pre-load-in-the-live-channel-loses-its-parts.md) | new | mended |
 | S2 | [A second move destroyed a game's identity](a-second-move-destroys-a-games-identity.md) | new | mended |
 | S2 | [A second site locks players out of the first](a-second-site-locks-players-out-of-the-first.md) | new | mended |
 | S2 | [A seeder diverts a player's calls at the origin](a-seeder-diverts-a-players-calls-at-the-origin.md) | new | mended |
@@ -650,6 +647,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Saves stayed under another release's spelling](saves-stay-under-another-releases-spelling.md) | new | mended |
 | S2 | [Silent name servers use up a player's open files](silent-name-servers-use-up-a-players-open-files.md) | new | mended |
 | S2 | [Some stress launches expelled late, for causes that had not been traced](some-stress-launches-expel-late.md) | new | mended |
+| S2 | [Staging a release stops the live channel](staging-stops-the-live-channel.md) | new | mended |
 | S2 | [Strangers who read slowly filled a source's memory through its relay](slow-readers-filled-a-relay.md) | T6 | mended |
 | S2 | [Strangers' forged statements kept an origin from serving](forged-statements-stopped-an-origin.md) | new | mended |
 | S2 | [Strangers' forged statements made a seeder expel polluters late](strangers-delayed-a-seeders-expulsions.md) | new | mended |
@@ -746,6 +744,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A handover to a key that lay apart stopped half way](a-handover-to-a-key-that-lies-apart-stops-half-way.md) | new | mended |
 | S3 | [A hotfix is refused for a sealed release's parts](a-hotfix-is-refused-for-a-later-releases-parts.md) | new | mended |
 | S3 | [A hotfix of the old game deleted a pre-load](a-hotfix-deletes-a-pre-load.md) | new | mended |
+| S3 | [A hotfix with one file of a pre-load made that older](a-backported-fix-makes-a-pre-load-older.md) | new | mended |
 | S3 | [A housemate's link has an upload limit of its own](a-housemates-link-has-an-upload-limit-of-its-own.md) | new | mended |
 | S3 | [A journal of culprits that one start could not read was never read again](unread-journal-of-culprits-was-never-read-again.md) | new | mended |
 | S3 | [A kept file that may not be read stopped every update](an-unreadable-kept-file-stops-every-update.md) | new | mended |
@@ -819,6 +818,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A site that sends missing files to a plain-HTTP page stopped every run](an-error-page-by-plain-http-stopped-every-run.md) | new | mended |
 | S3 | [A source that was given any free port could find it taken on TCP](a-free-port-was-taken-on-tcp.md) | new | mended |
 | S3 | [A source whose repair waited for room judged no block](a-full-disk-kept-a-source-from-judging.md) | new | mended |
+| S3 | [A stale channel is passed over, and not refused](a-stale-channel-is-passed-over-and-not-refused.md) | new | mended |
 | S3 | [A standard input that did not block was taken for a stop](an-input-that-did-not-block-was-a-stop.md) | new | mended |
 | S3 | [A stash that passed the limit on a file left the game without its paks](a-stash-that-could-not-be-made-kept-the-paks.md) | new | mended |
 | S3 | [A state folder knows only its last download](a-state-folder-knows-only-its-last-download.md) | new | mended |
@@ -846,10 +846,13 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A wrong clock passes if it is left alone with an origin that was outvoted](a-wrong-clock-alone-with-a-doubted-origin.md) | B46 | mended |
 | S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | B47 | mended |
 | S3 | [Acknowledgements pass a low upload limit](acknowledgements-pass-a-low-upload-limit.md) | new | mended |
+| S3 | [After a hotfix, a pre-load with the default number was refused as older](a-hotfix-makes-a-pre-load-older.md) | B113 | mended |
 | S3 | [After a hotfix, an update reported a stall and blamed the origins](a-hotfix-makes-a-false-stall.md) | new | mended |
 | S3 | [After a moment of jitter, playing mode filled the line](after-a-moment-of-jitter-playing-mode-fills-the-line.md) | new | mended |
+| S3 | [After a power cut, an update on a short disk may fetch its objects again](a-short-disk-plans-twice-after-a-power-cut.md) | new | mended |
 | S3 | [After a save on a full disk, later rot needed `--repair`](a-save-on-a-full-disk-was-never-noted.md) | new | mended |
 | S3 | [After a withdrawal, thousands of seeders would keep an origin busy with their calls](seeders-keep-calling-after-a-withdrawal.md) | new | mended |
+| S3 | [After the upgrade, one look at a stale server makes a game refuse its own channel](a-stale-server-takes-an-upgraded-games-home.md) | new | mended |
 | S3 | [An `--exclude` with a space is refused for a clean build](an-idle-exclude-with-a-space-is-refused.md) | new | mended |
 | S3 | [An `amend --add-origin` that has failed cannot be run again](a-cut-short-add-origin-cannot-be-run-again.md) | new | mended |
 | S3 | [An `update` exited without judging a block of another payload](an-update-left-a-spare-unjudged.md) | new | mended |
