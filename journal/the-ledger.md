@@ -59,8 +59,13 @@ The model leaves out expiry, rollouts, pruning, a withdrawal that travels alone,
 
 ## Known weak spots
 
-- A granted key can fill the ledger to its limit with withdrawals or history, and a ledger that follows must keep the former. Before `grant` exists, a granted key needs a lower limit than the owner's.
+- A granted key's ledger may have a quarter of the owner's size, so the owner can follow its thief. One that the thief has filled with withdrawals is then too long for any granted key.
 - Readers cannot tell which entries a granted key has changed, so its thief can amend and unlock too.
+
+## Revoking
+
+`revoke` withdraws first, and signs the live releases again only once the origins have that. Its withdrawals have a fixed reason, by which a later run knows what is left to do. Any other withdrawal replaces such a one, also in a fold, and `withdraw` takes in
+a build's later ids. Without both, a build that was withdrawn for a fault during a revocation came back. A reissue keeps the salt, so a sealed release keeps its key, and running twice gives one id. A granted key cannot seal, since the seal's key follows from the signer's.
 
 ## The signer's clock
 

@@ -10,11 +10,11 @@ Found as B81. Severity S1. Partly mended.
 
 **Cause.** A manifest names its origins' keys and its admission key for good, so that anyone can check a proof with the manifest alone.
 
-**Fix.** `release --new-origin-key N` replaces one key for later releases, and keeps the others. `promote` then stops serving the releases that have the old key, and names each that is yet to be withdrawn. A withdrawal ends the key's power for every peer that hears of it, which is as far as a statement that revoked one key could reach.
+**Fix.** [`revoke`](../../docs/stolen-keys.md) stops the key in the ledger, withdraws every release that names it, and signs the live ones again with a new key. `release --new-origin-key N` still replaces a key for later releases alone.
 
-**Test.** `an_origins_key_that_the_old_key_can_work_out_goes_into_no_release_of_the_new` and `a_release_that_retires_the_first_origin_is_served_by_the_second`.
+**Test.** `a_sealed_release_goes_on_under_a_new_origins_key_and_admission_key` and `a_game_with_no_store_replaces_its_origins_key_and_releases_on`.
 
-**Cost.** The release must be made again.
+**Cost.** Earlier releases stay withdrawn, so there is nothing to roll back to until the next push.
 
 **Still open.** A stolen origin's key or admission key keeps its power over the releases that name it, until they are withdrawn. A player who has only a manifest, and reaches only the thief, is deceived even then. The expected failure is `an_origins_key_that_has_been_replaced_confirms_no_earlier_release`.
 

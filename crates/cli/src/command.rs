@@ -8,6 +8,7 @@ use clap_complete::Shell;
 use crate::args::{GetArgs, OriginArgs, PeerArgs, SeedArgs};
 use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
+use crate::studio::keys::{GrantArgs, RevokeArgs};
 use crate::studio::named::{InitArgs, ListArgs, PushArgs, RepairArgs, RollbackArgs};
 use crate::studio::{
     AmendArgs, ListSeedersArgs, PromoteArgs, RenewArgs, UnlockArgs, VouchArgs, WithdrawArgs,
@@ -64,6 +65,10 @@ pub(crate) enum Command {
     Withdraw(WithdrawArgs),
     /// Tell origins that have only a copy of a release what is withdrawn, so that they confirm it until they reboot
     Vouch(VouchArgs),
+    /// Make a key that may push, promote and roll back, and do no more
+    Grant(GrantArgs),
+    /// Stop a granted key, an origin's key or the admission key, and sign the live releases again
+    Revoke(RevokeArgs),
     /// Mend a restored store or forked copies from the origins, or import an earlier patchswarm's channels
     Repair(RepairArgs),
     /// Print the peer key of a state folder, making one if need be

@@ -291,6 +291,21 @@ impl<T> Changed<T> {
         self.required.iter().filter(|origin| !self.has_receipt_from(origin))
     }
 
+    /// Why the change is not confirmed, if it is not.
+    pub(crate) fn lack_of_receipts(&self) -> Option<Error> {
+        let reason = |origin: &Origin| {
+            let answer = self.receipts.iter().find(|it| it.origin == *origin);
+            format!("{} {}", origin.address, answer.map_or(&Outcome::NoAnswer, |it| &it.outcome))
+        };
+        let reasons = Vec::from_iter(self.unconfirmed().map(reason));
+        (!reasons.is_empty()).then(|| Error::NotConfirmed {
+        reasons: reasons.join(", "),
+        advice: "start each origin with its present key, upload any files that this command has written, \
+                 and run this again"
+            .into(),
+    })
+    }
+
     /// A receipt from an address that an origin has left is not that origin's.
     pub fn has_receipt_from(&self, origin: &Origin) -> bool {
         let is_from_it =

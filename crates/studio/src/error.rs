@@ -1,5 +1,6 @@
 //! Why a studio's command failed. Each message says what to do.
 
+mod keys;
 mod named;
 
 use std::path::PathBuf;
@@ -7,6 +8,7 @@ use std::path::PathBuf;
 use patchswarm_runtime::Code;
 use patchswarm_trust::{LedgerError, ManifestError, PeerId};
 
+pub use self::keys::KeyError;
 pub use self::named::NamedError;
 
 /// A noted folder that could not be read.
@@ -28,6 +30,8 @@ pub enum Error {
     Store(#[from] patchswarm_store::Error),
     #[error(transparent)]
     Named(#[from] NamedError),
+    #[error(transparent)]
+    Key(#[from] KeyError),
     #[error(transparent)]
     Ledger(#[from] LedgerError),
     #[error("other commands kept changing the ledger for five minutes; run this again")]
@@ -193,10 +197,6 @@ pub enum Error {
     )]
     NoHandover(PathBuf),
     #[error(
-        "{0} has been replaced as the renewal key, and may have leaked; name a new file with --renewal-key"
-    )]
-    RetiredRenewer(PathBuf),
-    #[error(
         "the channel is of the product {held:?}, but the release is of {offered:?}; give each product \
          channels of its own"
     )]
@@ -308,6 +308,7 @@ impl Error {
             Self::Runtime(error) | Self::Unwritten(error) => error.code(),
             Self::Store(error) => error.code(),
             Self::Named(error) => error.code(),
+            Self::Key(error) => error.code(),
             Self::Update(error) => error.code(),
             Self::PatchChanged(_) | Self::Publish { reason: Read(_) | SizeChanged(_), .. } => {
                 Code::System
@@ -329,7 +330,6 @@ impl Error {
             | Self::WhichRelease(_)
             | Self::NoSuchRelease { .. }
             | Self::NotAPath(_)
-            | Self::RetiredRenewer(_)
             | Self::OtherProduct { .. }
             | Self::SecretInLocation
             | Self::CopiedChannel(_)

@@ -10,6 +10,7 @@
 //! | stop, change or open a release | [`withdraw`](fn@withdraw), [`amend`](fn@amend), [`unlock`](fn@unlock) |
 //! | attest to an origin that has no source | [`vouch`](fn@vouch) |
 //! | mend a fork or a restored store, and import earlier files | [`repair`](fn@repair) |
+//! | give a build machine a key, or stop one | [`grant`](fn@grant), [`revoke`](fn@revoke) |
 //! | sign a list of seeders | [`list_seeders`] |
 //! | ship through a named store | [`named`] |
 //!
@@ -22,6 +23,7 @@ pub mod change;
 mod error;
 mod folders;
 mod given;
+mod grant;
 mod import;
 mod in_clear;
 mod launch;
@@ -34,6 +36,7 @@ mod publish;
 mod release;
 mod renew;
 mod repair;
+mod revoke;
 mod roster;
 mod seeder_list;
 mod site;
@@ -45,14 +48,16 @@ mod vouch;
 mod withdraw;
 
 pub use amend::{Amendment, OriginMove, amend};
-pub use error::{Error, OutOfReach};
+pub use error::{Error, KeyError, OutOfReach};
 pub use folders::Written;
+pub use grant::grant;
 pub use launch::LaunchOptions;
 pub use promote::{Advice, PromoteOptions, Promotion, VALID, promote};
 pub use publish::{Published, publish};
 pub use release::{Delta, Dropped, RecipeOptions, ReleaseOptions, Released, Summary, release};
 pub use renew::{RenewOptions, Renewal, renew, renew_in_store};
 pub use repair::{RepairOptions, Repaired, repair};
+pub use revoke::{Reissued, RevokeOptions, Revoked, revoke};
 pub use seeder_list::{ListedSeeders, list_seeders, parse_key_and_address};
 pub use subject::{Chosen, Report, Selection, Upload};
 pub use telling::{Announcement, Told};

@@ -115,6 +115,11 @@ pub(crate) fn path_from(folder: &Path, file: &Path) -> Result<Option<String>, Er
     Ok(by_name.or(between(real(folder)?, real(file)?)))
 }
 
+/// Where `revoke` puts the successor of the release `old`, whose manifest is this file.
+pub(crate) fn reissued_beside(manifest: &Path, old: patchswarm_trust::PatchId) -> PathBuf {
+    manifest.with_file_name(format!("after-{old:.16}.manifest"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -10,7 +10,7 @@ use crate::folders::{FolderList, Folders, LOCK_WAIT, Wanted, Written};
 use crate::given::Given;
 use crate::named::{self, NamedError, NamedStore};
 use crate::paths::ensure_local;
-use crate::subject::ensure_may_sign;
+use crate::subject::{ensure_may_sign, ensure_not_granted};
 use crate::{Error, roster};
 
 /// What [`repair`] takes.
@@ -51,6 +51,9 @@ pub fn repair(options: &RepairOptions) -> Result<Repaired, Error> {
         Some(given) => repair_folders(given, options, &key)?,
         None => {
             let mut store = NamedStore::open(options.config.as_deref())?;
+            if let Ok(ledger) = store.ledger() {
+                ensure_not_granted(&ledger, &key)?;
+            }
             let changed = named::repair(&mut store, &key, &options.peers)?;
             lost = store.ensure_live_releases(&changed.ledger).err();
             (changed, Written { store: Some(store.address()), ..Written::default() })
@@ -89,6 +92,7 @@ fn repair_folders(
         return Err(Error::NotThePublisher(options.publisher_key.clone()));
     }
     ensure_may_sign(&folders.draft()?, key, &options.publisher_key)?;
+    folders.latest().map_or(Ok(()), |it| ensure_not_granted(it, key))?;
     // A channel that a fork has left with no release is repaired all the same.
     let live = given.live().ok().map(|it| it.manifest);
     let origins = live.as_ref().map_or(&[][..], |it| &it.terms().origins);

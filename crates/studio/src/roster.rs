@@ -28,7 +28,35 @@ pub(crate) fn take(draft: &mut Draft, manifest: &Manifest) {
     }
 }
 
+/// The spare origins' keys of a release from before ledgers, which follow from its `publisher`'s secret.
+pub(crate) fn derived_from(manifest: &Manifest, publisher: PeerId) -> Vec<PeerId> {
+    let is_derived = manifest.terms().game.is_none() && manifest.publisher() == publisher;
+    manifest.origin_keys().skip(manifest.published_origins().len()).filter(|_| is_derived).collect()
+}
+
+/// A handover stops no release, so it leaves those keys standing.
+pub(crate) fn warn_of_derived_keys<'a>(
+    mut manifests: impl Iterator<Item = &'a Manifest>,
+    old: PeerId,
+) {
+    if manifests.any(|it| !derived_from(it, old).is_empty()) {
+        tracing::warn!(
+            "the old key's holder can work out origins' keys of releases from before ledgers; `patchswarm revoke \
+             {old}` stops those"
+        );
+    }
+}
+
+/// Whether the release names a key that has been revoked.
+pub(crate) fn names_a_revoked_key(draft: &Draft, manifest: &Manifest) -> bool {
+    let mut keys = manifest.origin_keys().chain([manifest.terms().admission, manifest.publisher()]);
+    keys.any(|key| key != draft.game().owner() && draft.keys().revoked.contains(&key))
+}
+
 fn replace(draft: &mut Draft, manifest: &Manifest) {
+    if names_a_revoked_key(draft, manifest) {
+        return;
+    }
     let before = Vec::from_iter(draft.keys().running_origins());
     let lives = Vec::from_iter(draft.channels().filter_map(|(_, it)| it.live));
     let amendments = Vec::from_iter(lives.iter().filter_map(|it| draft.servers(*it)));

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use patchswarm_runtime::{Code, files, is_url, statement_location, withdrawal_location};
 use patchswarm_trust::{
-    ChannelState, Draft, Identity, KeyRole, Ledger, Manifest, Origin, PatchId, Servers,
+    ChannelState, Draft, Identity, KeyRole, Ledger, LedgerError, Manifest, Origin, PatchId, Servers,
 };
 use patchswarm_update::Release;
 
 use crate::Error;
+use crate::KeyError;
 use crate::folders::{FolderList, Folders, LOCK_WAIT, Wanted, Written, is_a_release};
 use crate::given::{Channel, Given, Located, shown};
 use crate::paths::{ensure_local, folder_of, manifest_at, public_manifest};
@@ -110,6 +111,7 @@ impl Subject {
         }
         let known = folders.draft()?;
         ensure_may_sign(&known, &key, &selection.publisher_key)?;
+        ensure_owns(&known, &key)?;
         let release = choose(&given, selection.release.as_deref(), &known, &folders)?;
         if given.channel().is_some() {
             folders.add_releases(std::slice::from_ref(&release))?;
@@ -203,6 +205,22 @@ pub(crate) fn ensure_may_sign(known: &Draft, key: &Identity, file: &Path) -> Res
         }
         key => Err(Error::NotTheOwner { path: file.into(), key }),
     }
+}
+
+/// Fails unless the key owns the game. A granted one only pushes, promotes and rolls back.
+pub(crate) fn ensure_owns(known: &Draft, key: &Identity) -> Result<(), Error> {
+    match key.id() {
+        key if key == known.game().owner() => Ok(()),
+        key if known.is_stopped(key) => Err(LedgerError::StoppedKey.into()),
+        key if known.signers().any(|it| it == key) => Err(KeyError::OnlyGranted.into()),
+        _ => Err(LedgerError::NoRight.into()),
+    }
+}
+
+/// Like [`ensure_owns`], for a store's ledger, which may be behind the origins' and know of no later owner.
+pub(crate) fn ensure_not_granted(ledger: &Ledger, key: &Identity) -> Result<(), Error> {
+    let is_granted = key.id() != ledger.game().owner() && ledger.allows(key.id(), KeyRole::Push);
+    if is_granted { Err(KeyError::OnlyGranted.into()) } else { Ok(()) }
 }
 
 /// Whether the ledger keeps a release that a granted key has signed.

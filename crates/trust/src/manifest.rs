@@ -192,6 +192,19 @@ impl Manifest {
         Self::from_bytes(&[message.as_bytes(), &publisher.sign(&message).0].concat())
     }
 
+    /// The same objects and index under other terms or another key, and so under another id. The salt stays, so a
+    /// sealed release keeps its key.
+    pub fn reissued(&self, terms: Terms, publisher: &Identity) -> Result<Self, ManifestError> {
+        check_new(&terms)?;
+        let Signed { salt, kind, contents, .. } = Signed::read(&self.signed.head)?;
+        if !self.layout().has_objects() {
+            return Err(ManifestError::Malformed);
+        }
+        let body = new_body(&self.signed.layout, self.file_hash(), salt, terms, publisher);
+        let message = body.message(salt, kind, &self.signed.head[contents]);
+        Self::from_bytes(&[message.as_bytes(), &publisher.sign(&message).0].concat())
+    }
+
     /// Whether these bytes begin as a manifest's file does, and so are not a web server's own page.
     pub fn looks_like_file(bytes: &[u8]) -> bool {
         bytes.starts_with(crate::domain::MANIFEST_LABEL)

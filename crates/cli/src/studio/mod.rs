@@ -2,6 +2,7 @@
 
 mod changes;
 mod channels;
+pub(crate) mod keys;
 pub(crate) mod named;
 
 use std::path::PathBuf;

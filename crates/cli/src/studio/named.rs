@@ -31,7 +31,7 @@ pub(crate) const WAIT: &str = "30m";
 pub(crate) struct CommonArgs {
     /// The game's settings
     #[arg(long, value_name = "FILE", default_value = Settings::FILE)]
-    config: PathBuf,
+    pub(super) config: PathBuf,
     /// Print one line of JSON, for a script
     #[arg(long)]
     pub(crate) json: bool,
@@ -284,7 +284,10 @@ pub(crate) fn list(args: &ListArgs) -> Result<(), Failure> {
         return answer(event("listed", json!(listing)));
     }
     let mut lines = vec![format!("game       {} ({})", listing.game, listing.product)];
-    lines.extend(listing.origins.iter().map(|it| format!("origin     {}", it.address)));
+    lines
+        .extend(listing.origins.iter().map(|it| format!("origin     {} ({})", it.address, it.key)));
+    lines.extend(listing.admission.map(|key| format!("admission  {key}")));
+    lines.extend(listing.grants.iter().map(|(name, key)| format!("granted    {name} ({key})")));
     for (name, channel) in &listing.channels {
         let mut line = format!("channel    {name}: {}", channel.live.unwrap_or("nothing is live"));
         line.extend(channel.next.map(|next| format!(", and {next} for {}%", channel.percent)));

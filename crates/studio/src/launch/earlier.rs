@@ -8,7 +8,10 @@ use patchswarm_trust::{Game, Identity, Ledger, Manifest, Origin, PeerId};
 use crate::Error;
 use crate::folders::{FolderList, Folders, LedgerCopy, Wanted};
 use crate::given::{Channel, Located, with_its_game};
-use crate::paths::{PATCH_MANIFEST, folder_of, manifest_in, public_manifest, read_if_file};
+use crate::paths::{
+    PATCH_MANIFEST, folder_of, manifest_at, manifest_in, public_manifest, read_if_file,
+    reissued_beside,
+};
 
 /// Where a launch's keys and base come from.
 pub(crate) struct Sources<'a> {
@@ -80,6 +83,7 @@ impl Earlier {
         let (key, product) = last.unwrap_or((publisher, product));
         let folders = sources.open(key, product, own.clone())?;
         let amended = |release: &Located| folders.amended(&release.manifest);
+        let own = own.map(successor);
         Ok(Self { own: own.as_ref().map(amended), base: sources.base.map(amended), folders })
     }
 
@@ -162,4 +166,18 @@ impl Earlier {
                 || copy.release().is_some_and(|it| in_manifest(&it.manifest))
         }) || self.own.iter().chain(&self.base).any(in_manifest)
     }
+}
+
+/// The release as `revoke` has last signed it, which names the keys that its folder now holds.
+fn successor(mut own: Located) -> Located {
+    let mut seen = vec![own.manifest.id()];
+    while let Ok(Some(next)) = manifest_at(&reissued_beside(&own.location, own.manifest.id()))
+        && next.file_hash() == own.manifest.file_hash()
+        && next.publisher() == own.manifest.publisher()
+        && !seen.contains(&next.id())
+    {
+        seen.push(next.id());
+        own.manifest = next;
+    }
+    own
 }

@@ -20,6 +20,10 @@ pub struct Listing<'a> {
     pub product: &'a str,
     /// The origins that have an address.
     pub origins: Vec<Origin>,
+    /// The key that signs tickets.
+    pub admission: Option<PeerId>,
+    /// The granted keys that stand, by their names.
+    pub grants: BTreeMap<&'a str, PeerId>,
     /// By their names.
     pub channels: BTreeMap<&'a str, ListedChannel<'a>>,
     /// The latest first.
@@ -92,7 +96,11 @@ impl<'a> Listing<'a> {
         let pushes = ledger
             .open_pushes()
             .map(|(_, it)| ListedPush { version: &it.version, began_ms: it.began_ms });
+        let keys = ledger.keys();
+        let grants = keys.grants.iter().filter(|(key, _)| !keys.revoked.contains(key));
         Self {
+            admission: keys.admission,
+            grants: grants.map(|(key, it)| (&*it.name, *key)).collect(),
             game: ledger.game().pin(),
             product: ledger.game().product(),
             origins: ledger.keys().running_origins().collect(),

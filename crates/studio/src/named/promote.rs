@@ -90,6 +90,7 @@ pub fn promote(
     store.ensure_channel_is_free(&ledger, &channel_file(&destination.channel)?)?;
     let manifest = store.manifest(&ledger, find_release(ledger.releases(), version)?)?;
     store.ensure_objects(&manifest, version, |_| true)?;
+    previous.inspect(|old| roster::warn_of_derived_keys([&manifest].into_iter(), old.id()));
     let promoting = Promoting { manifest: &manifest, destination, signer, yields_to_later: false };
     promoting.run(store, &mut Origins::default(), &|draft| {
         previous.map_or(Ok(()), |previous| hand_over(draft, previous, signer))

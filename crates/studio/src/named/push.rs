@@ -89,6 +89,10 @@ pub fn push(
     push.recipe.build.metadata().to("read", &push.recipe.build)?;
     let ledger = store.ledger()?;
     store.ensure_channel_is_free(&ledger, &file)?;
+    // A seal's key follows from the signer's, so the owner could never unlock the release.
+    if push.recipe.sealed {
+        crate::subject::ensure_not_granted(&ledger, signer)?;
+    }
     let mut job = Job { push, recipe, signer, watcher, file, origins: Origins::default() };
     let namesakes = ledger.releases().filter(|(_, it)| it.version == *version);
     match namesakes.max_by_key(|(_, it)| it.number) {

@@ -10,7 +10,7 @@ use super::{NamedError, NamedStore, channel_file, find_release};
 use crate::Error;
 use crate::folders::Written;
 use crate::paths::ensure_local;
-use crate::subject::{Chosen, Report, Selection, label};
+use crate::subject::{Chosen, Report, Selection, ensure_not_granted, label};
 use crate::telling::{Act, Announcement};
 
 pub(crate) struct Selected {
@@ -40,6 +40,7 @@ impl Selected {
         if !is_a_channel && find_release(ledger.releases(), &given)? != patch {
             return Err(NamedError::NoSuchRelease(given.into()).into());
         }
+        ensure_not_granted(&ledger, &key)?;
         store.concerning(patch);
         let manifest = store.manifest(&ledger, patch)?;
         Ok(Some(Self { store, ledger, manifest, key, peers: selection.peers.clone() }))

@@ -7,9 +7,10 @@ use patchswarm_runtime::unix_ms;
 use patchswarm_trust::{ChangeId, Copies, Draft, GrantedKey, Identity, KeyRole};
 
 use super::{Advice, PromoteOptions};
+use crate::KeyError;
 use crate::folders::{Folders, LedgerCopy};
 use crate::given::{Given, shown};
-use crate::{Error, placing};
+use crate::{Error, placing, roster};
 
 /// Signs the handover of the game from `previous` to `next`, unless that has been done.
 ///
@@ -45,6 +46,8 @@ pub(super) fn hand_over(
     for release in folders.copies_beside_the_keys().filter_map(LedgerCopy::release) {
         draft.import_statements(&release.manifest);
     }
+    let releases = folders.copies().filter_map(LedgerCopy::release);
+    roster::warn_of_derived_keys(releases.map(|it| &it.manifest), previous.id());
     let owner = draft.game().clone();
     draft.hand_over(previous, next.id())?;
     let shown = folders.copies().filter_map(LedgerCopy::ledger);
@@ -79,7 +82,7 @@ impl Renewer {
             }
         };
         if draft.is_stopped(id) {
-            return Err(Error::RetiredRenewer(path));
+            return Err(Error::Key(KeyError::RetiredRenewer(path)));
         }
         let replaced = Vec::from_iter(present.into_iter().filter(|it| *it != id));
         replaced.iter().for_each(|it| draft.revoke(*it));

@@ -16,6 +16,7 @@ use patchswarm_update::Release;
 pub use self::advice::Advice;
 use self::hints::Past;
 use self::keys::Renewer;
+use crate::KeyError;
 use crate::change::{self, Changed, Delivery, Heard, OriginOutcome, Request};
 use crate::folders::{FolderList, Folders, LOCK_WAIT, Target, Wanted, Written};
 use crate::given::{Channel, Given, Located, is_a_channels_name, shown};
@@ -215,6 +216,9 @@ impl<'a> Promoter<'a> {
         let site = placing::site_of(&folder_of(&options.channel))?;
         self.ensure_chosen_by_the_studio(draft)?;
         placing::ensure_stands(draft, manifest.id())?;
+        if roster::names_a_revoked_key(draft, manifest) {
+            return Err(Error::Key(KeyError::StoppedRelease(self.release.index().version.clone())));
+        }
         let before = draft.channel(&self.name).cloned();
         if before.as_ref().and_then(|it| it.site).is_some_and(|it| it != site)
             && !options.same_channel

@@ -85,6 +85,12 @@ impl NamedStore {
         Self { is_repairing: true, ..self }
     }
 
+    /// A second handle on the same store, for use during a change.
+    pub(crate) fn reopened(&self) -> Self {
+        let (settings, store) = (self.settings.clone(), self.store.clone());
+        Self { settings, store, current: None, copies: CopyFiles::default(), is_repairing: false }
+    }
+
     /// Has each change also write the copy beside this release's manifest.
     pub fn concerning(&mut self, patch: PatchId) {
         self.copies.add(format!("{}.statement", Hint::default_location(patch)));

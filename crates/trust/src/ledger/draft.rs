@@ -45,6 +45,9 @@ pub struct Draft {
 }
 
 impl Draft {
+    /// The reason of a withdrawal that [awaits a reissue](Self::awaits_reissue). Players are shown it.
+    pub const REISSUE_REASON: &str = "the studio has replaced a key; update again";
+
     /// A game's first ledger.
     pub fn new(game: Game, change: ChangeId) -> Self {
         Self {
@@ -169,7 +172,7 @@ impl Draft {
         self.keys.add_the_stops_of(&theirs.keys.keys);
         self.keys_version = self.keys_version.max(theirs.keys.version);
         for (patch, withdrawal) in &theirs.withdrawals {
-            self.withdrawals.entry(*patch).or_insert_with(|| withdrawal.clone());
+            self.withdraw(*patch, withdrawal.clone());
         }
     }
 
@@ -288,9 +291,18 @@ impl Draft {
         self.withdrawals.get(&patch)
     }
 
-    /// Stops a release for good, by a withdrawal that the caller has made or checked. An earlier one stays.
+    /// Stops a release for good, by a withdrawal that the caller has made or checked. An earlier one stays, unless
+    /// it only [awaits a reissue](Self::awaits_reissue).
     pub fn withdraw(&mut self, patch: PatchId, withdrawal: Statement) {
-        self.withdrawals.entry(patch).or_insert(withdrawal);
+        let is_final = || withdrawal.reason_for(patch) != Some(Self::REISSUE_REASON);
+        if self.withdrawal(patch).is_none() || (self.awaits_reissue(patch) && is_final()) {
+            self.withdrawals.insert(patch, withdrawal);
+        }
+    }
+
+    /// Whether the release is withdrawn only for a key that it names, so that its build may be signed again.
+    pub fn awaits_reissue(&self, patch: PatchId) -> bool {
+        self.withdrawal(patch).and_then(|it| it.reason_for(patch)) == Some(Self::REISSUE_REASON)
     }
 
     /// Lists a withdrawal that an origin has shown, if one of the [`signers`](Self::signers) has made

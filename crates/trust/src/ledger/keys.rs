@@ -10,7 +10,7 @@ use crate::{ORIGINS_MAX, Origin, PeerId, TermsError};
 /// A game's keys, origins and store.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keys {
-    /// The keys that may do one job in the owner's place.
+    /// The keys that may do one job in the owner's place, unless they are revoked.
     pub grants: BTreeMap<PeerId, GrantedKey>,
     /// Never shrinks. A revoked key signs nothing, and no release that names it is confirmed.
     pub revoked: BTreeSet<PeerId>,
@@ -109,12 +109,12 @@ impl Keys {
         self.admission = self.admission.or(other.admission);
         self.store = self.store.take().or_else(|| other.store.clone());
         self.add_the_stops_of(other);
+        self.grants.retain(|key, _| !self.revoked.contains(key));
     }
 
     pub(super) fn add_the_stops_of(&mut self, other: &Self) {
         self.revoked.extend(&other.revoked);
         self.amnesties.extend(&other.amnesties);
-        self.grants.retain(|key, _| !self.revoked.contains(key));
     }
 
     pub(super) fn check(&self) -> Result<(), LedgerError> {

@@ -125,6 +125,9 @@ impl Ledger {
     /// The most bytes that a valid ledger's file can have. 5,000 releases take about an eighth of it.
     pub const LEN_MAX: usize = 8 << 20;
 
+    /// The same for one that a granted key has signed. The owner then has room to follow whatever its thief signs.
+    pub const GRANTED_LEN_MAX: usize = 2 << 20;
+
     /// Whether these bytes begin as a ledger's file does, and so are not a web server's own page.
     pub fn looks_like_file(bytes: &[u8]) -> bool {
         bytes.starts_with(ANY_VERSION)
@@ -142,6 +145,9 @@ impl Ledger {
         let (renewal, []) = take::<Option<Renewal>>(&bytes[checked.bytes.len()..])? else {
             return Err(LedgerError::Malformed);
         };
+        if bytes.len() > checked.body.len_max() {
+            return Err(LedgerError::TooLong);
+        }
         let ledger = Self { checked, renewal };
         let is_renewed = |it: Renewal| {
             let message = ledger.renewal_message(it.at_ms);
@@ -157,7 +163,7 @@ impl Ledger {
         let signature = signer.sign(&Message::game(GamePart::Ledger, &hash));
         let bytes = postcard::to_extend(&signature, bytes).expect("plain data");
         // A renewal must still fit.
-        if bytes.len() + size_of::<Renewal>() * 2 > Self::LEN_MAX {
+        if bytes.len() + size_of::<Renewal>() * 2 > body.len_max() {
             return Err(LedgerError::TooLong);
         }
         Ok(Self { checked: Arc::new(Checked { body, hash, bytes }), renewal: None })
@@ -367,6 +373,10 @@ impl Ledger {
 }
 
 impl Body {
+    fn len_max(&self) -> usize {
+        if self.signer == self.game.owner() { Ledger::LEN_MAX } else { Ledger::GRANTED_LEN_MAX }
+    }
+
     fn allows(&self, key: PeerId, role: KeyRole) -> bool {
         key == self.game.owner()
             || (self.keys.keys.with_role(role).any(|it| it == key) && !self.game.has_retired(key))

@@ -400,3 +400,36 @@ fn a_games_ticket_admits_to_its_channels_releases_from_before_its_expiry() {
     let again = after(&ledger, 3, PUBLISHER, |it| it.set_channel(BETA, state));
     assert_eq!(ticket(game(), &[], Some(2000)).admits(&beta.with_ledger(&again).0, &peer), Ok(()));
 }
+
+#[test]
+fn a_granted_key_leaves_the_owner_room_to_follow() {
+    let fill = |draft: &mut Draft| {
+        let entry = draft.release(release(1).id()).unwrap().clone();
+        for number in 0..=Ledger::GRANTED_LEN_MAX / 2000 {
+            let patch = PatchId(crate::Digest::of(&number.to_le_bytes()).0);
+            draft.set_release(patch, ReleaseEntry { version: "x".repeat(2000), ..entry.clone() });
+        }
+    };
+    let mut draft = Draft::after(&first(), change(2));
+    fill(&mut draft);
+    assert_eq!(draft.clone().sign(&identity(GRANTED), 2000).err(), Some(LedgerError::TooLong));
+    let owners = draft.sign(&identity(PUBLISHER), 2000).unwrap();
+    assert!(Ledger::from_bytes(&owners.to_bytes()).is_ok());
+}
+
+#[test]
+fn a_withdrawal_for_a_fault_outlasts_one_for_a_key_in_either_order() {
+    let (base, patch) = (first(), release(1).id());
+    let for_a_key = Statement::withdrawal(patch, &identity(PUBLISHER), Draft::REISSUE_REASON);
+    let revoked = after(&base, 2, PUBLISHER, |it| it.withdraw(patch, for_a_key.clone().unwrap()));
+    assert!(Draft::after(&revoked, change(9)).awaits_reissue(patch));
+    let mut later = Draft::after(&revoked, change(3));
+    withdraw(&mut later, patch);
+    assert!(!later.awaits_reissue(patch));
+    for number in 3..12 {
+        let faulty = after(&base, number, PUBLISHER, |it| withdraw(it, patch));
+        let (signer, stored) = (identity(PUBLISHER).id(), &[revoked.clone(), faulty]);
+        let copies = Copies { game: &game(), signer, stored, held: &[] };
+        assert!(!Draft::merging(copies, change(20)).awaits_reissue(patch));
+    }
+}

@@ -2,7 +2,8 @@
 //!
 //! In each round, two studio machines run a command each, an origin may be killed or started, and players
 //! update, all at once. Commands are killed at random moments, origins come back with old or empty disks,
-//! the store is restored, and the CDN gives stale copies. A seed fixes the plan, but not the timing.
+//! the store is restored, and the CDN gives stale copies. The second machine pushes with a granted key, which is revoked and replaced.
+//! A seed fixes the plan, but not the timing.
 //!
 //! `PATCHSWARM_LIVES=FIRST..END` runs those seeds in place of the pinned ones.
 
@@ -149,12 +150,14 @@ impl Life {
     fn draw_order(&mut self) -> Order {
         let channel = *CHANNELS.choose(&mut self.rng).unwrap();
         let version = self.model.recent_version(self.rng.random_range(0..3));
-        match self.rng.random_range(0..12) {
+        match self.rng.random_range(0..15) {
             0..4 => self.model.next_push(channel),
             4..6 => Order::Promote { version, channel },
             6..9 => Order::Withdraw { version },
             9..11 => Order::Rollback { channel },
-            _ => Order::Repair,
+            11 => Order::Repair,
+            12 | 13 => Order::Revoke,
+            _ => Order::Grant,
         }
     }
 

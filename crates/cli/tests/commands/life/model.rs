@@ -11,6 +11,8 @@ pub(super) enum Order {
     Withdraw { version: u32 },
     Rollback { channel: &'static str },
     Repair,
+    Revoke,
+    Grant,
 }
 
 /// What may have lost a confirmed change. No design survives the loss of both.
@@ -57,10 +59,14 @@ pub(super) struct Model {
 impl Outcome {
     pub(super) fn of_command(order: &Order, Ended { code, said }: Ended) -> Self {
         // Killed, refused as it stands, cut off, or withdrawn. Anything else is a fault of the program.
-        assert!(matches!(code, None | Some(0 | 2 | 5 | 7 | 11)), "{order:?} exited with {code:?}");
+        assert!(
+            matches!(code, None | Some(0 | 2 | 4 | 5 | 7 | 11)),
+            "{order:?} exited with {code:?}"
+        );
         let is_confirmed = match order {
             Order::Push { .. } | Order::Promote { .. } => said["state"] == "live",
-            Order::Withdraw { .. } | Order::Repair => code == Some(0),
+            Order::Withdraw { .. } | Order::Repair | Order::Revoke => code == Some(0),
+            Order::Grant => false,
             Order::Rollback { .. } => {
                 let version = said["version"].as_str().filter(|_| code == Some(0));
                 let withdrawal =
@@ -163,7 +169,7 @@ impl Model {
                 self.counts.confirmed_stops += 1;
                 self.withdrawn.insert(*version);
             }
-            Order::Rollback { .. } | Order::Repair => {}
+            Order::Rollback { .. } | Order::Repair | Order::Revoke | Order::Grant => {}
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -53,6 +54,8 @@ pub(super) struct Stage {
     web: Arc<Mutex<Web>>,
     backups: Vec<Backup>,
     story: Mutex<Vec<String>>,
+    /// The number of the second machine's key.
+    granted: AtomicU32,
 }
 
 #[derive(Default)]
@@ -92,6 +95,7 @@ impl Stage {
             launch.path("store").display()
         ));
         let pin = serde_json::from_str::<Value>(&said).unwrap()["game"].as_str().unwrap().into();
+        launch.succeed("grant ci --out ci-0.key");
         for machine in 0..2 {
             fs::create_dir_all(launch.path(&format!("machine-{machine}/keys"))).unwrap();
             for file in ["patchswarm.toml", "keys/publisher.key"] {
@@ -99,7 +103,17 @@ impl Stage {
             }
         }
         let origins = ports.map(|port| Mutex::new(Origin { port, process: None, backups: 0 }));
-        Self { seed, origins, launch, url, pin, web, backups: Vec::new(), story: Mutex::default() }
+        Self {
+            seed,
+            origins,
+            launch,
+            url,
+            pin,
+            web,
+            backups: Vec::new(),
+            story: Mutex::default(),
+            granted: AtomicU32::new(0),
+        }
     }
 
     pub(super) fn note(&self, line: String) {
@@ -126,6 +140,7 @@ impl Stage {
         killed_after: Option<Duration>,
         wait: &str,
     ) -> Ended {
+        let granted = self.granted.load(Ordering::Relaxed);
         let line = match order {
             Order::Push { version, channel } => {
                 fs::create_dir(self.launch.path(&format!("v{version}"))).unwrap();
@@ -139,7 +154,14 @@ impl Stage {
             Order::Withdraw { version } => format!("withdraw v{version}"),
             Order::Rollback { channel } => format!("rollback {channel}"),
             Order::Repair => "repair".into(),
+            Order::Revoke => "revoke ci".into(),
+            Order::Grant => format!("grant ci --out ../ci-{}.key", granted + 1),
         };
+        let may_be_granted =
+            matches!(order, Order::Push { .. } | Order::Promote { .. } | Order::Rollback { .. });
+        let is_granted = machine == 1 && may_be_granted;
+        let line =
+            if is_granted { format!("{line} --publisher-key ../ci-{granted}.key") } else { line };
         let mut command = self.launch.command(&format!("{line} --json"));
         let folder = self.launch.path(&format!("machine-{machine}"));
         command.current_dir(&folder).env("TMPDIR", &folder);
@@ -152,6 +174,10 @@ impl Stage {
         let said = process.seen.last().cloned().unwrap_or_default();
         self.note(format!("  {line}: {code:?} {} {}", said["state"], errors.trim()));
         assert!(!errors.contains("Usage:"), "{line}: {errors}");
+        assert!(code != Some(4) || is_granted, "the owner's key was refused");
+        if matches!(order, Order::Grant) && code == Some(0) {
+            self.granted.store(granted + 1, Ordering::Relaxed);
+        }
         Ended { code, said }
     }
 

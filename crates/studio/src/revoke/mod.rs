@@ -1,0 +1,189 @@
+//! `revoke`: stopping a granted key, an origin's key or the admission key for good.
+//!
+//! A first change stops the key, gives its job to a new one, and withdraws the releases that name it. Only once the
+//! origins have that, a second signs the live ones again. In one change, a restored store could bring back a release
+//! that has been replaced.
+
+mod place;
+mod successor;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use patchswarm_runtime::files;
+use patchswarm_trust::{Draft, Identity, Ledger, Manifest, Origin, PatchId, PeerId, Statement};
+
+use self::place::Place;
+use self::successor::Successors;
+use crate::KeyError;
+use crate::change::{Delivery, Outcome, Request, change};
+use crate::folders::Written;
+use crate::paths::{ensure_local, folder_of};
+use crate::subject::ensure_owns;
+use crate::{Error, roster};
+
+/// Players are shown this for a release that no later run may sign again.
+const FINAL_REASON: &str = "the studio has revoked a key that it names";
+
+/// A thief may have entered any number of releases. None that names the key is confirmed, withdrawn or not.
+const WITHDRAWALS_MAX: usize = 5000;
+
+/// What [`revoke`] takes.
+#[derive(Clone, Debug, Default)]
+pub struct RevokeOptions {
+    /// A granted key's name, or a key's id.
+    pub key: String,
+    /// A channel or a manifest of the game. With none, the game is that of the settings.
+    pub given: Option<PathBuf>,
+    /// The game's settings, unless they are `./patchswarm.toml`.
+    pub config: Option<PathBuf>,
+    /// The file of the key that owns the game. New keys are written beside it.
+    pub publisher_key: PathBuf,
+    /// Origins at addresses that no ledger has.
+    pub peers: Vec<Origin>,
+    /// Withdraws the releases for good, since a live one may be the thief's.
+    pub stop_only: bool,
+    /// Signs the live releases again though some origin lacks the revocation.
+    pub origins_down: bool,
+}
+
+/// What [`revoke`] has done.
+#[derive(Debug, Default)]
+pub struct Revoked {
+    /// The keys that are now stopped.
+    pub keys: Vec<PeerId>,
+    /// The files of the keys that have taken their place.
+    pub secrets: Vec<PathBuf>,
+    /// The versions that this run has withdrawn.
+    pub withdrawn: Vec<String>,
+    /// The live releases that this run has signed again.
+    pub reissued: Vec<Reissued>,
+    /// Where the ledger has been written.
+    pub written: Written,
+    /// Why the command has failed all the same. Running it again is safe.
+    pub failure: Option<Error>,
+}
+
+/// A live release under a new id.
+#[derive(Debug, serde::Serialize)]
+pub struct Reissued {
+    /// The name of the channel's file.
+    pub channel: String,
+    /// The version's name, which stays.
+    pub version: String,
+    /// The new id.
+    pub patch: PatchId,
+}
+
+/// Stops a key and every release that names it, and puts the live ones back under keys that stand.
+///
+/// The result has a failure until every origin has the change, and runs with the key that the ledger names.
+pub fn revoke(options: &RevokeOptions) -> Result<Revoked, Error> {
+    ensure_local(&options.publisher_key)?;
+    let owner = files::read_key(&options.publisher_key)?;
+    let (mut place, known) = Place::open(options, &owner)?;
+    ensure_owns(&known, &owner)?;
+    let mut manifests = place.manifests(&known)?;
+    let keys = find_keys(&known, &manifests.all(), &options.key)?;
+    let successors = Successors::beside(&folder_of(&options.publisher_key));
+
+    // The machine of a revoked origin must learn of it too.
+    let named = manifests.all().into_iter().flat_map(|it| it.terms().origins.clone());
+    let named = known.keys().running_origins().chain(named);
+    let mut retired = Vec::from_iter(named.filter(|it| keys.contains(&it.key)));
+    retired.sort_by(|a, b| a.address.cmp(&b.address));
+    retired.dedup();
+    let request = Request {
+        origins: &retired,
+        peers: &options.peers,
+        ..Request::new(&owner, Delivery::AtOnce)
+    };
+    let mut stopped = change(place.home(), &request, |draft, _| {
+        ensure_owns(draft, &owner)?;
+        manifests.complete(draft)?;
+        manifests.all().iter().take(1).for_each(|it| roster::begin(draft, it));
+        keys.iter().try_for_each(|key| successors.replace(draft, *key))?;
+        withdraw_all(draft, &manifests.all(), &owner, options.stop_only)
+    })?;
+    let mut revoked = Revoked {
+        secrets: successors.put_in_place(&keys, &stopped.ledger)?,
+        keys,
+        withdrawn: std::mem::take(&mut stopped.value),
+        failure: stopped.unpublished.take().or_else(|| stopped.lack_of_receipts()),
+        ..Revoked::default()
+    };
+    let is_known_at = |origin: &Origin| {
+        let mut there = stopped.receipts.iter().filter(|it| it.origin.address == origin.address);
+        there.any(|it| it.outcome == Outcome::Receipt)
+    };
+    let may_go_on = options.origins_down || stopped.unconfirmed().all(is_known_at);
+    let channels = awaiting(&stopped.ledger);
+    if may_go_on && !options.stop_only && !channels.is_empty() {
+        place.reissue(&stopped.ledger, options, &request, &mut revoked)?;
+    } else {
+        revoked.written = place.into_written();
+    }
+    Ok(revoked)
+}
+
+/// A retired owner's key stands for the origins' keys that follow from it. Several grants share
+/// a name only after a fork. A slip of the hand must not pass for a revocation.
+fn find_keys(known: &Draft, manifests: &[Manifest], given: &str) -> Result<Vec<PeerId>, Error> {
+    let keys = known.keys();
+    let named = keys.grants.iter().filter(|(_, it)| it.name == given);
+    let named = Vec::from_iter(named.map(|(key, _)| *key));
+    let key = match given.parse::<PeerId>() {
+        _ if !named.is_empty() => return Ok(named),
+        Ok(key) => key,
+        Err(_) => return Err(Error::Key(KeyError::NoSuchKey(given.chars().take(200).collect()))),
+    };
+    let is_known = keys.grants.contains_key(&key)
+        || keys.revoked.contains(&key)
+        || keys.admission == Some(key)
+        || keys.origins.iter().any(|it| it.key == key)
+        || manifests.iter().any(|it| keys_of(it).any(|it| it == key));
+    let derived =
+        BTreeSet::from_iter(manifests.iter().flat_map(|it| roster::derived_from(it, key)));
+    match known.game().has_owner(key) {
+        true if key != known.game().owner() && !derived.is_empty() => Ok(Vec::from_iter(derived)),
+        true => Err(Error::Key(KeyError::RevokingTheOwner)),
+        false if is_known => Ok(vec![key]),
+        false => Err(Error::Key(KeyError::NoSuchKey(given.into()))),
+    }
+}
+
+fn keys_of(manifest: &Manifest) -> impl Iterator<Item = PeerId> {
+    manifest.origin_keys().chain([manifest.terms().admission, manifest.publisher()])
+}
+
+/// Withdraws the releases that name a revoked key, the live ones first, and returns their versions.
+fn withdraw_all(
+    draft: &mut Draft,
+    manifests: &[Manifest],
+    owner: &Identity,
+    is_final: bool,
+) -> Result<Vec<String>, Error> {
+    let is_revoked = |key| key != owner.id() && draft.keys().revoked.contains(&key);
+    let naming =
+        manifests.iter().filter(|it| roster::names_a_revoked_key(draft, it)).map(Manifest::id);
+    let signed = draft.releases().filter(|(_, it)| is_revoked(it.signer)).map(|it| it.0);
+    let standing = naming
+        .chain(signed)
+        .filter(|it| draft.withdrawal(*it).is_none() || (is_final && draft.awaits_reissue(*it)));
+    let reason = if is_final { FINAL_REASON } else { Draft::REISSUE_REASON };
+    let mut patches = Vec::from_iter(BTreeSet::from_iter(standing));
+    let named = BTreeSet::from_iter(draft.channels().flat_map(|(_, it)| it.named()));
+    patches.sort_by_key(|it| (!named.contains(it), draft.release(*it).map(|it| it.number)));
+    let withdraw = |patch: PatchId| {
+        draft.withdraw(patch, Statement::withdrawal(patch, owner, reason)?);
+        Ok(draft.release(patch).map_or_else(|| format!("{patch:.16}"), |it| it.version.clone()))
+    };
+    patches.into_iter().take(WITHDRAWALS_MAX).map(withdraw).collect()
+}
+
+/// The channels whose live release a revocation has withdrawn, each with that release.
+fn awaiting(ledger: &Ledger) -> Vec<(String, PatchId)> {
+    let lives = ledger.channels().filter_map(|(name, it)| Some((name.to_owned(), it.live?)));
+    let reason = |patch| ledger.withdrawal(patch).and_then(|it| it.reason_for(patch));
+    lives.filter(|(_, patch)| reason(*patch) == Some(Draft::REISSUE_REASON)).collect()
+}
