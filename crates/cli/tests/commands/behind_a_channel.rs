@@ -153,7 +153,7 @@ fn status_says_so_if_no_origin_has_confirmed_its_answer() {
     let line = format!("status {LIVE} --install game");
     let status: Value = serde_json::from_str(&launch.succeed(&format!("{line} --json"))).unwrap();
     assert_eq!((&status["up_to_date"], &status["confirmed"]), (&json!(true), &json!(false)));
-    assert!(launch.succeed(&line).contains("no origin has confirmed"));
+    assert!(launch.succeed(&line).contains("no server has confirmed"));
 }
 
 /// A second studio machine knows nothing of the first one's promotions, and its site and its origin take over.
