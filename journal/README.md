@@ -155,6 +155,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Suspicions that did not hold](suspicions-that-did-not-hold.md)
 - [An independent check](an-independent-check.md)
 - [Reading the replaced tests](reading-the-replaced-tests.md)
+- [Checking the ledger's tests](checking-the-ledgers-tests.md): promise 8, the three additions, and 254 tests that went
 - [Attacking the yes, the spool and the install's state](attacking-the-yes.md)
 - [Wrong answers that nothing tells apart](what-cannot-be-told-apart.md)
 - [Attacking channels, hotfixes and the install pipeline](attacking-a-live-game.md)
