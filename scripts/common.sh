@@ -12,8 +12,10 @@ need cargo "Rust is not installed; get it from https://rustup.rs"
 need "${CC:-cc}" "There is no C compiler; install one (on Debian, build-essential)"
 
 TARGET=$(realpath -m "${CARGO_TARGET_DIR:-target}")
-CONDA_TOOLS=${XDG_CACHE_HOME:-$HOME/.cache}/patchswarm-tools
-PATH=$PATH:/usr/sbin:/sbin:$CONDA_TOOLS/bin
+TOOLS=${XDG_CACHE_HOME:-$HOME/.cache}/patchswarm-tools
+# micromamba refuses a folder that anything else has written to.
+CONDA_TOOLS=$TOOLS/conda
+PATH=$PATH:/usr/sbin:/sbin:$TOOLS/bin:$CONDA_TOOLS/bin
 
 # Work that runs beside the tests holds this lock shared. The tests with deadlines wait to hold it alone.
 BUSY_LOCK=$TARGET/busy.lock
@@ -54,7 +56,7 @@ unpack_chronyd() {
     local folder
     folder=$(mktemp -d)
     (cd "$folder" && with_apt apt-get download -qq chrony && dpkg -x chrony_*.deb . &&
-        install -D usr/sbin/chronyd "$CONDA_TOOLS/bin/chronyd")
+        install -D usr/sbin/chronyd "$TOOLS/bin/chronyd")
     rm -rf "$folder"
     has_programs chronyd
 }

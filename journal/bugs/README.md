@@ -9,7 +9,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
 | S1 | [An origin's disk and its source both lose a withdrawal](an-origins-disk-and-source-both-lose-a-withdrawal.md) | new | no fix is possible |
-| S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | partly mended |
+| S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | no fix is possible |
 | S1 | [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) | B76 | no fix is possible |
 | S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
 | S2 | [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) | B9 | partly mended |

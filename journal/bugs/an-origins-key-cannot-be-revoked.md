@@ -1,6 +1,6 @@
 # An origin's key cannot be revoked
 
-Found as B81. Severity S1. Partly mended.
+Found as B81. Severity S1. No fix is possible.
 
 **Found by.** An independent review of the manual's caveats.
 
@@ -16,6 +16,6 @@ Found as B81. Severity S1. Partly mended.
 
 **Cost.** Earlier releases stay withdrawn, so there is nothing to roll back to until the next push.
 
-**Still open.** A stolen origin's key or admission key keeps its power over the releases that name it, until they are withdrawn. A player who has only a manifest, and reaches only the thief, is deceived even then. The expected failure is `an_origins_key_that_has_been_replaced_confirms_no_earlier_release`.
+**Still open.** After `revoke`, a player who has only an old manifest, and reaches only the thief of an origin's key, is still deceived. By a channel, that ends when the channel expires. The expected failure is `an_origins_key_that_has_been_replaced_confirms_no_earlier_release`.
 
 **Why it stays.** For a player who reaches only the thief no fix is possible: the thief can send it the very bytes that the true origin would have sent before the theft.

@@ -65,9 +65,9 @@ def lying_mirrors_of_a_release():
     url, files = serve(), {"a": os.urandom(9 * MIB), "b/c": os.urandom(999)}
     for name, data in files.items():
         write(f"new/{name}", data)
-    publish("new", "r", "--level 1 --web-confirms", "release")
+    publish("new", "r", "--level 1", "release")
     write("game/a", b"old")
-    line = f"update r/public/release.manifest --install game --mirror {url}/flip/r/public"
+    line = f"update r/public/release.manifest --install game --unconfirmed --mirror {url}/flip/r/public"
     run = Run(line)
     expect(run.until("mirror_failed", 30) and run.code(3) is None and tree("game") == {"a": b"old"}, "a liar changes nothing", run)
     run = Run(f"{line} --mirror {url}/true/r/public")

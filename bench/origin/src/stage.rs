@@ -45,7 +45,6 @@ impl Stage {
             key_interval: INTERVAL,
             max_skew: Duration::from_millis(500),
             deadline: None,
-            web_confirms: false,
             game: None,
             spare_origins: Vec::new(),
         };

@@ -59,7 +59,6 @@ pub(crate) fn terms() -> Terms {
         key_interval: Duration::from_secs(5),
         max_skew: Duration::from_millis(500),
         deadline: None,
-        web_confirms: false,
         game: None,
         spare_origins: Vec::new(),
     }

@@ -70,10 +70,6 @@ pub struct Terms {
     /// Paces the studio's servers. A manifest has it among its [additions](crate::Additions).
     #[serde(skip)]
     pub deadline: Option<Deadline>,
-    /// Whether a current statement or a channel on the web confirms the release to a player that reaches
-    /// no origin. A stale copy can then let it in after its withdrawal. It is an addition too.
-    #[serde(skip)]
-    pub web_confirms: bool,
     /// The game of a release, as it was when that was signed. It is an addition too.
     #[serde(skip)]
     pub game: Option<Game>,
@@ -131,7 +127,6 @@ impl Terms {
             key_interval,
             max_skew,
             deadline: None,
-            web_confirms: false,
             game: None,
             spare_origins: Vec::new(),
         }

@@ -85,7 +85,6 @@ impl Launch {
                 set_ms: RELEASE_MS as u64,
                 due_ms: RELEASE_MS as u64 + us / 1000,
             }),
-            web_confirms: false,
             game: None,
             spare_origins: Vec::new(),
         };

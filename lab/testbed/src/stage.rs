@@ -162,7 +162,6 @@ impl<'a> Stage<'a> {
             key_interval: Duration::from_micros(plan.key_interval_us),
             max_skew: Duration::from_micros(plan.max_skew_us),
             deadline: None,
-            web_confirms: false,
             game: None,
             spare_origins: Vec::new(),
         };

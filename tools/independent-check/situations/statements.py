@@ -89,11 +89,11 @@ def a_moved_origin():
 @situation
 def mirrors_by_amendment():
     url = web()
-    for launch in Launch("patch", noise(1, 2 * MIB)), Launch("v1", {"a": noise(1, 2 * MIB)}, [], "--web-confirms"):
+    for launch in Launch("patch", noise(1, 2 * MIB)), Launch("v1", {"a": noise(1, 2 * MIB)}, []):
         publisher, mirror = f"{launch.manifest} --publisher-key {launch.keys}/publisher.key", f"{url}/{launch.public}"
         must(f"amend {publisher} --add-mirror {mirror}")
         launch.origin.process.send_signal(signal.SIGSTOP)
-        run = launch.fetch(f"{launch.name}.got")
+        run = launch.fetch(f"{launch.name}.got", "--unconfirmed" * launch.is_release)
         expect("W8", run.code(15) == 0, f"an added mirror serves {launch.name}", run)
         for saved in run.said("saved"):
             reasons = [it["reason"] for it in run.said("mirror_used")]

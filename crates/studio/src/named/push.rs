@@ -288,7 +288,6 @@ impl Job<'_> {
             key_interval: *key_interval,
             max_skew: *max_skew,
             deadline: *deadline,
-            web_confirms: false,
             game: Some(ledger.game().clone()),
         })
     }

@@ -278,7 +278,6 @@ fn sign_again(
         admission: keys.admission.unwrap_or(amended.admission),
         deadline: draft.deadline(old.id()).unwrap_or(amended.deadline),
         game: Some(draft.game().clone()),
-        web_confirms: false,
         ..amended
     };
     let new = old

@@ -20,7 +20,7 @@ pub(super) const RELEASE: u8 = 3;
 pub(super) const OBJECTS: u8 = 4;
 pub(super) const OBJECTS_IN_FOLDERS: u8 = 5;
 
-/// The tag of the addition that sets [`Terms::web_confirms`]. It has no value.
+/// The tag of an addition that once let a web server confirm a release. It has no value, and is passed over.
 const WEB_CONFIRMS: u32 = 4;
 /// The tag of the addition that holds [`Terms::game`].
 const GAME: u32 = 5;
@@ -32,7 +32,7 @@ pub(super) const BODY_LEN_MAX: usize = 48 << 10;
 pub type Salt = [u8; 16];
 
 /// Tagged fields that later programs may add to a format. A reader refuses a tag that it does not
-/// know, since it may change what the rest means. They are a [`Deadline`], [`Terms::web_confirms`] and [`Terms::game`].
+/// know, since it may change what the rest means. They are a [`Deadline`] and [`Terms::game`].
 pub type Additions<'a> = Vec<(u32, &'a [u8])>;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +80,7 @@ impl Body {
         for addition in additions {
             match *addition {
                 (Deadline::TAG, deadline) => self.terms.deadline = Some(take(deadline)?.0),
-                (WEB_CONFIRMS, []) => self.terms.web_confirms = true,
+                (WEB_CONFIRMS, []) => {}
                 (GAME, game) => {
                     let game = Some(take(game)?.0).filter(Game::is_valid);
                     self.terms.game = Some(game.ok_or(ManifestError::Signature)?);
@@ -96,7 +96,6 @@ impl Body {
     pub(super) fn message(&self, salt: Salt, kind: u8, contents: &[u8]) -> Message {
         let deadline = self.terms.deadline.map(|it| postcard::to_stdvec(&it).expect("plain data"));
         let mut additions = Additions::from_iter(deadline.as_deref().map(|it| (Deadline::TAG, it)));
-        additions.extend(self.terms.web_confirms.then_some((WEB_CONFIRMS, &[][..])));
         let game = self.terms.game.as_ref().map(|it| postcard::to_stdvec(it).expect("plain data"));
         additions.extend(game.as_deref().map(|it| (GAME, it)));
         let signed = postcard::to_stdvec(&(self, salt, additions, kind, contents));
@@ -116,7 +115,6 @@ impl From<FirstBody> for Body {
             key_interval,
             max_skew,
             deadline: None,
-            web_confirms: false,
             game: None,
             spare_origins: Vec::new(),
         };

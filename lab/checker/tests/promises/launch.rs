@@ -80,7 +80,6 @@ impl Launch {
             key_interval: Duration::from_secs(1),
             max_skew: Duration::from_millis(500),
             deadline: None,
-            web_confirms: false,
             game: None,
             spare_origins: Vec::new(),
         };

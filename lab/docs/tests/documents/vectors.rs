@@ -46,7 +46,6 @@ impl Launch {
             key_interval: Duration::from_secs(5),
             max_skew: Duration::from_millis(500),
             deadline: None,
-            web_confirms: false,
             game: None,
             spare_origins: Vec::new(),
         };

@@ -60,8 +60,8 @@ def heard(node: Node) -> list[float]:
 
 
 def has_confirming_mirror(h: History, node: Node) -> bool:
-    """By default only an origin says yes to a release."""
-    return node.facts.get("mirror") is True and (not h.is_update or "web-confirms" in h.world.get("extras", ()))
+    """No mirror confirms a release."""
+    return node.facts.get("mirror") is True and not h.is_update
 
 
 class Word:

@@ -14,15 +14,15 @@ from .peer import Peer
 if TYPE_CHECKING:
     from .launch import Launch
 
-NAMES = "short-list", "long-list", "sealed", "deadline", "web-confirms", "origins-down"
+NAMES = "short-list", "long-list", "sealed", "deadline", "origins-down"
 LONG_LIST = 48  # With so many, two players in three do not call the origins at their start.
 SMALL_SEEDERS = 6
 RECOVERY_S = 60
 
 
 def of_seed(seed: int) -> list[str]:
-    is_release, is_sealed = seed % 3 == 1, seed % 6 == 1
-    drawn = seed % 5 == 0, seed % 5 in (1, 4), is_sealed, seed % 7 < 3, is_release and seed % 11 < 4, is_sealed and seed % 13 < 5
+    is_sealed = seed % 6 == 1
+    drawn = seed % 5 == 0, seed % 5 in (1, 4), is_sealed, seed % 7 < 3, is_sealed and seed % 13 < 5
     return [name for name, is_drawn in zip(NAMES, drawn) if is_drawn]
 
 

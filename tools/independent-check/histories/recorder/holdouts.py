@@ -25,8 +25,8 @@ async def bring(launch: "Launch") -> list[Peer]:
     """They download behind a cut, from mirrors that give no yes. The first is then paused, and the others are killed."""
     rng, peers = launch.stream("holdouts"), []
     manners = ["absent", "refusing", "portal"] + ["cut"] * (launch.patch.kind == "release")
-    # Unless the studio has chosen otherwise, even a true mirror's current statement is no yes for a release.
-    last = "true" if launch.patch.kind == "release" and "web-confirms" not in launch.extras else "late"
+    # Even a true mirror confirms no release.
+    last = "true" if launch.patch.kind == "release" else "late"
     for manner in [*rng.choices(manners, k=4), last]:
         peers.append(await cast.add_player(launch, await aside(launch.place, 10, 25), rng, linger=1, only_mirror=manner))
 

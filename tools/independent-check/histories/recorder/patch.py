@@ -37,7 +37,7 @@ class Patch:
     async def publish(self, origins):
         launch, work, terms = self.launch, self.launch.work, self.terms(self.keys, origins)
         terms += ["--deadline", f"{round(0.75 * launch.seconds)}s"] * ("deadline" in launch.extras)
-        terms += [f"--{it}" for it in ("sealed", "web-confirms") if it in launch.extras]
+        terms += ["--sealed"] * ("sealed" in launch.extras)
         write_tree(work / "old", self.old)
         write_tree(work / "new", self.new)
         self.source, whole = work / "new", b"".join(self.new[name] for name in sorted(self.new))

@@ -104,7 +104,6 @@ impl Launch {
             key_interval: INTERVAL,
             max_skew: INTERVAL / 2,
             deadline: None,
-            web_confirms: false,
             game: None,
             spare_origins: Vec::new(),
         };
