@@ -18,6 +18,8 @@ Of 14 kept launches that were late, 2 then held and 2 got later. Of 13 fresh one
 
 Left to try: an isolated peer spends most of its dials on contacts behind NATs, which no introducer in its reach can put through, and could leave those out. A neighbour that gains a route could call its former callers back.
 
+Since origins quote time servers, this is the only way in which a simulated launch has broken a promise on clocks: [4 of 10,000](../clocks-by-true-time.md#results) did.
+
 **Test.** The expected failure below, in `lab/sim/tests/clocks.rs`.
 
 **Cost.** None.

@@ -33,6 +33,8 @@ Seed 120002537, in which colluders pose as near seeders, is late under three sal
 
 The failures on clocks ended with [the votes](../clocks-by-true-time.md), but for those that [find an origin late](a-wrong-clock-finds-an-origin-late.md).
 
+[A later 10,000](../clocks-by-true-time.md#results) had 22 that were late, and two, 96004152 and 96006670, in which some player never finished. None is traced.
+
 **Test.** 44010982 and 44001082 now pass, in `lab/sim/tests/untraced/main.rs`.
 44011744 is [traced and mended](a-full-downlink-fetched-each-proof-many-times.md), and its 200 streams stay as a test that passes.
 

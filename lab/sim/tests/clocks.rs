@@ -81,7 +81,8 @@ fn stressed(scenario: &Scenario) -> Report {
 #[should_panic(expected = "known issue: a wrong clock finds its way to an origin late")]
 fn a_wrong_clock_is_refused_in_time_wherever_a_path_could_be_found() {
     let drawn = [502_298, 7_301_777, 7_303_382, 501_454, 90_007_360, 93_110_258];
-    for scenario in drawn.map(random::scenario).into_iter().flat_map(random::both_ways) {
+    let drawn = drawn.into_iter().chain([96_000_938, 96_000_992, 96_002_348, 96_005_408]);
+    for scenario in drawn.map(random::scenario).flat_map(random::both_ways) {
         let is_late = some_salt(|salt| {
             let report =
                 simulate(&scenario, Options::stressed(scenario.seed).salted(salt)).unwrap();
