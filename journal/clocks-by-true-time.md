@@ -78,7 +78,7 @@ under the new rule, and the two checkers differ, so the counts compare only roug
 | 96005408 | The peer has no neighbour with a route for six seconds. | 8 | 11 |
 
 Three of the 12,500 launches needed the addition to 4c, and none either addition to 4a. The 22 late ones compare with 19 in an earlier 10,000 from other seeds, and we did not run the votes on these. In 96004152 and 96006670 some
-player never finishes. We did not trace them. The first fails with the votes as well, under four salts of four.
+player never finishes. We did not trace them. Both plans break a promise with the votes as well, under four salts of four.
 
 **Known launches.** Of 36 that once broke 5e or 5f, 34 now hold at salt 0, some only by the addition to 5e. 502298 and 90007360 find their origin late, and so does 93110258 under some salts.
 Seed 93130027 with `--wrong-origins --time-service` keeps every promise.
