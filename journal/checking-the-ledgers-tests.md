@@ -43,7 +43,7 @@ For 5e it excuses more than the words, in three ways. All are now in [its list](
 
 The simulator's tests of votes keep their seeds with stricter outcomes, but with time servers. In the rules, twelve crowds under five errors stand for about 50 tests of an origin's votes. The reader
 checked the table, and did not match it with them one by one. Tests in which a player outlasted a wrong origin have the opposite outcome, by design. Late refusals of wrong clocks are still an expected failure,
-now with six seeds.
+now with more seeds.
 
 ## Changed on purpose
 
@@ -68,7 +68,7 @@ The other deleted tests asserted on notes, serials, channels of one name or `--w
 
 ## What was not read
 
-A last look at the changes up to `grant` and `revoke` found none that weakens a test of 7b128498. The new test of a game's life is lenient in a round with a rollback, where it allows any release that the channel has had and that is not withdrawn.
+A last look at the changes up to 2cd5c319 found none that weakens a test of 7b128498. The new test of a game's life is lenient in a round with a rollback, where it allows any release that the channel has had and that is not withdrawn.
 
 The reader did not read the new tests beyond their names, nor the rewritten rules' tests of channels and keepers, the checker's `doubts.rs`, the tests of formats or the fuzz targets.
 Of the product, it read only what the failures led to. It ran neither the bug scripts, `scripts/break-builds` nor the whole suite.
