@@ -75,3 +75,22 @@ that is ahead block even a withdrawal. So a command now signs the later of its o
 ## Fuzzing
 
 The target `ledger` lets a granted key sign any body, and asks that no stop is lost, no key changes, and the owner can still sign a ledger that follows. It found nothing in 3.6 million inputs (180 s).
+
+## What it costs a launch
+
+7b128498 and the ledger's program ran by turns on an idle machine of 32 cores, built with `--profile quick`, with the time servers' rule too:
+
+```sh
+TMPDIR=/dev/shm target/quick/patchswarm-lab run scenarios/launch-100.toml --net kernel --seed 9811
+```
+
+| launch | build | slowest 1%, s | median, s | score | MiB |
+| --- | --- | --- | --- | --- | --- |
+| `launch-100`, seeds 9811 to 9813 | 7b128498 | 41.5, 42.3, 43.6 | 40.4, 40.3, 39.9 | 1.163, 1.181, 1.219 | 50, 49, 49 |
+| | 22a2335d | 42.3, 44.3, 42.0 | 40.3, 40.2, 40.0 | 1.182, 1.237, 1.175 | 52, 52, 50 |
+| `update-100`, seeds 9812 to 9814 | 7b128498 | 21.1, 20.4, 20.4 | 3.6, 3.3, 2.8 | 1.177, 1.141, 1.142 | 49, 51, 49 |
+| | 2cd5c319 | 20.6, 20.6, 20.6 | 3.0, 2.8, 3.0 | 1.153, 1.151, 1.149 | 52, 50, 51 |
+
+No promise broke, and the medians of the scores differ by less than the runs do. Neither launch has a ledger, since nobody changes anything; [the swarm's page](ledgers-in-the-swarm.md) times one that does.
+
+The first try at `update-100` did not start. The test bed wrote keys with no check, which `release` now refuses. With seed 9811, 7b128498 did not start either, since it took the build for a folder of only the changed files. The test bed now gives checked keys and `--force`.
