@@ -85,3 +85,19 @@ fn a_rollback_spares_a_hotfix_that_has_overtaken_it() {
     paused.expect_failure(5, "--release");
     assert_eq!((withdrawn(&game), game.live("live")), (vec![], json!("1.2")));
 }
+
+#[test]
+fn a_rollback_to_a_release_that_the_store_has_lost_withdraws_and_fails() {
+    let game = Game::in_a_folder();
+    game.push("1.0", "live");
+    let _origin = game.origin(&["live"]);
+    game.push("1.1", "live");
+    let (objects, aside) = (game.launch.path("www/objects"), game.launch.path("aside"));
+    std::fs::rename(&objects, &aside).unwrap();
+    for _ in 0..2 {
+        game.start("rollback live").expect_failure(5, "1.0 on live");
+    }
+    std::fs::rename(&aside, &objects).unwrap();
+    assert_eq!(game.json("rollback live")["version"], "1.1");
+    game.assert_gives("live", "1.0");
+}

@@ -201,3 +201,51 @@ fn revoking_a_retired_owner_stops_the_origins_keys_that_follow_from_it() {
     assert_eq!(after.keys().origins.len(), 1);
     assert_gives(&launch, LIVE, "v1");
 }
+
+#[test]
+fn a_rollback_finds_a_release_that_was_signed_again_for_another_channel() {
+    let game = game_with_a_grant();
+    let _origin = game.origin(&["live", "beta"]);
+    push_as_ci(&game, "1.1");
+    game.succeed("promote 1.1 --to beta");
+    push_as_ci(&game, "1.2");
+    game.succeed("revoke ci");
+    assert_eq!(game.json("rollback live")["channels"], json!({ "live": "1.1" }));
+    game.assert_gives("live", "1.1");
+}
+
+#[test]
+fn a_rollback_that_is_run_again_after_a_revocation_goes_no_further() {
+    let game = game_with_a_grant();
+    let _origin = game.origin(&["live"]);
+    push_as_ci(&game, "1.1");
+    push_as_ci(&game, "1.2");
+    game.succeed("rollback live");
+    game.succeed("revoke ci");
+    let said = game.json("rollback live");
+    assert_eq!((&said["version"], &said["repeated"]), (&json!("1.2"), &json!(true)));
+    game.assert_gives("live", "1.1");
+}
+
+#[test]
+fn a_revocation_does_not_pass_for_a_rollback() {
+    let game = game_with_a_grant();
+    let _origin = game.origin(&["live"]);
+    game.push("1.1", "live");
+    push_as_ci(&game, "1.2");
+    game.succeed("promote 1.1 --to live");
+    game.succeed("revoke ci");
+    assert_eq!(game.json("rollback live")["version"], json!("1.1"));
+    game.assert_gives("live", "1.0");
+}
+
+#[test]
+fn revoking_the_key_of_an_origin_that_is_off_names_the_way_on() {
+    let game = game_with_a_grant();
+    let line = format!("revoke {}", key_in(&game.launch, "keys/origin-0.key"));
+    game.start(&line).expect_failure(7, "add --origins-down");
+    game.start(&format!("{line} --origins-down")).expect_failure(7, "its present key");
+    let _origin = game.origin(&["live"]);
+    game.succeed(&line);
+    game.assert_gives("live", "1.0");
+}

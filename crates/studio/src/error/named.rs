@@ -55,7 +55,7 @@ pub enum NamedError {
     )]
     LostManifest(String),
     #[error(
-        "the ledger is mended, but the store lacks files of {0}, so updates may fail; restore them, or \
+        "the ledger is written, but the store lacks files of {0}, so updates may fail; restore them, or \
          promote a release that the store has, and then push the build as a new version"
     )]
     LostLive(String),

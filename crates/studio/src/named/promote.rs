@@ -252,8 +252,17 @@ impl NamedStore {
 
     /// Fails if a channel names a release that the store has lost. Origins give back only the ledger after a restore.
     pub(crate) fn ensure_live_releases(&self, ledger: &Ledger) -> Result<(), Error> {
+        self.ensure_releases_of(ledger, |_| true)
+    }
+
+    /// Like [`Self::ensure_live_releases`], for the channels whose files' names are chosen.
+    pub(crate) fn ensure_releases_of(
+        &self,
+        ledger: &Ledger,
+        is_chosen: impl Fn(&str) -> bool,
+    ) -> Result<(), Error> {
         let mut lost = Vec::new();
-        for (file, state) in ledger.channels() {
+        for (file, state) in ledger.channels().filter(|(file, _)| is_chosen(file)) {
             for patch in state.named().filter(|it| ledger.withdrawal(*it).is_none()) {
                 if let Some(entry) = ledger.release(patch)
                     && !self.has_release(ledger, patch)?

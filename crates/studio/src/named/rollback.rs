@@ -73,9 +73,9 @@ pub fn rollback(
         let repeated = was_withdrawn && steps.values().all(Option::is_none);
         let standing = |file: &String| draft.channel(file)?.live.filter(|it| *it != patch);
         let live = |file: &String| {
-            (channel_name(file).into(), standing(file).map(|it| version_of(draft, it)))
+            (channel_name(file).to_owned(), standing(file).map(|it| version_of(draft, it)))
         };
-        Ok((repeated, steps.keys().chain([&file]).map(live).collect()))
+        Ok((repeated, BTreeMap::from_iter(steps.keys().chain([&file]).map(live))))
     })?;
     let ((repeated, channels), mut announcement) = act.announce(changed)?;
     let origins = roster::origins_of(&manifest, &announcement.ledger);
@@ -84,6 +84,9 @@ pub fn rollback(
         let (channel, version) = (rollback.channel.clone(), version.clone());
         NamedError::RollbackUnconfirmed { cause: cause.into(), channel, version }.into()
     });
+    let files = Vec::from_iter(channels.keys().flat_map(|it| channel_file(it)));
+    let is_concerned = |file: &str| files.iter().any(|it| it == file);
+    announcement.fail(store.ensure_releases_of(&announcement.ledger, is_concerned).err());
     Ok(RolledBack { patch, version, repeated, channels, announcement })
 }
 
@@ -122,8 +125,11 @@ impl Rollback {
 
 /// The withdrawn release from which the channel's last promotion stepped back, if it did.
 fn last_rollback(draft: &Draft, state: &ChannelState) -> Option<PatchId> {
-    let (live, last) = (state.live?, *state.former.first()?);
+    // A release that has been signed again has no entry under its old id.
+    let (live, last) =
+        (state.live?, *state.former.iter().find(|it| draft.release(**it).is_some())?);
     let is_one = draft.withdrawal(last).is_some()
+        && !draft.awaits_reissue(last)
         && draft.release(last)?.number > draft.release(live)?.number;
     // A live release that has been withdrawn since is what a rollback must leave.
     (is_one && draft.withdrawal(live).is_none()).then_some(last)

@@ -25,6 +25,10 @@ use crate::{Error, roster};
 /// Players are shown this for a release that no later run may sign again.
 const FINAL_REASON: &str = "the studio has revoked a key that it names";
 
+/// An origin whose key has been replaced has nothing to serve before the second step, and so cannot answer.
+const HELD_BACK_ADVICE: &str = "; players get no update until then, so if an origin stays off, or was off when \
+                                its own key was revoked, add --origins-down";
+
 /// A thief may have entered any number of releases. None that names the key is confirmed, withdrawn or not.
 const WITHDRAWALS_MAX: usize = 5000;
 
@@ -118,9 +122,13 @@ pub fn revoke(options: &RevokeOptions) -> Result<Revoked, Error> {
     };
     let may_go_on = options.origins_down || stopped.unconfirmed().all(is_known_at);
     let channels = awaiting(&stopped.ledger);
-    if may_go_on && !options.stop_only && !channels.is_empty() {
+    let has_step_two = !options.stop_only && !channels.is_empty();
+    if may_go_on && has_step_two {
         place.reissue(&stopped.ledger, options, &request, &mut revoked)?;
     } else {
+        if has_step_two && let Some(Error::NotConfirmed { advice, .. }) = &mut revoked.failure {
+            advice.push_str(HELD_BACK_ADVICE);
+        }
         revoked.written = place.into_written();
     }
     Ok(revoked)

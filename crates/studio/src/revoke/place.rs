@@ -188,7 +188,10 @@ fn in_a_store(
             reissued.push((old.id(), Reissued { channel: channel.clone(), version, patch }));
         }
         // A version's name stands for one release.
-        reissued.iter().for_each(|(old, _)| draft.remove_release(*old));
+        for (old, new) in &reissued {
+            draft.remove_release(*old);
+            remember_successor(draft, *old, new.patch);
+        }
         Ok((reissued, lost))
     })?;
     let failure = changed.unpublished.take().or_else(|| changed.lack_of_receipts());
@@ -196,6 +199,19 @@ fn in_a_store(
     revoked.reissued.extend(reissued.into_iter().map(|(_, it)| it));
     revoked.failure = lost.or(failure);
     Ok(())
+}
+
+/// Lets each channel that once had `old` roll back to `new`. The old id stays, since installs go by it.
+fn remember_successor(draft: &mut Draft, old: PatchId, new: PatchId) {
+    let lacking = draft.channels().filter(|(_, it)| !it.names(new) && !it.former.contains(&new));
+    for (name, mut state) in Vec::from_iter(lacking.map(|(name, it)| (name.to_owned(), it.clone())))
+    {
+        if let Some(place) = state.former.iter().position(|it| *it == old) {
+            state.former.insert(place, new);
+            state.former.truncate(patchswarm_trust::LISTED_MAX);
+            draft.set_channel(&name, state);
+        }
+    }
 }
 
 /// Writes the new manifests beside the old ones, enters them, and returns the promotions that are left to make.
