@@ -249,3 +249,20 @@ fn revoking_the_key_of_an_origin_that_is_off_names_the_way_on() {
     game.succeed(&line);
     game.assert_gives("live", "1.0");
 }
+
+#[test]
+fn a_handover_says_how_to_sign_a_granted_keys_live_release_again() {
+    for promotion in ["promote 1.1 --to live", "promote 1.0 --to beta"] {
+        let game = game_with_a_grant();
+        let _origin = game.origin(&["live", "beta"]);
+        push_as_ci(&game, "1.1");
+        game.succeed("identity --state new");
+        let new_key = "--publisher-key new/identity.key";
+        let handover = format!("{promotion} {new_key} --previous-key keys/publisher.key");
+        let advice = format!("revoke {}", key_in(&game.launch, "ci.key"));
+        game.start(&handover).expect_failure(5, &advice);
+        game.succeed(&format!("{advice} {new_key}"));
+        game.succeed(&handover);
+        game.assert_gives("live", "1.1");
+    }
+}

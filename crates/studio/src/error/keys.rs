@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use patchswarm_runtime::Code;
+use patchswarm_trust::PeerId;
 
 /// A failure that has to do with a granted or a revoked key.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +36,11 @@ pub enum KeyError {
     )]
     NotReissued(String),
     #[error(
+        "the game is handed over, which has ended the granted key that pushed the live release of {channel}, so \
+         players cannot update; to sign it again, run `patchswarm revoke {key}` with the new --publisher-key"
+    )]
+    GrantEnded { channel: String, key: PeerId },
+    #[error(
         "{0} has been replaced as the renewal key, and may have leaked; name a new file with --renewal-key"
     )]
     RetiredRenewer(PathBuf),
@@ -45,7 +51,7 @@ impl KeyError {
     pub fn code(&self) -> Code {
         match self {
             Self::OnlyGranted => Code::Credentials,
-            Self::NotReissued(_) => Code::Conflict,
+            Self::NotReissued(_) | Self::GrantEnded { .. } => Code::Conflict,
             Self::GrantTaken(_)
             | Self::UsedKey(_)
             | Self::NoSuchKey(_)

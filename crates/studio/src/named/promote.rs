@@ -12,7 +12,7 @@ use serde::Serialize;
 use super::{NamedError, NamedStore, channel_file, channel_name, find_release};
 use crate::change::{Changed, Delivery, Heard, OriginOutcome, Origins, Request, change_with};
 use crate::placing::{self, Placing};
-use crate::{Error, roster};
+use crate::{Error, KeyError, roster};
 
 /// How often the origins are asked whether they serve the release.
 const POLL: Duration = Duration::from_millis(200);
@@ -92,9 +92,33 @@ pub fn promote(
     store.ensure_objects(&manifest, version, |_| true)?;
     previous.inspect(|old| roster::warn_of_derived_keys([&manifest].into_iter(), old.id()));
     let promoting = Promoting { manifest: &manifest, destination, signer, yields_to_later: false };
-    promoting.run(store, &mut Origins::default(), &|draft| {
-        previous.map_or(Ok(()), |previous| hand_over(draft, previous, signer))
-    })
+    let origins = &mut Origins::default();
+    let Some(previous) = previous else { return promoting.run(store, origins, &|_| Ok(())) };
+    let commit = |draft: &mut Draft| hand_over(draft, previous, signer);
+    let live = ledger.channel(&channel_file(&destination.channel)?).and_then(|it| it.live);
+    // A handover revokes each granted key, whose release could then not be promoted.
+    if live == Some(manifest.id()) && !ledger.game().has_owner(manifest.publisher()) {
+        let request = Request::new(signer, Delivery::AtOnce);
+        let changed = change_with(origins, store, &request, |draft, _| commit(draft))?;
+        ensure_live_signers_stand(&changed.ledger)?;
+    }
+    let promoted = promoting.run(store, origins, &commit)?;
+    ensure_live_signers_stand(&promoted.ledger).map(|()| promoted)
+}
+
+/// Fails if a handover has revoked the granted key that pushed a live release.
+pub(crate) fn ensure_live_signers_stand(ledger: &Ledger) -> Result<(), Error> {
+    for (file, state) in ledger.channels() {
+        let standing = state.live.filter(|it| ledger.withdrawal(*it).is_none());
+        let signer = standing.and_then(|it| ledger.release(it)).map(|it| it.signer);
+        let is_revoked =
+            |key: &_| ledger.keys().revoked.contains(key) && !ledger.game().has_owner(*key);
+        if let Some(key) = signer.filter(is_revoked) {
+            let channel = channel_name(file).into();
+            return Err(KeyError::GrantEnded { channel, key }.into());
+        }
+    }
+    Ok(())
 }
 
 /// Gives the game to `next`, unless an earlier run has.
