@@ -13,6 +13,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) | B76 | no fix is possible |
 | S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
 | S2 | [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) | B9 | partly mended |
+| S2 | [A handover stops a granted key's live release](a-handover-stops-a-granted-keys-live-release.md) | new | open |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
 | S2 | [A large beta that exchanges a small program cannot be left](a-beta-that-swaps-a-helper-cannot-be-left.md) | new | open |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
@@ -26,6 +27,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A slow bridge sent everyone every proof](a-bridge-sent-everyone-every-proof.md) | new | partly mended |
 | S2 | [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) | K19f | open |
 | S2 | [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) | new | no fix is possible |
+| S2 | [An origin with no release to serve opens no port](an-origin-with-no-release-opens-no-port.md) | new | open |
 | S2 | [Answers to audits waited behind the tag pages that they stand in for](reviews-waited-behind-tag-pages.md) | B94 | partly mended |
 | S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | partly mended |
 | S2 | [Evidence is late across a chain of players that has only just formed](a-cold-chain-of-players-expels-late.md) | new | open |
@@ -55,6 +57,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A pause in a handshake puts off the next dial to an origin](a-pause-in-a-handshake-puts-off-the-next-dial.md) | new | open |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | partly mended |
+| S3 | [A rerun of `revoke` takes the name's new key](a-rerun-of-revoke-takes-the-names-new-key.md) | new | open |
+| S3 | [A running push overrides a promotion](a-running-push-overrides-a-promotion.md) | new | open |
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |

@@ -104,16 +104,20 @@ impl Game {
 
     /// Returns once it serves a release.
     pub(crate) fn origin(&self, channels: &[&str]) -> Process {
+        let mut origin = self.start_origin(channels);
+        origin.expect("started");
+        origin
+    }
+
+    pub(crate) fn start_origin(&self, channels: &[&str]) -> Process {
         let urls = Vec::from_iter(channels.iter().map(|it| format!("{}/{it}.channel", self.url)));
-        let mut origin = self.start(&format!(
+        self.start(&format!(
             "origin --follow {} --store origin --key keys/origin-0.key --publisher {} --json --no-http \
              --listen 127.0.0.1:{}",
             urls.join(" "),
             self.pin,
             self.launch.port
-        ));
-        origin.expect("started");
-        origin
+        ))
     }
 
     pub(crate) fn update(&self, channel: &str) -> Process {
@@ -494,6 +498,36 @@ fn a_push_that_is_run_again_undoes_no_promotion() {
     game.succeed("promote 2.0 --to live");
     game.start(&game.push_line("2.1", "live")).expect_failure(5, "promote 2.1 --to live");
     assert_eq!(game.live("live"), "2.0");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a running push overrides a promotion")]
+fn a_running_push_undoes_no_promotion() {
+    let game = Game::in_a_folder();
+    game.push("1.0", "live");
+    game.push("2.0", "beta");
+    // The push waits at its first object for as long as the file `held` exists.
+    let hold = r#"
+        char *strstr(const char *, const char *);
+        int fsync(int file) {
+            char link[64], path[4096] = {0};
+            __builtin_sprintf(link, "/proc/self/fd/%d", file);
+            readlink(link, path, sizeof path - 1);
+            if (!strstr(path, "www/objects/") || access("held", 0)) return 0;
+            write(1, "held\n", 5);
+            while (!access("held", 0)) usleep(10000);
+            return 0;
+        }"#;
+    game.launch.write("held", "");
+    let mut command = game.command(&game.push_line("1.1", "live"));
+    game.launch.preload(&mut command, hold);
+    let mut hotfix = Process::spawn(command);
+    hotfix.expect_line("held");
+    game.succeed("promote 2.0 --to live");
+    fs::remove_file(game.launch.path("held")).unwrap();
+    let (_, errors) = hotfix.end();
+    assert_eq!(game.json("list")["release_count"], 3, "{errors}");
+    assert_eq!(game.live("live"), "2.0", "known issue: a running push overrides a promotion");
 }
 
 #[test]

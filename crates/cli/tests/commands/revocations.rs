@@ -266,3 +266,53 @@ fn a_handover_says_how_to_sign_a_granted_keys_live_release_again() {
         game.assert_gives("live", "1.1");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: an origin with no release opens no port")]
+fn a_revocation_ends_once_the_origin_that_was_off_runs_with_its_new_key() {
+    let game = game_with_a_grant();
+    drop(game.origin(&["live"]));
+    let line = format!("revoke {}", key_in(&game.launch, "keys/origin-0.key"));
+    game.start(&line).expect_failure(7, "run this again");
+    let mut origin = game.start_origin(&["live"]);
+    let codes = [(); 3].map(|()| game.start(&line).end().0);
+    let (code, errors) = origin.kill().end();
+    assert_eq!(code, None, "the origin ended by itself: {errors}");
+    assert!(codes.iter().all(|it| matches!(it, Some(0 | 7))), "{codes:?}");
+    assert!(codes.contains(&Some(0)), "known issue: an origin with no release opens no port");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a handover stops a granted key's live release")]
+fn a_granted_keys_live_release_is_still_given_after_a_handover() {
+    let game = game_with_a_grant();
+    let _origin = game.origin(&["live", "beta"]);
+    push_as_ci(&game, "1.1");
+    game.assert_gives("live", "1.1");
+    std::fs::remove_dir_all(game.launch.path("game")).unwrap();
+    game.succeed("identity --state new");
+    let keys = "--publisher-key new/identity.key --previous-key keys/publisher.key";
+    game.start(&format!("promote 1.0 --to beta {keys}")).end();
+    assert_eq!(game.live("beta"), "1.0");
+    let (code, errors) = game.update("live").end();
+    assert_ne!(
+        code,
+        Some(3),
+        "known issue: a handover stops a granted key's live release: {errors}"
+    );
+    assert_eq!(code, Some(0), "{errors}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a rerun of revoke takes the name's new key")]
+fn a_revocation_that_is_run_again_spares_a_key_granted_meanwhile() {
+    let game = game_with_a_grant();
+    game.start("revoke ci").expect_failure(7, "run this again");
+    // Refusing this grant would mend the bug too.
+    game.start("grant ci --out next.key").end();
+    let granted = game.json("list")["grants"].clone();
+    let _origin = game.origin(&["live"]);
+    game.succeed("revoke ci");
+    let left = &game.json("list")["grants"];
+    assert_eq!(left, &granted, "known issue: a rerun of revoke takes the name's new key");
+}
