@@ -421,6 +421,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A folder on another disk, or a link on exFAT, left the game half updated on every run](commit-that-could-never-end.md) | F13 | mended |
 | S2 | [A folder's download that was replaced by a copy was fetched over and over](a-copied-partial-was-fetched-for-ever.md) | new | mended |
 | S2 | [A forged source address took over a new link](a-forged-address-took-over-a-link.md) | T3 | mended |
+| S2 | [A fork keeps an install from a granted key's release](a-fork-keeps-an-install-from-a-granted-keys-release.md) | new | mended |
 | S2 | [A frozen origin outranked a synchronised one](a-frozen-origin-outranks-a-synchronised-one.md) | new | mended |
 | S2 | [A full downlink fetched each proof many times](a-full-downlink-fetched-each-proof-many-times.md) | new | mended |
 | S2 | [A full or read-only folder kept `withdraw` from telling anybody](a-full-disk-stopped-a-withdrawal.md) | new | mended |

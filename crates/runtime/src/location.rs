@@ -453,7 +453,7 @@ impl<'a> Loader<'a> {
         let held = self.memory.filter(|it| it.game().is_related_to(ledger.game()));
         let mut memory = held.cloned().unwrap_or_else(|| Memory::of(ledger));
         memory.take(ledger);
-        let manifest = manifest.with_memory(&memory);
+        let manifest = manifest.with_memory(&memory).with_ledger(ledger).0;
         if manifest.ledger().is_none() {
             return Err(Error::OtherGame(shown(&channel.location)));
         }

@@ -17,7 +17,7 @@ use self::folders::Folders;
 use crate::domain::Derive;
 use crate::tree::Subtree;
 use crate::{
-    Digest, Followed, Game, Identity, Layout, LayoutError, Listing, ListingError, Memory,
+    Digest, Followed, Game, Identity, Layout, LayoutError, Ledger, Listing, ListingError, Memory,
     ORIGINS_MAX, Object, PatchId, PeerId, SeederList, Statement, Terms, TermsError, VerifyError,
 };
 
@@ -33,6 +33,8 @@ pub struct Manifest {
     followed: Option<Arc<Followed>>,
     seeders: Option<Arc<SeederList>>,
     found_at: Option<Arc<Path>>,
+    /// A ledger that keeps the release, and had forked from the memory's when it was seen.
+    kept_by_a_fork: Option<Ledger>,
 }
 
 /// A manifest is the same wherever a redirect has led.
@@ -262,8 +264,16 @@ impl Manifest {
             head,
             values,
         };
-        let (amendment, followed, seeders, found_at) = Default::default();
-        Ok(Self { signed: Arc::new(checked), amendment, memory, followed, seeders, found_at })
+        let (amendment, followed, seeders, found_at, kept_by_a_fork) = Default::default();
+        Ok(Self {
+            signed: Arc::new(checked),
+            amendment,
+            memory,
+            followed,
+            seeders,
+            found_at,
+            kept_by_a_fork,
+        })
     }
 
     /// The manifest as a file.

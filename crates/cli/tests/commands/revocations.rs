@@ -316,3 +316,21 @@ fn a_revocation_that_is_run_again_spares_a_key_granted_meanwhile() {
     let left = &game.json("list")["grants"];
     assert_eq!(left, &granted, "known issue: a rerun of revoke takes the name's new key");
 }
+
+#[test]
+fn an_install_on_the_lost_side_of_a_fork_takes_a_granted_keys_release() {
+    let game = game_with_a_grant();
+    let names = ["ledger", "live.channel", "objects.statement"];
+    let backup = names.map(|it| game.read(it));
+    game.push("1.1", "live");
+    game.assert_gives("live", "1.1");
+    names.iter().zip(backup).for_each(|(name, bytes)| game.overwrite(name, &bytes));
+    push_as_ci(&game, "1.2");
+    // The store confirms the other side, and later an origin does.
+    game.launch.copy("game", "before");
+    game.assert_gives("live", "1.2");
+    std::fs::remove_dir_all(game.launch.path("game")).unwrap();
+    game.launch.copy("before", "game");
+    let _origin = game.origin(&["live"]);
+    game.assert_gives("live", "1.2");
+}

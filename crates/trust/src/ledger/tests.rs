@@ -433,3 +433,20 @@ fn a_withdrawal_for_a_fault_outlasts_one_for_a_key_in_either_order() {
         assert!(!Draft::merging(copies, change(20)).awaits_reissue(patch));
     }
 }
+
+#[test]
+fn a_release_that_only_a_fork_keeps_passes_the_pin_and_awaits_that_sides_confirmation() {
+    let (pushed, ours) = (release_by(GRANTED, 2), after(&first(), 2, PUBLISHER, |_| {}));
+    let theirs = after(&first(), 3, GRANTED, |it| promote(it, LIVE, &pushed, 0));
+    let in_either_order = [
+        pushed.with_ledger(&ours).0.with_ledger(&theirs).0,
+        pushed.with_ledger(&theirs).0.with_memory(&Memory::of(&ours)),
+    ];
+    for manifest in in_either_order {
+        assert!(manifest.matches_pin(game().pin()) && manifest.may_stand() && !manifest.stands());
+        assert!(manifest.with_confirmed_ledger(&theirs).0.stands());
+        let revoked = after(&ours, 4, PUBLISHER, |it| it.revoke(identity(GRANTED).id()));
+        let revoked = manifest.with_ledger(&revoked).0;
+        assert!(!revoked.matches_pin(game().pin()) && !revoked.may_stand());
+    }
+}

@@ -55,7 +55,8 @@ impl Manifest {
             Some(ours) => merged.merge(ours),
             None => {}
         }
-        self.under(merged)
+        let merged = self.under(merged);
+        self.ledger().map_or(merged.clone(), |own| merged.noting_a_fork(own))
     }
 
     /// The same patch under this `memory` alone, but for the patch's own withdrawal. Another game's
@@ -72,11 +73,20 @@ impl Manifest {
     /// Whether the release may be confirmed: it is not withdrawn, names no revoked key, and has the
     /// owner's signature or a place in the ledger.
     pub fn stands(&self) -> bool {
+        self.stands_if(self.is_kept())
+    }
+
+    /// Whether the release [`stands`](Self::stands), or would once the other side of a fork is confirmed.
+    pub fn may_stand(&self) -> bool {
+        self.stands_if(self.keeping_ledger().is_some())
+    }
+
+    fn stands_if(&self, is_kept: bool) -> bool {
         let Some(memory) = self.memory() else { return self.withdrawal().is_none() };
         let mut named = self.origin_keys().chain([self.publisher(), self.terms().admission]);
         self.withdrawal().is_none()
             && !named.any(|key| memory.is_revoked(key))
-            && (self.publisher() == memory.game().owner() || self.is_kept())
+            && (self.publisher() == memory.game().owner() || is_kept)
     }
 
     /// Whether the pinned key or game speaks for this manifest. An install that has seen a handover
@@ -84,7 +94,7 @@ impl Manifest {
     pub fn matches_pin(&self, pin: PeerId) -> bool {
         let is_pinned = |game: &Game| game.is_pinned_by(pin);
         let signed_for = self.game().filter(|game| game.owner() == self.publisher());
-        let kept_by = self.ledger().filter(|_| self.is_kept()).map(Ledger::game);
+        let kept_by = self.keeping_ledger().map(Ledger::game);
         self.publisher() == pin
             || signed_for.is_some_and(is_pinned)
             || kept_by.is_some_and(is_pinned)
@@ -132,6 +142,23 @@ impl Manifest {
         self.ledger().is_some_and(|ledger| ledger.release(self.id()).is_some())
     }
 
+    /// The held ledger if it keeps the release, or else a fork that does and whose signer is not stopped.
+    fn keeping_ledger(&self) -> Option<&Ledger> {
+        let fork = self.kept_by_a_fork.as_ref().filter(|it| self.has_forked_from(it));
+        self.ledger().filter(|_| self.is_kept()).or(fork)
+    }
+
+    fn has_forked_from(&self, ledger: &Ledger) -> bool {
+        self.memory().is_some_and(|memory| memory.relation_of(ledger) == Relation::Forked)
+    }
+
+    fn noting_a_fork(mut self, ledger: &Ledger) -> Self {
+        if ledger.release(self.id()).is_some() && self.has_forked_from(ledger) {
+            self.kept_by_a_fork = Some(ledger.clone());
+        }
+        self
+    }
+
     fn changed_by(
         &self,
         ledger: &Ledger,
@@ -146,7 +173,8 @@ impl Manifest {
         };
         let mut changed = memory.clone();
         let relation = take(&mut changed, ledger);
-        (if changed == *memory { self.clone() } else { self.under(changed) }, relation)
+        let manifest = if changed == *memory { self.clone() } else { self.under(changed) };
+        (manifest.noting_a_fork(ledger), relation)
     }
 
     fn under(&self, memory: Memory) -> Self {

@@ -101,7 +101,7 @@ impl Profile {
         };
         match self.handovers.iter().find(is_undone) {
             Some(&(old, _)) => stopped(old),
-            None if manifest.withdrawal().is_none() && !manifest.stands() => {
+            None if manifest.withdrawal().is_none() && !manifest.may_stand() => {
                 stopped(manifest.publisher())
             }
             None => Ok(manifest),

@@ -23,6 +23,8 @@ use self::stage::{Disk, ORIGINS, Stage};
 use crate::lanes::{in_lanes, side_by_side};
 
 const PINNED: Range<u64> = 0..12;
+/// These once failed: an install on the lost side of a fork refused a granted key's release.
+const ONCE_RED: [u64; 2] = [20277, 21471];
 const LIVES_AT_ONCE: u32 = 12;
 const ROUNDS: usize = 10;
 const CHANNELS: [&str; 2] = ["live", "beta"];
@@ -61,6 +63,11 @@ fn no_player_gets_a_release_whose_end_was_confirmed() {
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
     assert!(counts.installs > 0 && counts.refusals > 0 && counts.confirmed_changes > 0);
     assert!(counts.confirmed_stops > 0);
+}
+
+#[test]
+fn the_seeds_that_once_failed_hold() {
+    side_by_side(ONCE_RED, Life::run);
 }
 
 impl Life {

@@ -53,6 +53,7 @@ pub(super) struct Model {
     /// Until the next confirmed change.
     loss: Option<Loss>,
     is_loss_in_this_round: bool,
+    has_begun_to_revoke: bool,
     pub(super) counts: Counts,
 }
 
@@ -115,6 +116,7 @@ impl Model {
 
     /// A promotion may take effect from the moment at which its command starts.
     pub(super) fn begin(&mut self, order: &Order) {
+        self.has_begun_to_revoke |= matches!(order, Order::Revoke);
         if let Order::Push { version, channel } | Order::Promote { version, channel } = order {
             for releases in [&mut self.possible, &mut self.of_this_round, &mut self.ever] {
                 releases.entry(channel).or_default().insert(*version);
@@ -129,9 +131,15 @@ impl Model {
 
     /// An update is held to what was confirmed before its round.
     pub(super) fn judge(&self, channel: &str, updated: &Updated) -> Outcome {
-        let Updated { code, before, after, is_confirmed } = *updated;
+        let Updated { code, before, after, is_confirmed, has_met_a_revoked_key } = *updated;
         if code != Some(0) {
-            assert!(matches!(code, Some(7 | 11 | 13)), "an update exited with {code:?}");
+            // A restored store lets a revoked key write again, and an install that knows better refuses that.
+            let is_rightly_refused =
+                code == Some(3) && has_met_a_revoked_key && self.has_begun_to_revoke;
+            assert!(
+                matches!(code, Some(7 | 11 | 13)) || is_rightly_refused,
+                "an update exited with {code:?}"
+            );
             assert_eq!(before, after, "an update that failed has changed the game");
             return Outcome::Refused;
         }

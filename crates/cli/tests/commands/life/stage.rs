@@ -43,6 +43,8 @@ pub(super) struct Updated {
     pub(super) before: Option<u32>,
     pub(super) after: Option<u32>,
     pub(super) is_confirmed: bool,
+    /// Whether it has refused a channel that a revoked key has signed.
+    pub(super) has_met_a_revoked_key: bool,
 }
 
 pub(super) struct Stage {
@@ -141,6 +143,8 @@ impl Stage {
         wait: &str,
     ) -> Ended {
         let granted = self.granted.load(Ordering::Relaxed);
+        // Each machine writes files of its own, since both may grant at once.
+        let new_key = (granted / 2 + 1) * 2 + machine as u32;
         let line = match order {
             Order::Push { version, channel } => {
                 fs::create_dir(self.launch.path(&format!("v{version}"))).unwrap();
@@ -155,7 +159,7 @@ impl Stage {
             Order::Rollback { channel } => format!("rollback {channel}"),
             Order::Repair => "repair".into(),
             Order::Revoke => "revoke ci".into(),
-            Order::Grant => format!("grant ci --out ../ci-{}.key", granted + 1),
+            Order::Grant => format!("grant ci --out ../ci-{new_key}.key"),
         };
         let may_be_granted =
             matches!(order, Order::Push { .. } | Order::Promote { .. } | Order::Rollback { .. });
@@ -176,7 +180,7 @@ impl Stage {
         assert!(!errors.contains("Usage:"), "{line}: {errors}");
         assert!(code != Some(4) || is_granted, "the owner's key was refused");
         if matches!(order, Order::Grant) && code == Some(0) {
-            self.granted.store(granted + 1, Ordering::Relaxed);
+            self.granted.store(new_key, Ordering::Relaxed);
         }
         Ended { code, said }
     }
@@ -197,7 +201,9 @@ impl Stage {
         ));
         let (code, errors) = player.end();
         let is_confirmed = player.seen.iter().any(|it| it["confirmed"] == true);
-        let updated = Updated { code, before, after: self.version_in(install), is_confirmed };
+        let (after, has_met_a_revoked_key) =
+            (self.version_in(install), errors.contains("handed over or revoked"));
+        let updated = Updated { code, before, after, is_confirmed, has_met_a_revoked_key };
         self.note(format!("  {install} by {channel}: {updated:?} {}", errors.trim()));
         updated
     }
