@@ -125,6 +125,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Guarding a release, and opening what users stored](guarding-a-release.md)
 - [One state for an install](one-state-for-an-install.md)
 - [The ledger: its format, and what the model changed](the-ledger.md)
+- [Random histories of a game's life](a-games-life.md)
 - [The studio's commands on the ledger](the-studios-folders.md)
 - [Ledgers in the swarm](ledgers-in-the-swarm.md)
 - [An install follows the ledger](an-install-follows-the-ledger.md)

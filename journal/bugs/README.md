@@ -72,6 +72,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Jitter is taken for a full line](jitter-is-taken-for-a-full-line.md) | new | partly mended |
 | S3 | [Playing mode held a mirror to 4 Mbit/s](playing-mode-holds-a-mirror-to-4-mbit.md) | new | partly mended |
 | S3 | [Slow senders' own queues pass for the downlink's](slow-senders-queues-pass-for-the-downlinks.md) | new | open |
+| S3 | [The game's own release is called a stranger's](a-revoked-keys-release-is-called-a-strangers.md) | new | open |
 | S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | partly mended |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
 | S3 | [`get` refuses a saved output under an expired channel](get-refuses-a-saved-output-under-an-expired-channel.md) | new | open |
