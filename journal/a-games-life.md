@@ -16,15 +16,16 @@ both lose a change, and lets no player read a restored store directly, since no 
 - **Its first 204 histories tested no withdrawal.** It gave `withdraw` an option that did not exist yet, and took the exit code 2 for a refusal. A usage error now fails the test, and the test counts confirmed stops.
 - **A batch on a machine with a load of 1,400** was stopped after three minutes. In two histories the last push said `pending` with both origins up. We put that down to the load, and did not trace it. It did not recur in the batches below.
 - Two machines wrote one file for a new key, and the second rightly failed.
-- It took the refusal of a revoked key's channel, with exit code 3, for a fault. That refusal is rule 8. The model now allows it, only with that message and only once a revocation has begun. Nobody else has checked these last two changes.
+- It took the refusal of a revoked key's channel, with exit code 3, for a fault. That refusal is rule 8. The model now allows it, only if the error names a key that a revocation may have met. An independent reading found the first form of that allowance too wide, since any key would do. It also asked that a granted key make the last push, which it now does for odd seeds.
 
 ## Results
 
-Each batch ran 120 histories at once on 32 cores, in a test build.
+The first two batches ran 120 histories at once on 32 cores, in a test build.
 
 | seeds | run | failed |
 | --- | --- | --- |
 | from 20000, stopped to mend | under half of 2,000 | 18: 9 by the shared file, 5 by the rightful refusal, and 4 by [a bug at forks](bugs/a-fork-keeps-an-install-from-a-granted-keys-release.md) |
 | 30000 to 31999, after the mends | 2,000, in six minutes | 1, by [a wrong error](bugs/a-revoked-keys-release-is-called-a-strangers.md) |
+| 40000 to 40143, with the stricter test, beside a build | 144 | 2: two runs of `revoke` wrote one manifest into a folder store at once, through one draft, and one exited with 1. Such writes now take the store's lock. |
 
-The second batch had 6,472 confirmed changes, 2,104 confirmed stops, 4,348 restores, 7,624 installs and 17,329 refused updates. In neither batch was a withdrawn or replaced release installed. Updates wait only two seconds for a confirmation, which makes many of the refusals.
+The second batch had 6,472 confirmed changes, 2,104 confirmed stops, 4,348 restores, 7,624 installs and 17,329 refused updates. In no batch was a withdrawn or replaced release installed. Updates wait only two seconds for a confirmation, which makes many of the refusals.

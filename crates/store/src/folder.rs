@@ -119,6 +119,9 @@ impl Backend for Folder {
     }
 
     fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error> {
+        // Two writers of one name would share its draft. An object lies in the folder of one push.
+        self.ensure_mounted()?;
+        let _lock = (!name.starts_with("objects/")).then(|| self.lock()).transpose()?;
         self.write(name, &bytes)
     }
 

@@ -59,3 +59,17 @@ fn no_name_leads_out_of_the_store() {
         assert!(matches!(open(&folder).put(name, vec![1]), Err(Error::Name(_))), "{name}");
     }
 }
+
+#[test]
+fn racing_writers_of_one_manifest_all_succeed() {
+    let (folder, name) = (TempDir::new().unwrap(), "releases/1/release.manifest");
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                let store = open(&folder);
+                (0..50).for_each(|_| store.put(name, vec![7; 4096]).unwrap());
+            });
+        }
+    });
+    assert_eq!(std::fs::read(folder.path().join(name)).unwrap(), [7; 4096]);
+}

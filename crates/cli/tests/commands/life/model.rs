@@ -53,7 +53,6 @@ pub(super) struct Model {
     /// Until the next confirmed change.
     loss: Option<Loss>,
     is_loss_in_this_round: bool,
-    has_begun_to_revoke: bool,
     pub(super) counts: Counts,
 }
 
@@ -116,7 +115,6 @@ impl Model {
 
     /// A promotion may take effect from the moment at which its command starts.
     pub(super) fn begin(&mut self, order: &Order) {
-        self.has_begun_to_revoke |= matches!(order, Order::Revoke);
         if let Order::Push { version, channel } | Order::Promote { version, channel } = order {
             for releases in [&mut self.possible, &mut self.of_this_round, &mut self.ever] {
                 releases.entry(channel).or_default().insert(*version);
@@ -134,8 +132,7 @@ impl Model {
         let Updated { code, before, after, is_confirmed, has_met_a_revoked_key } = *updated;
         if code != Some(0) {
             // A restored store lets a revoked key write again, and an install that knows better refuses that.
-            let is_rightly_refused =
-                code == Some(3) && has_met_a_revoked_key && self.has_begun_to_revoke;
+            let is_rightly_refused = code == Some(3) && has_met_a_revoked_key;
             assert!(
                 matches!(code, Some(7 | 11 | 13)) || is_rightly_refused,
                 "an update exited with {code:?}"

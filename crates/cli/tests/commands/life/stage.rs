@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use patchswarm_runtime::files::read_key;
 use serde_json::Value;
 
 use super::CHANNELS;
@@ -58,6 +59,8 @@ pub(super) struct Stage {
     story: Mutex<Vec<String>>,
     /// The number of the second machine's key.
     granted: AtomicU32,
+    /// The ids of the keys that had been drawn when a revocation ran.
+    maybe_revoked: Mutex<Vec<String>>,
 }
 
 #[derive(Default)]
@@ -115,6 +118,7 @@ impl Stage {
             backups: Vec::new(),
             story: Mutex::default(),
             granted: AtomicU32::new(0),
+            maybe_revoked: Mutex::default(),
         }
     }
 
@@ -131,8 +135,14 @@ impl Stage {
         self.command_waiting(machine, order, killed_after, "3s")
     }
 
+    /// With an odd seed, a key that has just been granted signs the release.
     pub(super) fn push_patiently(&self, order: &Order) {
-        assert_eq!(self.command_waiting(0, order, None, "60s").said["state"], "live");
+        let machine = (self.seed % 2) as usize;
+        if machine == 1 {
+            self.launch.succeed("grant last --out ci-1000.key");
+            self.granted.store(1000, Ordering::Relaxed);
+        }
+        assert_eq!(self.command_waiting(machine, order, None, "60s").said["state"], "live");
     }
 
     fn command_waiting(
@@ -169,12 +179,14 @@ impl Stage {
         let mut command = self.launch.command(&format!("{line} --json"));
         let folder = self.launch.path(&format!("machine-{machine}"));
         command.current_dir(&folder).env("TMPDIR", &folder);
+        self.note_keys_if_revoking(order);
         let mut process = Process::spawn(command);
         if let Some(after) = killed_after {
             std::thread::sleep(after);
             process.kill();
         }
         let (code, errors) = process.end();
+        self.note_keys_if_revoking(order);
         let said = process.seen.last().cloned().unwrap_or_default();
         self.note(format!("  {line}: {code:?} {} {}", said["state"], errors.trim()));
         assert!(!errors.contains("Usage:"), "{line}: {errors}");
@@ -183,6 +195,22 @@ impl Stage {
             self.granted.store(new_key, Ordering::Relaxed);
         }
         Ended { code, said }
+    }
+
+    /// The other machine may grant a key while the revocation runs, so this is called before and after it.
+    fn note_keys_if_revoking(&self, order: &Order) {
+        if matches!(order, Order::Revoke) {
+            let files =
+                (0..=self.granted.load(Ordering::Relaxed) + 3).map(|it| format!("ci-{it}.key"));
+            let keys = files.filter_map(|it| read_key(&self.launch.path(&it)).ok());
+            self.maybe_revoked.lock().unwrap().extend(keys.map(|it| it.id().to_string()));
+        }
+    }
+
+    fn names_a_revoked_key(&self, errors: &str) -> bool {
+        let is_named =
+            |key| errors.contains(&format!("{key}, which has been handed over or revoked"));
+        self.maybe_revoked.lock().unwrap().iter().any(is_named)
     }
 
     pub(super) fn update(&self, install: &str, channel: &str) -> Updated {
@@ -202,7 +230,7 @@ impl Stage {
         let (code, errors) = player.end();
         let is_confirmed = player.seen.iter().any(|it| it["confirmed"] == true);
         let (after, has_met_a_revoked_key) =
-            (self.version_in(install), errors.contains("handed over or revoked"));
+            (self.version_in(install), self.names_a_revoked_key(&errors));
         let updated = Updated { code, before, after, is_confirmed, has_met_a_revoked_key };
         self.note(format!("  {install} by {channel}: {updated:?} {}", errors.trim()));
         updated
