@@ -29,3 +29,7 @@ The first two batches ran 120 histories at once on 32 cores, in a test build.
 | 40000 to 40143, with the stricter test, beside a build | 144 | 2: two runs of `revoke` wrote one manifest into a folder store at once, through one draft, and one exited with 1. Such writes now take the store's lock. |
 
 The second batch had 6,472 confirmed changes, 2,104 confirmed stops, 4,348 restores, 7,624 installs and 17,329 refused updates. In no batch was a withdrawn or replaced release installed. Updates wait only two seconds for a confirmation, which makes many of the refusals.
+
+## A race that CI showed
+
+Under load, `while_the_store_is_down_a_restart_confirms_and_a_reboot_waits_and_says_why` failed once in CI, and in 2 of 96 runs on four cores. `/health` still said `unsure` after the origin had confirmed an update, since it showed a copy of the keeper's status. It now asks the keeper, and the test is unchanged.

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use patchswarm_protocol::Role;
-use patchswarm_runtime::{Code, KeeperStatus, Totals};
+use patchswarm_runtime::{Code, GameKeeper, KeeperStatus, Totals};
 use patchswarm_trust::{ChannelState, PatchId};
 
 use crate::board::Board;
@@ -21,7 +21,7 @@ pub(crate) struct Launch {
     /// By their places on the command line.
     pub(crate) channels: BTreeMap<usize, Followed>,
     /// One for each game that a server carries.
-    pub(crate) keepers: Vec<KeeperStatus>,
+    pub(crate) keepers: Vec<GameKeeper>,
     /// The first channel's live release. Until the next has reported, it stays the last.
     pub(crate) main: Option<PatchId>,
     /// What the releases that have gone had counted.
@@ -128,7 +128,9 @@ impl Launch {
     /// What is wrong with the games' ledgers here: each trouble's name, and what it means in words.
     pub(crate) fn ledger_troubles(&self) -> Vec<(&'static str, String)> {
         let mut all = Vec::new();
-        for KeeperStatus { doubt, gone_back, forked, unsaved } in &self.keepers {
+        for KeeperStatus { doubt, gone_back, forked, unsaved } in
+            self.keepers.iter().map(GameKeeper::status)
+        {
             let repair =
                 |source, what| format!("The ledger at {source} {what}. Run `patchswarm repair`.");
             all.extend(

@@ -22,7 +22,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::time::Instant;
 
 use patchswarm_protocol::Role;
-use patchswarm_runtime::{Code, KeeperStatus, Options, Report, without_password};
+use patchswarm_runtime::{Code, GameKeeper, Options, Report, without_password};
 use patchswarm_trust::{ChannelState, PatchId};
 
 use board::Board;
@@ -109,9 +109,9 @@ impl Monitor {
         }
     }
 
-    /// How the keeper of each game that the server carries is faring.
-    pub fn note_keepers(&self, statuses: Vec<KeeperStatus>) {
-        self.0.lock().keepers = statuses;
+    /// The keeper of each game that the server carries. Each request asks them afresh.
+    pub fn note_keepers(&self, keepers: Vec<GameKeeper>) {
+        self.0.lock().keepers = keepers;
     }
 }
 

@@ -173,7 +173,7 @@ fn of_servers(launch: &Launch, board: &Board, now: Instant) -> Vec<(Kind, String
     let mut found = Vec::new();
     for name in Health::in_launch(launch, board, now).troubles() {
         let (kind, what) = match name {
-            "no_yes" if launch.keepers.iter().any(|it| it.doubt.is_some()) => continue,
+            "no_yes" if launch.keepers.iter().any(|it| !it.is_sure()) => continue,
             "no_yes" => (
                 Kind::NoYes,
                 "not confirmed, for a damaged statement, an expired channel or a revoked key"

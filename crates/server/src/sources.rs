@@ -210,7 +210,7 @@ impl Sources {
             } else if since.elapsed() > DOUBT_UNLOGGED_MAX && !std::mem::replace(is_logged, true) {
                 log(&now);
             }
-            all.push(now);
+            all.push(game.keeper.clone());
         }
         monitor.note_keepers(all);
     }

@@ -71,5 +71,5 @@ fn racing_writers_of_one_manifest_all_succeed() {
             });
         }
     });
-    assert_eq!(std::fs::read(folder.path().join(name)).unwrap(), [7; 4096]);
+    assert_eq!(std::fs::read(folder.path().join("www").join(name)).unwrap(), [7; 4096]);
 }
