@@ -101,3 +101,8 @@ That comparison took 129 s*, of which 107 were the one build of the older commit
 
 For the same reason, the simulated test of an open bug now asks whether any of 16 salts shows it. A bug of that frequency escapes all sixteen about once in 850 times, and escaped the three
 salts that its test had about once in four. Salt 0 is tried first, so the test costs no more while that shows the bug.
+
+## Three runs in a row
+
+With the ledger merged, at 2cd5c319, `.ci/run` passed three times in a row from a clean checkout, on an idle machine of 32 cores: in 13:50, 13:12 and 14:23. The tools were installed in the first run, and stayed.
+Each run took about 19,000 processor-seconds, so little room is left under 15 minutes. A run of a later commit, beside other work, met [one race](a-games-life.md#a-race-that-ci-showed). With that mended, b46fb945 passed in 12:30.
