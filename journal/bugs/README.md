@@ -8,10 +8,13 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
+| S1 | [A handover only warns of derived origins' keys](a-handover-only-warns-of-derived-keys.md) | new | open |
+| S1 | [A new origin passes over a site that is not mounted](a-new-origin-passes-over-an-unmounted-site.md) | new | open |
 | S1 | [An origin's disk and its source both lose a withdrawal](an-origins-disk-and-source-both-lose-a-withdrawal.md) | new | no fix is possible |
 | S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | no fix is possible |
 | S1 | [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) | B76 | no fix is possible |
 | S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
+| S1 | [`revoke` signs a thief's release again](revoke-signs-a-thiefs-release-again.md) | new | open |
 | S2 | [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) | B9 | partly mended |
 | S2 | [A handover stops a granted key's live release](a-handover-stops-a-granted-keys-live-release.md) | new | open |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
