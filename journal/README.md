@@ -69,6 +69,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [A list of seeders](a-list-of-seeders.md)
 - [Equal waits, leeches and fast uplinks](equal-waits.md)
 - [Idle uplinks, restarts and far sources](the-last-tenth.md)
+- [Where the launch's time goes](the-launchs-time.md), at the largest sizes that we can run
 - [Where the wait goes](where-the-wait-goes.md)
 - [Standing credit](standing-credit.md), which replaces [Offers instead of request queues](offers-not-queues.md)
 - [Avoiding useless blocks](useless-blocks.md)

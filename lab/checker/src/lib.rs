@@ -11,6 +11,7 @@
 //! `lab/checker/README.md` describes the record, and how
 //! each promise is read.
 
+mod course;
 mod figures;
 mod folder;
 mod life;

@@ -12,6 +12,7 @@ use patchswarm_scenario::timeline::Machine;
 use patchswarm_trust::{ChainId, Digest, PeerId};
 use serde::{Deserialize, Serialize};
 
+use crate::course::Course;
 use crate::figures::Blocks;
 use crate::life::Life;
 pub(crate) use crate::name::Name;
@@ -50,6 +51,7 @@ pub(crate) struct Conduct {
     pub(crate) control_received_bytes: u64,
     pub(crate) unchecked_peak_bytes: u64,
     pub(crate) blocks: Blocks,
+    pub(crate) course: Course,
     /// When it was refused or, if it is an origin, doubted its own clock.
     pub(crate) refusals: Spans,
     /// When each of those began, even if a correction ended it at once.

@@ -10,6 +10,7 @@ use super::evidence::Standing::{Expelled, Reprieved, Suspended};
 use super::pace::Pace;
 use super::{Case, Findings, deliveries, output};
 use crate::Promise;
+use crate::course::Sliced;
 use crate::records::Source;
 use crate::spans::{DAWN, NEVER, Span, Time, seconds, since};
 use crate::summary::KeyId;
@@ -31,6 +32,7 @@ pub(super) fn judge(case: Case, source: &impl Source) -> Findings {
         refusals: Vec::new(),
         saves: Vec::new(),
     };
+    replay.out.conduct.course.sent = Sliced::new(case.end);
     if let Err(what) = source.replay(case.peer, |line| replay.step(line)) {
         replay.out.breach(Promise::Record, replay.last_line.max(0), what);
     }
@@ -69,6 +71,7 @@ impl Replay<'_> {
     fn step(&mut self, line: &Line) {
         let time = since(self.case.release_us, line.t_us);
         self.heard(time);
+        self.follow_course(time, &line.event);
         match line.event {
             Event::Up { peer, .. } => {
                 self.started_us = line.t_us;
@@ -119,6 +122,22 @@ impl Replay<'_> {
                 self.reported_bytes = received_bytes;
                 self.flow.hold(&mut self.out, time, self.case.scaled(progress.unchecked_bytes));
             }
+        }
+    }
+
+    fn follow_course(&mut self, time: Time, event: &Event) {
+        let course = &mut self.out.conduct.course;
+        match event {
+            Event::Send { blocks, .. } => {
+                let layout = self.case.manifest.layout();
+                let len: usize = blocks.iter().map(|it| layout.block_len_of(it.generation)).sum();
+                course.sent.add(time, self.case.scaled(len as u64));
+            }
+            _ if !self.saves.is_empty() => {}
+            Event::Linked { .. } => course.link(time),
+            Event::Recv { .. } | Event::Imported { .. } => course.receive(time),
+            Event::Whole { .. } => course.whole = Some(time),
+            _ => {}
         }
     }
 

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use crate::Report;
-use crate::report::{Moments, Waits};
+use crate::report::{Moments, TimeSpent, Waits};
 pub use verdicts::Verdicts;
 
 /// The JSON report has the rest.
@@ -27,6 +27,8 @@ pub struct Page {
     pub figures: Vec<(&'static str, String)>,
     /// The waits of each group.
     pub groups: BTreeMap<String, Waits>,
+    /// Where the time went.
+    pub time_spent: Option<TimeSpent>,
     /// What happened when.
     pub moments: Moments,
     /// Each promise's verdict.
@@ -65,6 +67,7 @@ impl Page {
                 .map_or(method.into(), |jump| format!("{method} {jump}.")),
             figures,
             groups: groups.collect(),
+            time_spent: report.time_spent.clone(),
             moments: report.moments.clone(),
             verdicts: Verdicts::of(report),
             problems: report.violations.iter().map(ToString::to_string).collect(),
@@ -135,6 +138,10 @@ impl fmt::Display for Page {
         writeln!(f, "</dl>")?;
         if !self.groups.is_empty() {
             self.write_waits(f)?;
+        }
+        if let Some(time_spent) = &self.time_spent {
+            let tables = time_spent.to_string();
+            writeln!(f, "<h2>Where the time went</h2><pre>\n{}</pre>", Escaped(&tables))?;
         }
         if !self.moments.0.is_empty() {
             writeln!(f, "<h2>Timeline</h2><p>From release. Each row has its own scale. Arrivals,")?;

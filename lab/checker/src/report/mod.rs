@@ -6,6 +6,7 @@ mod excused;
 mod moments;
 mod origins;
 mod tally;
+mod time_spent;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ pub use moments::Moments;
 pub(crate) use moments::Theme;
 pub use origins::{Charged, OriginLoad, OriginTraffic, Received};
 pub use tally::Latecomers;
+pub use time_spent::{Phase, TimeSpent, Uplinks, Wait};
 pub use waits::{Group, Quantiles, Waits};
 
 use crate::spans::seconds;
@@ -145,6 +147,8 @@ pub struct Report {
     pub end_s: f64,
     /// The waits of each group that has scored players.
     pub groups: BTreeMap<String, Group>,
+    /// Where the time of those who saved went.
+    pub time_spent: Option<TimeSpent>,
     /// For the HTML report.
     #[serde(skip)]
     pub moments: Moments,
@@ -184,6 +188,7 @@ impl Report {
             time_error_s: seconds(time_error),
             machines: summaries.iter().filter_map(|summary| summary.machine.clone()).collect(),
             end_s: seconds(swarm.end),
+            time_spent: TimeSpent::of(swarm, bound),
             ..Self::default()
         };
         report.violations = breaches.into_violations(|peer| plan.peers[peer].name.clone());

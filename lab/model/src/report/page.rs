@@ -26,6 +26,7 @@ impl Report {
         ];
         let groups = self.groups.iter().map(|(name, group)| (name.clone(), group.players.clone()));
         Page {
+            time_spent: None,
             title: format!("{}, seed {}", self.scenario, self.seed),
             method: "A prediction of the flow model, not a run. It has no single injections or \
                      expulsions to show."
