@@ -73,6 +73,7 @@ impl Peer {
             upload_copies: group.upload_copies,
             goal_us: group.goal_s.map(micros),
             min_mbit: group.min_mbit,
+            disk_mb_s: group.disk_mb_s,
             clock_offset_us: signed_micros(group.clock_offset_s),
             attack: group.attack.map(|kind| Attack {
                 kind,

@@ -99,6 +99,8 @@ pub struct Group {
     pub goal_s: Option<f64>,
     /// Mirrors make up what the swarm falls short of this rate.
     pub min_mbit: Option<f64>,
+    /// What each player's disk reads or writes, in 10^6 bytes a second. By default all stays in the page cache.
+    pub disk_mb_s: Option<f64>,
     /// How wrong their wall clocks are.
     #[serde(default)]
     pub clock_offset_s: f64,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttackKind, Change, Cut, Link, Nat, Patch, PeerIndex, Role, Scenario, Step, Withdrawal,
+    AttackKind, Change, Cut, Group, Link, Nat, Patch, PeerIndex, Role, Scenario, Step, Withdrawal,
 };
 
 /// Everything that a harness must do. Times are microseconds from release.
@@ -111,6 +111,9 @@ pub struct Peer {
     /// Its `--min-mbit`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_mbit: Option<f64>,
+    /// See [`Group::disk_mb_s`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk_mb_s: Option<f64>,
     /// How wrong its wall clock is on arrival.
     pub clock_offset_us: i64,
     /// `None` for an honest peer.
@@ -247,6 +250,7 @@ impl Plan {
             ("withdrawal", !self.withdrawals.is_empty()),
             ("change", !self.changes.is_empty()),
             ("commits", any(|peer| peer.commits)),
+            ("disk_mb_s", any(|peer| peer.disk_mb_s.is_some())),
             ("time_fault", !self.time_faults.is_empty()),
         ];
         keys.into_iter().filter_map(|(key, is_used)| is_used.then_some(key)).collect()
@@ -262,6 +266,15 @@ impl Scenario {
     /// The same launch with the whole game shipped to every player, as one plain patch.
     pub fn without_deltas(mut self) -> Self {
         self.groups.iter_mut().for_each(|group| group.changed_percent = None);
+        self
+    }
+
+    /// The same launch with a disk of this speed for every honest player that has none.
+    pub fn with_disks(mut self, mb_s: f64) -> Self {
+        let is_honest_player = |it: &&mut Group| it.role == Role::Player && it.attack.is_none();
+        for group in self.groups.iter_mut().filter(is_honest_player) {
+            group.disk_mb_s.get_or_insert(mb_s);
+        }
         self
     }
 

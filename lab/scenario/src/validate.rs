@@ -115,9 +115,11 @@ impl Scenario {
         )?;
         self.check_mirrors(group)?;
         not_negative("upload_copies", group.upload_copies)?;
+        positive("disk_mb_s", group.disk_mb_s)?;
         require(
-            is_honest_player || !(group.commits || group.upload_copies.is_some()),
-            "commits and upload_copies are for honest players",
+            is_honest_player
+                || !(group.commits || group.upload_copies.or(group.disk_mb_s).is_some()),
+            "disk_mb_s, commits and upload_copies are for honest players",
         )?;
         require(group.clock_offset_s.is_finite(), "clock_offset_s must be finite")?;
         not_negative("attack_from_s", group.attack_from_s)?;

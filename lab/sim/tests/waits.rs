@@ -40,3 +40,25 @@ fn players_that_wait_for_one_slow_origin_do_not_keep_asking_each_other() {
     let [refusals, blocks] = ["Shortfall", "Block"].map(|kind| report.received[kind].messages);
     assert!(refusals < 9 * blocks / 2, "{refusals} refusals for {blocks} blocks");
 }
+
+/// One player fetches 64 MiB in about 6 s, and has a disk of this speed.
+fn wait_with_disk(key: &str) -> f64 {
+    let swarm = format!(
+        r#"
+        patch_mib = 64
+        key_interval_s = 1.0
+        group = [
+            {{ name = "origin", role = "origin", count = 1, up_mbit = 200, down_mbit = 100 }},
+            {{ name = "home", role = "player", count = 1, up_mbit = 10, down_mbit = 100{key} }},
+        ]"#
+    );
+    launch(&swarm).wait_p50_s
+}
+
+#[test]
+fn a_disk_that_is_slower_than_the_line_writes_the_patch_and_reads_it_again() {
+    let one_pass = (64 << 20) as f64 / 2e6;
+    let wait = wait_with_disk(", disk_mb_s = 2");
+    assert!((1.85 * one_pass..2.2 * one_pass).contains(&wait), "{wait} s");
+    assert!(wait_with_disk("") < one_pass / 2.0);
+}

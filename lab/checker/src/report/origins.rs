@@ -23,11 +23,13 @@ pub struct OriginLoad {
     pub control_received_bytes: u64,
 }
 
-/// The processor time that the simulator charged to one group's honest peers.
+/// The time that the simulator charged to one group's honest peers.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Charged {
-    /// Their sum.
+    /// The sum of their processor time.
     pub cpu_s: f64,
+    /// The sum of the time that their disks were busy, if the scenario gives those a speed.
+    pub disk_s: f64,
     /// The longest that one of them, while starved, went without catching up with its inputs.
     pub behind_max_s: f64,
 }

@@ -64,6 +64,9 @@ pub struct SimArgs {
     /// End the launch at this second, to look at its start. Players who have not finished then break 5a
     #[arg(long, value_name = "SECONDS", conflicts_with = "random", value_parser = seconds)]
     until: Option<f64>,
+    /// Give every honest player that has no disk_mb_s a disk of this speed, in 10^6 bytes a second
+    #[arg(long, value_name = "N", conflicts_with = "random")]
+    disk_mb_s: Option<f64>,
     /// [default: messages for up to 2,000 peers, else flows]
     #[arg(long, conflicts_with = "random")]
     engine: Option<Engine>,
@@ -125,6 +128,10 @@ impl SimArgs {
         scenario.deadline_s = scenario.deadline_s.min(self.until.unwrap_or(f64::MAX));
         if self.no_attacks {
             scenario = scenario.without_attacks();
+        }
+        if let Some(speed) = self.disk_mb_s {
+            scenario = scenario.with_disks(speed);
+            scenario.validate()?;
         }
         let peers: usize = scenario.groups.iter().map(|group| group.count).sum();
         let flows = peers > MESSAGES_PEERS_MAX || self.compare.is_some();

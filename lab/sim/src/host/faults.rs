@@ -49,6 +49,7 @@ impl Host {
                 // An origin's or a seeder's copy was not downloaded.
                 if self.peer().role == Role::Player {
                     self.file.set_len(0);
+                    self.drive.iter().for_each(|drive| drive.wipe());
                 }
                 self.witness(Event::Wiped);
             }

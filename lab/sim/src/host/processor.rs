@@ -56,6 +56,8 @@ pub(super) struct Processor {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Usage {
     pub(crate) work: Nanos,
+    /// How long its drive was busy.
+    pub(crate) disk: Nanos,
     /// The longest that it went without catching up with its packets and inputs.
     pub(crate) behind_max: Nanos,
 }
@@ -63,6 +65,7 @@ pub(crate) struct Usage {
 impl Usage {
     pub(crate) fn add(&mut self, other: Self) {
         self.work += other.work;
+        self.disk += other.disk;
         self.behind_max = self.behind_max.max(other.behind_max);
     }
 }

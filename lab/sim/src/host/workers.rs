@@ -7,6 +7,7 @@ use patchswarm_protocol::store::{Job, Outcome, Scratch, Store};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+use super::drive::Drive;
 use super::processor::{Processor, cost, with_signatures};
 use crate::file::File;
 use crate::launch::Launch;
@@ -24,6 +25,7 @@ const STALL_MAX: Nanos = 40 * MILLISECOND;
 pub(super) struct Workers {
     store: Store,
     file: Arc<File>,
+    drive: Option<Arc<Drive>>,
     scratch: Scratch,
     /// By priority, then in order of arrival.
     waiting: BTreeMap<(u8, u64), Box<Job>>,
@@ -42,10 +44,16 @@ enum Stage {
 }
 
 impl Workers {
-    pub(super) fn new(store: Store, file: Arc<File>, launch: &Launch, rng: ChaCha8Rng) -> Self {
+    pub(super) fn new(
+        store: Store,
+        (file, drive): (Arc<File>, Option<Arc<Drive>>),
+        launch: &Launch,
+        rng: ChaCha8Rng,
+    ) -> Self {
         Self {
             store,
             file,
+            drive,
             scratch: Scratch::default(),
             waiting: BTreeMap::new(),
             submitted: 0,
@@ -78,7 +86,8 @@ impl Workers {
                 let work = signatures + bytes * self.byte_factor * cost::JOB_KILOBYTE / 1000;
                 processor.busy_workers += 1;
                 let time = processor.charge_worker(work, now).unwrap_or(self.time_for(bytes));
-                let at = now + time + self.latency();
+                let read_at = self.drive.as_ref().map_or(now, |drive| drive.charge(now));
+                let at = read_at + time + self.latency();
                 self.agenda.add(at, Stage::Answer(outcome.expect("memory does not fail")));
                 None
             }

@@ -97,6 +97,7 @@ pub(super) fn plain_group(
         upload_copies: None,
         goal_s: None,
         min_mbit: None,
+        disk_mb_s: None,
         clock_offset_s: 0.0,
         nat: Nat::None,
         port_mapping: None,
