@@ -59,6 +59,11 @@ struct RunArgs {
     /// Make the attackers honest
     #[arg(long)]
     no_attacks: bool,
+    // Gains a control for what real lines cost. Off because players have such lines. Turn it on
+    // for that comparison. See journal/real-lines.md.
+    /// Leave out every `line` and `new_port`
+    #[arg(long)]
+    clean_lines: bool,
     // Gains a control for what deltas save: with a change of 8%, the median wait was 19.2 s, not
     // 3.6. Off because studios ship deltas. Turn it on for that comparison. See journal/updates.md.
     /// Ship the whole game to every player, whatever version they have
@@ -116,6 +121,7 @@ fn run(args: &RunArgs) -> Result<bool> {
     let mut scenario = Scenario::load(&args.scenario)?;
     scenario.seed = args.seed.unwrap_or(scenario.seed);
     let scenario = if args.no_attacks { scenario.without_attacks() } else { scenario };
+    let scenario = if args.clean_lines { scenario.on_clean_lines() } else { scenario };
     let scenario = if args.no_deltas { scenario.without_deltas() } else { scenario };
     let lab = std::env::current_exe().context("cannot find this program's own path")?;
     let programs = Programs { peer: lab.with_file_name("patchswarm"), attacker: lab };

@@ -19,6 +19,9 @@ pub(crate) fn check(plan: &Plan) -> Result<(), Unmodelled> {
     if plan.peers.iter().any(|peer| peer.udp_blocked) {
         return refuse("udp_blocked");
     }
+    if plan.peers.iter().any(|peer| !peer.line.is_clean()) {
+        return refuse("troubled lines");
+    }
     if plan.peers.iter().any(|peer| !plan.clock_in_bounds(peer.clock_offset_us)) {
         return refuse("wrong clocks");
     }
@@ -55,6 +58,7 @@ pub(crate) fn check(plan: &Plan) -> Result<(), Unmodelled> {
                     return refuse("pauses or freezes");
                 }
                 Action::StepClock(..) => return refuse("wrong clocks"),
+                Action::NewPort(_) => return refuse("changes of port"),
                 Action::Cut(_) | Action::Heal(_) => return refuse("partitions"),
             }
         }

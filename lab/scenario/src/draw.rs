@@ -65,6 +65,7 @@ impl Peer {
             port_mapping: group.port_mapping,
             ipv6: group.ipv6,
             udp_blocked: group.udp_blocked,
+            line: group.line,
             address: group.address.clone(),
             arrive_us: micros(first + share * (last - first)),
             changed_percent: group.changed_percent,

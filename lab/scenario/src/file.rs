@@ -6,6 +6,8 @@ use std::str::FromStr;
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
+use crate::Line;
+
 /// One launch: the patch, who takes part, their links and what goes wrong.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -115,6 +117,9 @@ pub struct Group {
     /// Whether their network lets no UDP through.
     #[serde(default)]
     pub udp_blocked: bool,
+    /// What their lines do to packets.
+    #[serde(default, skip_serializing_if = "Line::is_clean")]
+    pub line: Line,
     /// Peers whose groups give the same name here have one IP address, and a port each.
     pub address: Option<String>,
     /// What they do wrong; by default, nothing.
@@ -292,6 +297,8 @@ pub enum FaultKind {
     Unlink,
     /// Their machines have little processor time for them.
     Starve,
+    /// Their NATs forget all UDP flows, and give them other outside ports.
+    NewPort,
 }
 
 /// What an attacker does.

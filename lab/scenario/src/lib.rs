@@ -13,6 +13,7 @@ mod file;
 mod fleet;
 mod folder;
 pub mod game;
+mod line;
 mod patch;
 mod plan;
 mod reach;
@@ -31,6 +32,7 @@ pub use file::{
 };
 pub use fleet::{Fleet, Partition};
 pub use folder::RunFolder;
+pub use line::{Line, Pie, Policer, Verdict};
 pub use patch::Patch;
 pub use plan::{Attack, Effect, Peer, Plan, PlannedLedger, Starvation};
 pub use reach::Crossing;

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttackKind, Change, Cut, Group, Link, Nat, Patch, PeerIndex, Role, Scenario, Step, Withdrawal,
+    AttackKind, Change, Cut, Group, Line, Link, Nat, Patch, PeerIndex, Role, Scenario, Step,
+    Withdrawal,
 };
 
 /// Everything that a harness must do. Times are microseconds from release.
@@ -89,6 +90,9 @@ pub struct Peer {
     /// Whether its network lets no UDP through.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub udp_blocked: bool,
+    /// What its line does to packets.
+    #[serde(default, skip_serializing_if = "Line::is_clean")]
+    pub line: Line,
     /// Names the IP address that it shares with others.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub address: Option<String>,

@@ -45,6 +45,7 @@ impl Plan {
             ("port_mapping", any(|peer| peer.port_mapping.is_some())),
             ("ipv6", any(|peer| peer.ipv6)),
             ("udp_blocked", any(|peer| peer.udp_blocked)),
+            ("line", any(|peer| !peer.line.is_clean())),
         ];
         keys.into_iter().filter_map(|(key, is_used)| is_used.then_some(key)).collect()
     }

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use rand::RngExt;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
@@ -17,7 +17,10 @@ use crate::{
 /// Fills in the plan's steps and cuts, and who is scored.
 pub(crate) fn schedule(plan: &mut Plan, faults: &[Fault], rng: &mut ChaCha8Rng) {
     let mut strikes = vec![Vec::new(); plan.peers.len()];
+    // Changes of port move no other fault's victims, so that a launch can be run without them.
+    let mut ports_rng = ChaCha8Rng::seed_from_u64(!plan.seed);
     for fault in faults {
+        let rng = if fault.kind == FaultKind::NewPort { &mut ports_rng } else { &mut *rng };
         let members = members(plan, &fault.group);
         let every_us = fault.every_s.map_or(usize::MAX, |s| micros(s).max(1) as usize);
         for at_us in (micros(fault.at_s)..plan.deadline_us).step_by(every_us) {
@@ -141,6 +144,7 @@ impl Life {
                 self.stop(strike, Stop::Rollback(number));
             }
             FaultKind::Rot => self.add(at_us, Action::Rot(peer, strike.seed)),
+            FaultKind::NewPort => self.add(at_us, Action::NewPort(peer)),
             FaultKind::Pause => self.halt(strike, false),
             FaultKind::Freeze => self.halt(strike, true),
             FaultKind::ClockStep => {

@@ -37,6 +37,8 @@ pub enum Action {
     Resume(PeerIndex),
     /// The peer's wall clock jumps by this many microseconds.
     StepClock(PeerIndex, i64),
+    /// The peer's NAT forgets all UDP flows, and gives it other outside ports.
+    NewPort(PeerIndex),
     /// This entry of [`Plan::cuts`] begins.
     Cut(usize),
     /// This entry of [`Plan::cuts`] ends.
@@ -68,6 +70,7 @@ impl Action {
             | Self::Pause(peer)
             | Self::Freeze(peer)
             | Self::Resume(peer)
+            | Self::NewPort(peer)
             | Self::StepClock(peer, _) => Some(peer),
             Self::Cut(_) | Self::Heal(_) => None,
         }

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use crate::{
-    Change, Fault, FaultKind, Group, Link, Nat, Role, Scenario, TIME_SERVERS, TimeFault, Withdrawal,
+    Change, Fault, FaultKind, Group, Line, Link, Nat, Role, Scenario, TIME_SERVERS, TimeFault,
+    Withdrawal,
 };
 
 /// A fault that repeats more often than this is a typing mistake, and would
@@ -43,7 +44,8 @@ impl Scenario {
         let at = |place: String| move |problem| ScenarioError::Invalid { place, problem };
         self.check_top().map_err(at("top level".into()))?;
         for group in &self.groups {
-            self.check_group(group).map_err(at(format!("group \"{}\"", group.name)))?;
+            let checked = self.check_group(group).and_then(|()| check_line(group));
+            checked.map_err(at(format!("group \"{}\"", group.name)))?;
         }
         for (i, link) in self.links.iter().enumerate() {
             self.check_link(link).map_err(at(format!("link {}", i + 1)))?;
@@ -226,9 +228,14 @@ impl Scenario {
             fault.groups.is_empty() || fault.kind == FaultKind::Partition,
             "only a partition takes groups",
         )?;
+        let Group { nat, port_mapping, .. } = self.group_named(&fault.group)?;
         require(
-            fault.for_s.is_none() || fault.kind != FaultKind::Rot,
-            "rot cannot be undone; remove for_s",
+            fault.kind != FaultKind::NewPort || (*nat != Nat::None && port_mapping.is_none()),
+            "a new_port needs a group with a nat and no port_mapping",
+        )?;
+        require(
+            fault.for_s.is_none() || ![Rot, FaultKind::NewPort].contains(&fault.kind),
+            &format!("{} cannot be undone; remove for_s", fault.kind),
         )
     }
 
@@ -281,6 +288,23 @@ impl FromStr for Scenario {
     }
 }
 
+fn check_line(group: &Group) -> Check {
+    let line = group.line;
+    require(line.mtu.is_none_or(|it| Line::MTUS.contains(&it)), "mtu must be from 1280 to 1500")?;
+    require(line.mtu.is_some() || !line.vpn, "vpn needs an mtu")?;
+    require((0.0..=100.0).contains(&line.late_percent), "late_percent must be from 0 to 100")?;
+    require((0.0..=1000.0).contains(&line.late_ms), "late_ms must be from 0 to 1000")?;
+    require(
+        (line.late_percent > 0.0) == (line.late_ms > 0.0),
+        "late_percent and late_ms need each other",
+    )?;
+    positive("pie_ms", line.pie_ms)?;
+    require(line.pie_ms.is_some() || !line.ecn, "ecn needs pie_ms")?;
+    positive("udp_mbit", line.udp_mbit)?;
+    require(group.nat != Nat::None || !line.tracks_strangers, "tracks_strangers needs a nat")?;
+    require(group.role != Role::Mirror || line.is_clean(), "a mirror takes no line")
+}
+
 type Check = Result<(), String>;
 
 fn require(holds: bool, problem: &str) -> Check {
@@ -327,6 +351,10 @@ mod tests {
             (fault("kind = 'crash'\ngroup = 'home'\ncount = 11"), "the 10 peers"),
             (fault("kind = 'clock_step'\ngroup = 'home'"), "fault 1 (clock_step): a clock_step"),
             (fault("kind = 'unlink'\ngroup = 'home'"), "needs from"),
+            ("line = { mtu = 9000 }".into(), "group \"home\": mtu must be"),
+            ("line = { late_ms = 5 }".into(), "need each other"),
+            ("line = { pie = 5 }".into(), "unknown field `pie`"),
+            (fault("kind = 'new_port'\ngroup = 'home'"), "needs a group with a nat"),
             ("upload_copies = -1".into(), "upload_copies must be"),
             ("attack = 'flood'\ncommits = true".into(), "for honest players"),
             ("[[withdrawal]]\nat_s = 1\norigins = 2".into(), "withdrawal 1: the launch has fewer"),

@@ -70,6 +70,10 @@ impl Jobs {
         self.spawn(&self.wires, None, due_us, move || network.set_cut(cut, active).map(|()| None));
     }
 
+    pub(crate) fn change_port(&self, network: Arc<dyn Network>, peer: PeerIndex, due_us: u64) {
+        self.spawn(&self.wires, None, due_us, move || network.change_port(peer).map(|()| None));
+    }
+
     /// Hashes when a core is free. The result stays in the inspection, and so does an error.
     pub(crate) fn hash(&self, inspection: Inspection, then: impl FnOnce(Event) + Send + 'static) {
         self.hashing.spawn(move || drop(inspection.finish().map(then)));

@@ -7,8 +7,10 @@ mod hosts;
 mod ipv6;
 mod kernel;
 mod loopback;
+mod modem;
 mod namespace;
 mod port_mapping;
+mod shaper;
 mod trunk;
 
 use std::net::SocketAddrV4;
@@ -99,4 +101,9 @@ pub trait Network: Send + Sync {
 
     /// Begins or ends this entry of [`Plan::cuts`], and returns once that is done.
     fn set_cut(&self, cut: usize, active: bool) -> Result<()>;
+
+    /// Has `peer`'s NAT forget all UDP flows, and give it other outside ports.
+    fn change_port(&self, _peer: PeerIndex) -> Result<()> {
+        bail!("only --net kernel has NATs")
+    }
 }

@@ -111,6 +111,15 @@ pub(crate) fn reap(pid: Pid) -> io::Result<Remains> {
 /// Opens one more queue of the TUN device `name`, without blocking, in the
 /// calling thread's network namespace. The device lasts as long as its queues.
 pub(crate) fn open_tun_queue(name: &str) -> anyhow::Result<File> {
+    open_device(name, libc::IFF_TUN | libc::IFF_MULTI_QUEUE)
+}
+
+/// The same for a TAP device, which has one queue, of Ethernet frames.
+pub(crate) fn open_tap(name: &str) -> anyhow::Result<File> {
+    open_device(name, libc::IFF_TAP)
+}
+
+fn open_device(name: &str, kind: libc::c_int) -> anyhow::Result<File> {
     let mut options = File::options();
     options.read(true).write(true).custom_flags(libc::O_NONBLOCK);
     let file = options.open("/dev/net/tun").map_err(tun_error)?;
@@ -119,7 +128,7 @@ pub(crate) fn open_tun_queue(name: &str) -> anyhow::Result<File> {
     for (slot, byte) in request.ifr_name[..libc::IFNAMSIZ - 1].iter_mut().zip(name.bytes()) {
         *slot = byte as libc::c_char;
     }
-    request.ifr_ifru.ifru_flags = (libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_MULTI_QUEUE) as i16;
+    request.ifr_ifru.ifru_flags = (kind | libc::IFF_NO_PI) as i16;
     // SAFETY: TUNSETIFF reads and writes one `ifreq`, which outlives the call.
     if unsafe { libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &mut request) } < 0 {
         return Err(io::Error::last_os_error()).context(format!("cannot make the device {name}"));

@@ -1,11 +1,13 @@
 //! What `--net kernel` imposes, seen through plain UDP sockets. These tests need
 //! to make namespaces from a thread, so they do nothing unless run as root.
 
-use std::io::{ErrorKind, Write};
-use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
+use std::collections::BTreeSet;
+use std::io::{ErrorKind, IoSliceMut, Write};
+use std::net::{SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
+use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
-use nix::sys::socket::{setsockopt, sockopt};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, getsockopt, recvmsg, setsockopt, sockopt};
 use patchswarm_scenario::Plan;
 use patchswarm_testbed::net::{KernelNet, Mode, Network};
 
@@ -140,6 +142,95 @@ fn cone_nats_can_be_punched_and_symmetric_ones_cannot() {
     assert_eq!(world.receive(4), None);
     world.sockets[0].send_to(b"reply", seen[0]).unwrap();
     assert!(world.receive(4).is_some());
+}
+
+#[test]
+fn a_small_line_drops_larger_packets_and_clamps_tcp() {
+    let players = ["line = { mtu = 1492 }", "line = { mtu = 1420, vpn = true }"];
+    let Some(world) = World::new(&players, "") else { return };
+    let passes = |from, to, len| {
+        world.send(from, to, &vec![0; len]);
+        world.receive(to).is_some()
+    };
+    assert!(passes(0, 1, 1464) && passes(1, 0, 1464) && passes(0, 2, 1392));
+    assert!(!passes(0, 1, 1465) && !passes(1, 0, 1465) && !passes(0, 2, 1393));
+    world.sockets[2].connect(world.net.public_address(0)).unwrap();
+    assert_eq!(rustix::net::sockopt::ip_mtu(&world.sockets[2]), Ok(1420));
+
+    let _listener = world.net.on(0, || TcpListener::bind(world.net.listen_address(0))).unwrap();
+    let stream = world.net.on(1, || TcpStream::connect(world.net.public_address(0))).unwrap();
+    // Timestamps take twelve bytes of each segment.
+    assert_eq!(getsockopt(&stream, sockopt::TcpMaxSeg), Ok(1492 - 40 - 12));
+}
+
+#[test]
+fn lines_reorder_police_and_drop_batches() {
+    let late = "line = { late_percent = 20, late_ms = 100 }";
+    let players = [late, "line = { udp_mbit = 0.01 }", "line = { drops_batches = true }"];
+    let Some(world) = World::new(&players, "") else { return };
+    let arrivals = |to: usize| {
+        (0..60).for_each(|number| world.send(0, to, &[number; 1000]));
+        let mut first = [0];
+        Vec::from_iter(std::iter::from_fn(|| {
+            world.sockets[to].recv(&mut first).ok().map(|_| first)
+        }))
+    };
+    let reordered = arrivals(1);
+    assert!(reordered.len() == 60 && !reordered.is_sorted());
+    assert!((23..30).contains(&arrivals(2).len()));
+
+    setsockopt(&world.sockets[3], sockopt::UdpGsoSegment, &1000).unwrap();
+    world.send(3, 0, &[0; 2000]);
+    assert!(world.receive(0).is_none() && world.carry(3, 0).is_some());
+}
+
+#[test]
+fn a_managed_queue_marks_only_what_allows_it() {
+    let players = ["line = { pie_ms = 10, ecn = true }"; 2];
+    let Some(world) = World::new(&players, "") else { return };
+    setsockopt(&world.sockets[0], sockopt::RcvBufForce, &(4 << 20)).unwrap();
+    setsockopt(&world.sockets[0], sockopt::IpRecvTos, &true).unwrap();
+    setsockopt(&world.sockets[1], sockopt::Ipv4Tos, &2).unwrap();
+    // A tenth over the uplinks' rate, for two seconds.
+    let start = Instant::now();
+    for number in 0..2000 {
+        std::thread::sleep(Duration::from_millis(number).saturating_sub(start.elapsed()));
+        [1, 2].into_iter().for_each(|from| world.send(from, 0, &[from as u8; 96]));
+    }
+    let (mut seen, mut space) = (BTreeSet::new(), nix::cmsg_space!(u8));
+    loop {
+        let (mut from, socket) = ([0], world.sockets[0].as_raw_fd());
+        let mut parts = [IoSliceMut::new(&mut from)];
+        let received = recvmsg::<()>(socket, &mut parts, Some(&mut space), MsgFlags::empty());
+        let Ok(message) = received else { break };
+        let Some(ControlMessageOwned::Ipv4Tos(bits)) = message.cmsgs().unwrap().next() else {
+            panic!("no traffic class")
+        };
+        seen.insert((from[0], bits));
+    }
+    assert_eq!(seen, BTreeSet::from([(1, 2), (1, 3), (2, 0)]));
+}
+
+#[test]
+fn a_new_port_closes_the_old_one() {
+    let Some(world) = World::new(&["nat = 'cone'", "nat = 'symmetric'"], "") else { return };
+    for peer in [1, 1, 2] {
+        let old = world.carry(peer, 0).unwrap();
+        world.net.change_port(peer).unwrap();
+        let new = world.carry(peer, 0).unwrap();
+        for (address, is_open) in [(old, false), (new, true)] {
+            world.sockets[0].send_to(b"reply", address).unwrap();
+            assert_eq!(world.receive(peer).is_some(), is_open);
+        }
+    }
+}
+
+#[test]
+fn a_nat_that_tracks_strangers_gives_away_the_port_of_a_punch() {
+    let players = ["nat = 'cone'", "nat = 'cone'\nline = { tracks_strangers = true }"];
+    let Some(world) = World::new(&players, "") else { return };
+    assert_eq!(world.carry(2, 0), Some(world.net.public_address(2).into()));
+    assert_eq!([world.carry(1, 2), world.carry(2, 1)], [None, None]);
 }
 
 #[test]

@@ -47,6 +47,7 @@ impl Moments {
                 Action::Stop(_, Stop::Rollback(_)) => "disk is rolled back",
                 Action::Rot(..) => "disk rots",
                 Action::Pause(_) | Action::Freeze(_) => "peer is paused",
+                Action::NewPort(_) => "new ports",
                 Action::StepClock(..) => "clock jumps",
                 Action::Cut(_) => "partition begins",
                 Action::Heal(_) => "partition heals",

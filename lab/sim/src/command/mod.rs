@@ -82,6 +82,11 @@ pub struct SimArgs {
     /// Make every attacker honest
     #[arg(long, conflicts_with = "random")]
     no_attacks: bool,
+    // Gains a control for what real lines cost. Off because players have such lines. Turn it on
+    // for that comparison. See journal/real-lines.md.
+    /// Leave out every `line` and `new_port`
+    #[arg(long)]
+    clean_lines: bool,
     // Gains the rare paths of the random launches for a written scenario; not measured. Off because
     // the waits are then not those of a real launch. Turn it on to replay a random launch from its
     // file. See journal/what-the-simulator-found.md.
@@ -126,6 +131,9 @@ impl SimArgs {
         let mut scenario = Scenario::load(path)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.deadline_s = scenario.deadline_s.min(self.until.unwrap_or(f64::MAX));
+        if self.clean_lines {
+            scenario = scenario.on_clean_lines();
+        }
         if self.no_attacks {
             scenario = scenario.without_attacks();
         }

@@ -66,7 +66,7 @@ fn fates(plan: &Plan) -> Vec<Fate> {
             }
             Action::Rot(peer, _) => fates[peer].rotted = true,
             Action::StepClock(peer, by_us) => fates[peer].clock_error_us += by_us,
-            Action::Snapshot(..) | Action::Cut(_) | Action::Heal(_) => {}
+            Action::Snapshot(..) | Action::NewPort(_) | Action::Cut(_) | Action::Heal(_) => {}
         }
     }
     fates

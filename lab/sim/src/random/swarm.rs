@@ -103,6 +103,7 @@ pub(super) fn plain_group(
         port_mapping: None,
         ipv6: false,
         udp_blocked: false,
+        line: Default::default(),
         address: None,
         attack: None,
         attack_from_s: None,

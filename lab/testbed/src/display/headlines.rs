@@ -45,6 +45,7 @@ impl<'a> Headlines<'a> {
             Action::Freeze(_) => "frozen".into(),
             Action::Resume(_) => "resumed".into(),
             Action::StepClock(_, by_us) => format!("clock stepped by {:+} s", by_us as f64 / 1e6),
+            Action::NewPort(_) => "given a new port".into(),
             Action::Cut(index) => return self.lines.push(fault(&cut(index), "cut off")),
             Action::Heal(index) => return self.lines.push(fault(&cut(index), "joined again")),
             Action::Start(_) | Action::Snapshot(..) => return,

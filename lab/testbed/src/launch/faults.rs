@@ -87,6 +87,7 @@ impl Launch<'_> {
                 self.slots[peer].clock.step(by_us)?;
                 self.note_clock(sys::now_us(), peer)?;
             }
+            Action::NewPort(_) => self.jobs.change_port(self.stage.network.clone(), peer, due_us),
             Action::Cut(_) | Action::Heal(_) => unreachable!("cuts are done to no one peer"),
         }
         self.display.step(step.action);

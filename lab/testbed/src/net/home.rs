@@ -6,26 +6,17 @@
 //! having to find the rate from loss and delay.
 
 use std::net::Ipv4Addr;
+use std::sync::atomic::{AtomicU16, Ordering};
 
 use anyhow::Result;
-use patchswarm_scenario::{Nat, Peer, seconds};
+use patchswarm_scenario::{Line, Nat, Peer};
 
-use super::ipv6;
 use super::namespace::{HARDWARE_ADDRESS, Namespace};
 use super::port_mapping::GATEWAY;
+use super::shaper::shaper;
+use super::{ipv6, modem};
 
 const NEXT_HOP: &str = "169.254.0.1";
-
-/// A full packet with its Ethernet header, which is what the shaper charges.
-const FRAME_BYTES: f64 = 1514.0;
-
-/// An idle link may send this much at once. It makes up for late timers, which
-/// would otherwise cost throughput on a busy machine.
-const BURST_S: f64 = 0.005;
-const BURST_FRAMES_MIN: f64 = 2.0;
-
-/// The slowest modem still holds a sender's first flight.
-const QUEUE_FRAMES_MIN: f64 = 16.0;
 
 /// Only replies get in, and packets to a forwarded port. A stranger's packet is dropped before it is tracked, or
 /// it would take the very port that a hole punch is about to need.
@@ -41,6 +32,20 @@ const NO_UDP: &str = "table inet no_udp {
     chain forward { type filter hook forward priority filter; meta l4proto udp drop; }
 }\n";
 
+/// As an overlay does that mishandles offloads. Only a batch is longer than the interface allows.
+const NO_BATCHES: &str = "table inet no_batches {
+    chain forward {
+        type filter hook forward priority filter
+        iifname lan meta l4proto udp meta length > 1500 drop
+    }
+}\n";
+
+/// The IP and TCP headers in each family.
+const TCP_HEADERS: [(&str, usize); 2] = [("ipv4", 40), ("ipv6", 60)];
+
+/// A cone's outside port after its first change. Later ones follow it.
+const FIRST_NEW_PORT: u16 = 20_000;
+
 /// Where machines behind a NAT have their own addresses.
 const PRIVATE_SUBNET: Ipv4Addr = Ipv4Addr::new(192, 168, 0, 0);
 
@@ -53,6 +58,8 @@ pub(super) struct Home {
     /// The machine's own address; behind a NAT it is not `public`.
     pub(super) local: Ipv4Addr,
     pub(super) public: Ipv4Addr,
+    nat: Nat,
+    port_changes: AtomicU16,
 }
 
 impl Home {
@@ -64,6 +71,8 @@ impl Home {
             router: Namespace::new(&[FORWARD])?,
             local: if nat == Nat::None { public } else { private },
             public,
+            nat,
+            port_changes: AtomicU16::new(0),
         })
     }
 
@@ -76,8 +85,9 @@ impl Home {
         if peer.nat != Nat::None {
             script += &format!("address add {} dev wan\n", self.public);
             let ports = if peer.nat == Nat::Symmetric { "fully-random" } else { "" };
+            let firewall = if peer.line.tracks_strangers { "" } else { FIREWALL };
             self.router.nft(&format!(
-                "table ip home {{ {FIREWALL}
+                "table ip home {{ {firewall}
                     chain out {{
                         type nat hook postrouting priority srcnat; oifname wan masquerade {ports}
                     }}
@@ -88,7 +98,10 @@ impl Home {
             self.router.nft(NO_UDP)?;
         }
         self.router.ip(&script)?;
-        self.router.tc(&shaper("wan", peer.up_mbit, buffer_us))?;
+        if !modem::is_needed(&peer.line) {
+            self.router.tc(&shaper("wan", peer.up_mbit, buffer_us))?;
+        }
+        self.limit_packets(&peer.line)?;
         let address = format!("link set lo up\naddress add {} dev eth0\n", self.local);
         self.machine.ip(&(address + &route("eth0", "default")))?;
         if peer.port_mapping.is_some() {
@@ -107,6 +120,47 @@ impl Home {
         }
         Ok(())
     }
+
+    fn limit_packets(&self, line: &Line) -> Result<()> {
+        if line.drops_batches {
+            self.router.nft(NO_BATCHES)?;
+        }
+        let Some(mtu) = line.mtu else { return Ok(()) };
+        if line.vpn {
+            self.machine.ip(&format!("link set eth0 mtu {mtu}\n"))?;
+        }
+        let clamps = TCP_HEADERS.map(|(family, headers)| {
+            let (size, most) = ("tcp option maxseg size", mtu - headers);
+            format!("meta nfproto {family} tcp flags syn {size} > {most} {size} set {most}\n")
+        });
+        self.router.nft(&format!(
+            "table inet clamp {{ chain forward {{
+                type filter hook forward priority filter\n{}
+            }}\n}}\n",
+            clamps.concat()
+        ))
+    }
+
+    /// Tracks UDP in a fresh zone, where no old flow is known. A cone would then choose
+    /// the machine's own `port` again, so it is given another.
+    pub(super) fn change_port(&self, port: u16) -> Result<()> {
+        let turn = self.port_changes.fetch_add(1, Ordering::Relaxed);
+        let (zone, outside) = (turn + 1, FIRST_NEW_PORT + turn);
+        let mapping = match self.nat {
+            Nat::Cone => format!("oifname wan udp sport {port} snat to {}:{outside}", self.public),
+            Nat::Symmetric | Nat::None => String::new(),
+        };
+        self.router.nft(&format!(
+            "table ip moved\ndelete table ip moved\ntable ip moved {{
+                chain forget {{
+                    type filter hook prerouting priority raw; meta l4proto udp ct zone set {zone}
+                }}
+                chain out {{
+                    type nat hook postrouting priority srcnat - 1; {mapping}
+                }}
+            }}\n"
+        ))
+    }
 }
 
 /// The `ip` command that joins `near`, here, to `far` in another namespace.
@@ -122,16 +176,5 @@ pub(super) fn route(device: &str, destination: &str) -> String {
          link set {device} up\n\
          neighbour add {NEXT_HOP} lladdr {HARDWARE_ADDRESS} dev {device} nud permanent\n\
          route add {destination} via {NEXT_HOP} dev {device} onlink\n"
-    )
-}
-
-/// The `tc` command that limits what leaves by `device`, with a drop-tail queue.
-pub(super) fn shaper(device: &str, mbit: f64, buffer_us: u64) -> String {
-    let bytes_per_s = mbit * 1e6 / 8.0;
-    let burst = (bytes_per_s * BURST_S).max(BURST_FRAMES_MIN * FRAME_BYTES);
-    let limit = (bytes_per_s * seconds(buffer_us)).max(QUEUE_FRAMES_MIN * FRAME_BYTES);
-    format!(
-        "qdisc add dev {device} root tbf rate {:.0}bit burst {burst:.0} limit {limit:.0}\n",
-        mbit * 1e6
     )
 }

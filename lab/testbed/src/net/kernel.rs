@@ -17,10 +17,11 @@ use patchswarm_scenario::{Cut, Peer, PeerIndex, Plan};
 use rayon::prelude::*;
 
 use super::delay::{self, BACKLOG_PACKETS, Wires};
-use super::home::{FORWARD, Home, cable, route, shaper};
+use super::home::{FORWARD, Home, cable, route};
 use super::namespace::{Namespace, become_root};
 use super::port_mapping::Daemon;
-use super::{Mode, Network, ipv6, trunk};
+use super::shaper::shaper;
+use super::{Mode, Network, ipv6, modem, trunk};
 use crate::sys;
 
 /// Each peer has a machine to itself, so all use one port.
@@ -114,12 +115,16 @@ impl KernelNet {
 
         // Packets to nowhere, such as a neighbour's private address, vanish without a reply.
         let mut cables = "link set lo up\nroute add blackhole default\n".to_string();
-        let (mut shapers, mut routes6) = (String::new(), String::new());
+        let (mut shapers, mut routes6, mut wires) = (String::new(), String::new(), Vec::new());
         for (&peer, home) in &homes {
             let device = format!("home{peer}");
-            cables += &cable(&device, "wan", &home.router);
+            if modem::is_needed(&plan.peers[peer].line) {
+                wires.push(modem::start(plan, peer, &home.router, (&core, &device))?);
+            } else {
+                cables += &cable(&device, "wan", &home.router);
+                shapers += &shaper(&device, plan.peers[peer].down_mbit, plan.buffer_us);
+            }
             cables += &route(&device, &home.public.to_string());
-            shapers += &shaper(&device, plan.peers[peer].down_mbit, plan.buffer_us);
             if dual.contains(&peer) {
                 routes6 += &ipv6::route(&device, &ipv6::address(home.public).to_string());
             }
@@ -140,7 +145,7 @@ impl KernelNet {
         let _daemons = daemons.collect::<Result<_>>()?;
 
         let senders: Vec<_> = homes.keys().map(|&peer| &plan.peers[peer]).collect();
-        let wires = lay_delay_lines(plan, &senders, &core, subnet)?;
+        wires.extend(lay_delay_lines(plan, &senders, &core, subnet)?);
         Ok(Self { core, homes, addresses, cuts: plan.cuts.clone(), dual, wires, _daemons })
     }
 
@@ -196,6 +201,10 @@ impl Network for KernelNet {
 
     fn place(&self, peer: PeerIndex, command: &mut Command) {
         self.homes[&peer].machine.place(command);
+    }
+
+    fn change_port(&self, peer: PeerIndex) -> Result<()> {
+        self.homes[&peer].change_port(PORT)
     }
 
     fn set_cut(&self, index: usize, active: bool) -> Result<()> {
