@@ -42,7 +42,7 @@ An unsure origin can give a receipt too, so it empties the note. A user with no 
 - **A cache that admits its age does not count.** The origin still goes forward by its copy, or a new server behind such a CDN would serve nothing at all. `vouch` makes it sure, so that this is no dead end.
 - **A ledger that names a store changes the sources before it is taken.** Otherwise a new origin would become sure by the very cache that the direct URL is there to bypass.
 - **The studio's `--out` is a source only if each of the game's served releases has one.** A withdrawal need not be written to another release's folder.
-- **At its start such an origin also looks at the sites in `folders.txt`.** One that has withdrawn the release, or whose disk fails, becomes a source. One that is unmounted or closed to this user looks like one that was deleted, and is passed over.
+- **At its start such an origin also looks at the sites in `folders.txt`.** If one has withdrawn the release or is missing, they become a source. At first an unmounted site was passed over, since it looks like one that was deleted; that was [a wrong answer](bugs/a-new-origin-passes-over-an-unmounted-site.md).
 
 Reading every second is cheap. A file on a disk is compared with the last bytes, and checked only if it differs. A file of over 32 KiB on the web takes one conditional request on a connection that stays open, where a player's way of fetching takes two requests and the whole body.
 

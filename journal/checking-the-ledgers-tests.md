@@ -11,7 +11,7 @@ scenario or rule's removal was dropped. The authors' own lists were honest: both
 | test | what running the stricter form showed | now |
 | --- | --- | --- |
 | Two amendments that cross | **A wrong answer.** The slower `amend` exited with 0, and its own mirror was in no list. The manual still promised exit 5. | [Mended](bugs/two-amendments-at-once-lost-one.md), and the test is back. |
-| A new origin in the studio's folder, after a withdrawal that went only to a site and to an origin that is then lost | **A wrong answer.** `withdraw` exited with 0, and a player then installed the release, whether or not the site could be read. | Mended: such an origin [looks at the noted sites](an-origin-after-a-start.md), and the test is back. **A site that is unmounted is still passed over,** and with the origin lost `promote` no longer waits for such a site. That is the limit of a disk and a source that both lose a change. |
+| A new origin in the studio's folder, after a withdrawal that went only to a site and to an origin that is then lost | **A wrong answer.** `withdraw` exited with 0, and a player then installed the release, whether or not the site could be read. | Mended: such an origin [looks at the noted sites](an-origin-after-a-start.md), and the test is back. A site that is unmounted was still passed over, also by `promote`, until [a later mend](bugs/a-new-origin-passes-over-an-unmounted-site.md). |
 | A torn withdrawal that appears while `amend` runs | Nothing is overwritten. | Restored. |
 | A hotfix on a copy, beside a staged release | It could pass merely because the player found no manifest. | The player now has both manifests. |
 | `withdraw_elsewhere` took any exit code with the right message | Not run in a failing form. | It takes only 0 or 7. |

@@ -9,7 +9,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
 | S1 | [A handover only warns of derived origins' keys](a-handover-only-warns-of-derived-keys.md) | new | open |
-| S1 | [A new origin passes over a site that is not mounted](a-new-origin-passes-over-an-unmounted-site.md) | new | open |
 | S1 | [An origin's disk and its source both lose a withdrawal](an-origins-disk-and-source-both-lose-a-withdrawal.md) | new | no fix is possible |
 | S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | no fix is possible |
 | S1 | [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) | B76 | no fix is possible |
@@ -61,7 +60,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | partly mended |
 | S3 | [A rerun of `revoke` takes the name's new key](a-rerun-of-revoke-takes-the-names-new-key.md) | new | open |
-| S3 | [A running push overrides a promotion](a-running-push-overrides-a-promotion.md) | new | open |
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
@@ -135,6 +133,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A new file that was changed with its times kept was called ready](a-staged-file-was-changed-with-its-times-kept.md) | new | mended |
 | S1 | [A new file that was taken away during the last check was installed as zeros](a-quarantined-file-was-installed-as-zeros.md) | new | mended |
 | S1 | [A new file under an inherited pattern is not kept](a-new-file-under-a-keep-pattern-is-reset.md) | new | mended |
+| S1 | [A new origin passes over a site that is not mounted](a-new-origin-passes-over-an-unmounted-site.md) | new | mended |
 | S1 | [A new part takes files from players who have chosen other parts](a-new-part-takes-files-from-players-unannounced.md) | new | mended |
 | S1 | [A new publisher's key keeps the stolen renewal key](a-new-publisher-key-keeps-the-stolen-renewal-key.md) | new | mended |
 | S1 | [A part that was not chosen stayed in the game at its old version](an-unchosen-part-stays-at-the-old-version.md) | new | mended |
@@ -814,6 +813,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A rollback in mid-download demanded a ticket for the installed release](a-rollback-to-the-installed-release-needs-a-ticket.md) | new | mended |
 | S3 | [A rollback was refused for a player of a new part](a-rollback-is-refused-for-a-player-of-a-new-part.md) | new | mended |
 | S3 | [A rotating name server gave dials the same dead address again and again](a-rotating-name-server-gave-dials-a-dead-address.md) | new | mended |
+| S3 | [A running push overrides a promotion](a-running-push-overrides-a-promotion.md) | new | mended |
 | S3 | [A saved `get` failed for the sake of a proof](a-saved-get-fails-for-the-sake-of-a-proof.md) | new | mended |
 | S3 | [A sealed pre-load was taken for a live channel that was unread](a-sealed-pre-load-is-taken-for-the-live-channel.md) | new | mended |
 | S3 | [A second run deleted a whole download, and fetched the same change from another payload](a-rerun-gave-up-a-whole-download.md) | new | mended |

@@ -1,20 +1,16 @@
 # A running push overrides a promotion
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent trial.
 
-**Promises.** None.
-
 **How it showed.** While the hotfix 1.1 was being pushed to `live`, the beta 2.0 was promoted there. The push then printed `live`, and not `superseded`, and players went from 2.0 to 1.1.
 
-**Cause.** A push yields only to a live release with a higher number, and numbers follow the order of the pushes. The beta was pushed before the hotfix.
+**Cause.** A push yielded only to a live release with a higher number, and numbers follow the order of the pushes. The beta was pushed before the hotfix.
 
-**Fix.** None yet. The outcome is that of running the two commands one after the other. A push could note the channel's live release when it begins, and yield if that has changed to a later promotion's.
+**Fix.** A channel counts how often `promote` has changed its live release, and a push yields if that count has risen since it began. Yielding to any change of the live release would have been wrong:
+an earlier push that ends first, a rollback and a reissue change it too, and the hotfix should follow those.
 
-**Test.** The expected failure below, in `crates/cli/tests/commands/named.rs`.
+**Test.** `a_running_push_undoes_no_promotion` in `crates/cli/tests/commands/named.rs`.
 
-**Cost.** None.
-
-**Still open.** If a release that was pushed earlier, such as a beta, is promoted while a push to the same channel runs, the push replaces it and prints `live`. Promote it again once the push has ended.
-The expected failure is `a_running_push_undoes_no_promotion`.
+**Cost.** A byte for each channel in the ledger.

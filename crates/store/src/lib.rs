@@ -11,6 +11,7 @@ mod bucket;
 mod credentials;
 mod error;
 mod folder;
+mod note;
 mod probe;
 mod settings;
 
@@ -18,6 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use address::{Address, AddressError, parse_direct_url, parse_public_url};
 pub use error::Error;
+pub use note::Noted;
 use serde::Serialize;
 pub use settings::{S3Settings, Settings, parse_validity};
 

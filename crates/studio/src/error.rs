@@ -228,12 +228,14 @@ pub enum Error {
     )]
     AmendmentsCrossed,
     #[error(
-        "{0} is gone, and may have held a withdrawal, and no origin is sure of the ledger; mount the site and \
-         run this again or, to make it anew, add --origins-down if nobody can have withdrawn the release"
+        "{} is out of reach, and may hold a withdrawal, and no origin is sure of the ledger; mount the site and \
+         run this again or, if it is gone, delete its line in {}, or add --origins-down if nobody can have \
+         withdrawn the release",
+        .0.folder.display(), .0.note.display()
     )]
-    SiteLost(PathBuf),
+    SiteLost(OutOfReach),
     #[error(
-        "{} is out of reach, and may hold a withdrawal; mount it and run this again or, if that folder is \
+        "{} is out of reach, and may hold or lack a withdrawal; mount it and run this again or, if that folder is \
          gone, delete its line in {}",
         .0.folder.display(), .0.note.display()
     )]

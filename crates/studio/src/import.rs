@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files;
 use patchswarm_runtime::{Controls, file_name_of, is_url, read_place, unix_ms};
+use patchswarm_store::Noted;
 use patchswarm_trust::{ChannelState, Draft, GrantedKey, KeyRole, Manifest, Statement};
 use patchswarm_update::Release;
 
@@ -130,7 +131,7 @@ pub(crate) fn servers_after_a_withdrawal(statement: &Path) -> Vec<Statement> {
 
 /// The folders to which the old notes lead from a folder of keys: its sites, the folders of earlier keys, and the
 /// other releases' `--out`, the latest first. Any of them may hold a withdrawal.
-pub(crate) fn folders(keys: &Path) -> Result<Vec<PathBuf>, patchswarm_runtime::Error> {
+pub(crate) fn folders(keys: &Path) -> Result<Vec<Noted>, patchswarm_runtime::Error> {
     let (mut outs, mut sites) = (Vec::from_iter(real_path(keys)?), Vec::new());
     let (mut next, mut searched) = (0, BTreeSet::new());
     while let Some(out) = outs.get(next).cloned() {
@@ -147,8 +148,11 @@ pub(crate) fn folders(keys: &Path) -> Result<Vec<PathBuf>, patchswarm_runtime::E
             };
             let note = files::text(&unless_forbidden(read_if_file(&path))?.unwrap_or_default());
             // A line has the path from the note's folder, a tab, and the whole path.
-            let place =
-                |line: &str| line.split('\t').find_map(|it| out.join(it).canonicalize().ok());
+            let place = |line: &str| {
+                let in_reach = line.split('\t').find_map(|it| out.join(it).canonicalize().ok());
+                let whole = line.rsplit('\t').next().map(PathBuf::from);
+                in_reach.or(whole.filter(|it| levels_up == 2 && it.is_absolute()))
+            };
             let places = note.lines().filter(|it| !it.is_empty()).filter_map(place);
             let folders = places.filter_map(|it| it.ancestors().nth(levels_up).map(PathBuf::from));
             if levels_up == 2 { sites.extend(folders) } else { found.extend(folders) }
@@ -163,7 +167,8 @@ pub(crate) fn folders(keys: &Path) -> Result<Vec<PathBuf>, patchswarm_runtime::E
             outs.extend((!outs.contains(&folder)).then_some(folder));
         }
     }
-    Ok([sites, outs].concat())
+    let noted = |is_site| move |folder| Noted { folder, is_site };
+    Ok(sites.into_iter().map(noted(true)).chain(outs.into_iter().map(noted(false))).collect())
 }
 
 /// The `--out` folders in `parent` whose releases share a key with `own`, the latest first. Other folders there may

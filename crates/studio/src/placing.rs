@@ -69,6 +69,7 @@ pub(crate) fn put(
         former,
         highest_rank: ranks.fold(old.highest_rank, u64::max),
         promoted_ms: now_ms,
+        promotions: old.promotions,
         valid_ms: placing.valid.map(|it| it.as_millis() as u64),
         site: placing.site,
         ..ChannelState::default()

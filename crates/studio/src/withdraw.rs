@@ -28,8 +28,10 @@ pub fn withdraw(selection: &Selection, reason: &str) -> Result<Report, Error> {
     }
     let mut subject = Subject::open(selection, &[], true)?;
     subject.ensure_meant()?;
+    let missed = subject.folders.missing_site_of(&subject.manifest);
     let (act, home) = subject.act();
-    let announcement = withdraw_in(home, &act, reason)?;
+    let mut announcement = withdraw_in(home, &act, reason)?;
+    announcement.fail(missed.map(Error::CopyOutOfReach));
     Ok(subject.report(Some("withdraw"), announcement))
 }
 

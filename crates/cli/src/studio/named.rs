@@ -335,7 +335,7 @@ pub(crate) fn print_promoted(promoted: &Promoted, as_json: bool) -> Result<(), F
         _ if as_json => answer(event("promoted", promoted_json(promoted))),
         PromotionState::Live => answer(format_args!("live       {patch} ({version}) on {channel}")),
         PromotionState::Superseded => answer(format_args!(
-            "superseded {version} is kept, but a later release has gone live on {channel}"
+            "superseded {version} is kept, but another release went live on {channel} meanwhile"
         )),
         PromotionState::Pending => {
             answer(format_args!("pending    {patch} ({version}) on {channel}"))?;

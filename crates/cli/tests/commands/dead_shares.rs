@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use crate::channels::{add_release, origin, update};
 use crate::following::id;
 use crate::harness::{Launch, Process};
+use crate::only_a_yes::waits;
 use crate::promotions::{LIVE, copy_of, follower, promotion, promotion_on, releases};
 use crate::uploads::site;
 use crate::web::scripted;
@@ -24,6 +25,14 @@ fn spoil(launch: &Launch, path: &str) {
 fn unmount(launch: &Launch, path: &str) {
     fs::rename(launch.path(path), launch.path(&format!("{path}.away"))).unwrap();
 }
+
+/// The share is the site itself, and leaves its mount point.
+fn empty(launch: &Launch, path: &str) {
+    unmount(launch, path);
+    fs::create_dir(launch.path(path)).unwrap();
+}
+
+const LOSSES: [fn(&Launch, &str); 3] = [spoil, unmount, empty];
 
 fn mend(launch: &Launch, path: &str) {
     fs::remove_file(launch.path(path)).ok();
@@ -64,10 +73,11 @@ fn withdrawn_on_the_share() -> Launch {
 }
 
 #[test]
-fn an_origin_keeps_a_release_from_being_promoted_past_a_share_that_holds_its_withdrawal() {
-    for lose in [spoil, unmount] {
+fn a_release_is_not_promoted_past_a_share_that_may_hold_its_withdrawal() {
+    for lose in LOSSES {
         let launch = withdrawn_on_the_share();
         lose(&launch, SHARE);
+        launch.fail(&promotion_on("www", 1), 7, "folders.txt");
         let _told = far_origin(&launch);
         launch.fail(&promotion_on("www", 1), 11, "crashes");
         assert!(!launch.has(LIVE) && !launch.has("www/objects"));
@@ -91,11 +101,44 @@ fn an_origin_in_the_studios_folder_gives_no_receipt_for_a_withdrawal_that_lies_o
 
 #[test]
 fn a_new_origin_in_the_studios_folder_confirms_no_release_that_a_dead_share_has_withdrawn() {
-    let launch = withdrawn_on_the_share();
-    spoil(&launch, SHARE);
+    for lose in LOSSES {
+        let launch = withdrawn_on_the_share();
+        lose(&launch, SHARE);
+        let _origin = origin(&launch, "r1/public", "");
+        assert_eq!(waits(update(&launch, FIRST, "--ask-for 1s")), "origin_unsure");
+        let vouch = format!("vouch {FIRST} --publisher-key r1/publisher.key");
+        launch.fail(&vouch, 7, "folders.txt");
+        mend(&launch, SHARE);
+        update(&launch, FIRST, "").expect_failure(11, "crashes");
+        launch.fail(&vouch, 11, "crashes");
+    }
+}
+
+#[test]
+fn a_site_that_is_gone_holds_nobody_up_once_its_line_is_deleted() {
+    let launch = staged();
+    fs::remove_dir_all(launch.path(SHARE)).unwrap();
     let _origin = origin(&launch, "r1/public", "");
-    let (code, said) = update(&launch, FIRST, "--ask-for 1s").end();
-    assert!(!launch.has("game/version"), "{code:?}: {said}");
+    assert_eq!(waits(update(&launch, FIRST, "--ask-for 1s")), "origin_unsure");
+    let note = String::from_utf8(launch.read("r1/folders.txt")).unwrap();
+    let kept = note.split_inclusive('\n').filter(|it| !it.contains(SHARE));
+    launch.write("r1/folders.txt", String::from_iter(kept));
+    update(&launch, FIRST, "").expect_success();
+}
+
+#[test]
+fn neither_a_deleted_release_nor_a_site_that_never_had_this_one_holds_anybody_up() {
+    let launch = staged();
+    fs::remove_dir_all(launch.path("r2")).unwrap();
+    let first = origin(&launch, "r1/public", "");
+    update(&launch, FIRST, "").expect_success();
+    drop(first);
+    launch.succeed(&promotion_on("other", 1));
+
+    unmount(&launch, SHARE);
+    add_release(&launch, 3, "--open --keys r1");
+    let _origin = origin(&launch, "r3/public", "--state third");
+    update(&launch, "r3/public/release.manifest", "").expect_success();
 }
 
 #[test]
@@ -142,9 +185,8 @@ fn a_share_that_missed_a_withdrawal_is_no_source_for_a_promotion() {
     let launch = staged();
     unmount(&launch, SHARE);
     let told = far_origin(&launch);
-    let said = launch
-        .succeed(&format!("withdraw {FIRST} --publisher-key r1/publisher.key --reason crashes"));
-    assert!(said.contains(SHARE), "{said}");
+    let line = format!("withdraw {FIRST} --publisher-key r1/publisher.key --reason crashes");
+    launch.fail(&line, 7, "folders.txt");
     drop(told);
     mend(&launch, SHARE);
     let line = format!("promote {SHARE}/live.channel --copy --channel {LIVE} --same-channel");

@@ -501,7 +501,6 @@ fn a_push_that_is_run_again_undoes_no_promotion() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a running push overrides a promotion")]
 fn a_running_push_undoes_no_promotion() {
     let game = Game::in_a_folder();
     game.push("1.0", "live");
@@ -519,15 +518,18 @@ fn a_running_push_undoes_no_promotion() {
             return 0;
         }"#;
     game.launch.write("held", "");
-    let mut command = game.command(&game.push_line("1.1", "live"));
+    let mut command = game.command(&(game.push_line("1.1", "live") + " --json"));
     game.launch.preload(&mut command, hold);
     let mut hotfix = Process::spawn(command);
     hotfix.expect_line("held");
     game.succeed("promote 2.0 --to live");
     fs::remove_file(game.launch.path("held")).unwrap();
-    let (_, errors) = hotfix.end();
-    assert_eq!(game.json("list")["release_count"], 3, "{errors}");
-    assert_eq!(game.live("live"), "2.0", "known issue: a running push overrides a promotion");
+    assert_eq!(hotfix.expect("pushed")["state"], "superseded");
+    hotfix.expect_success();
+    assert_eq!(game.live("live"), "2.0");
+    game.succeed("promote 1.1 --to live");
+    game.push("1.2", "live");
+    assert_eq!(game.live("live"), "1.2");
 }
 
 #[test]

@@ -177,7 +177,7 @@ fn a_key_from_a_pipe_copies_a_release_from_site_to_site() {
 }
 
 #[test]
-fn the_earlier_checkout_of_a_job_with_only_the_key_holds_up_no_command_once_it_is_gone() {
+fn only_a_withdrawal_waits_for_the_earlier_checkout_of_a_job_with_only_the_key() {
     let launch = releases(1);
     launch.copy("r1/public", "job/artifact");
     fs::create_dir_all(launch.path("vault/keys")).unwrap();
@@ -188,6 +188,9 @@ fn the_earlier_checkout_of_a_job_with_only_the_key_holds_up_no_command_once_it_i
     fs::rename(launch.path("first"), launch.path("www")).unwrap();
     launch.succeed(&format!("{line} www/beta.channel"));
     let _origin = follower(&launch, 1);
-    let said = launch.succeed(&format!("withdraw {LIVE} --publisher-key vault/keys/key"));
-    assert!(said.contains("first, which vault/keys/folders.txt lists"), "{said}");
+    // That may as well be a share that is not mounted.
+    let line = format!("withdraw {LIVE} --publisher-key vault/keys/key");
+    launch.fail(&line, 7, "vault/keys/folders.txt");
+    fs::create_dir_all(launch.path("first/releases")).unwrap();
+    launch.succeed(&line);
 }

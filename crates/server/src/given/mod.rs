@@ -3,6 +3,7 @@
 mod markers;
 mod payloads;
 mod places;
+mod sites;
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
@@ -17,7 +18,7 @@ use patchswarm_update::Release;
 
 use crate::server::{self, Catalog, Folders, Patch, Server, Serving};
 use crate::state::inner_state;
-use crate::{Config, Error, Event, Given, import, lock, readers};
+use crate::{Config, Error, Event, Given, import, lock};
 
 type RuntimeError = patchswarm_runtime::Error;
 
@@ -51,9 +52,8 @@ pub(crate) fn run(
     let unstarted = Mutex::new(all.iter().map(|it| it.options.manifest.id()).collect());
     let catalog = GivenReleases { server, all, unstarted };
     thread::scope(|scope| {
-        for location in &places {
-            server
-                .spawn(scope, || readers::watch_place(&server.sources, location, &server.controls));
+        for place in &places {
+            server.spawn(scope, || place.watch(server));
         }
         server.supervise(scope, &catalog);
     });

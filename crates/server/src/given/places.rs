@@ -1,22 +1,57 @@
 //! Where an origin that is given its manifests reads the ledger.
 
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_runtime::{Error, Options, SourceKind, is_url, statement_location};
-use patchswarm_trust::{Game, Ledger, Manifest};
+use patchswarm_trust::{Game, Manifest};
 use patchswarm_update::Release;
 
 use super::GivenRelease;
+use super::sites::Sites;
+use crate::readers;
 use crate::server::Server;
+
+/// What one reader reads.
+pub(super) enum Place {
+    File(PathBuf, SourceKind),
+    Sites(Sites),
+}
+
+impl Place {
+    /// Keeps reading it until the server stops.
+    pub(super) fn watch(&self, server: &Server) {
+        let (sources, controls) = (&server.sources, &server.controls);
+        match self {
+            Self::File(location, _) => readers::watch_place(sources, location, controls),
+            Self::Sites(sites) => sources.keep_reading(controls, readers::READ_EVERY, |round| {
+                sources.place_read(&sites.note, round, &sites.read());
+                true
+            }),
+        }
+    }
+
+    fn location(&self) -> &Path {
+        match self {
+            Self::File(location, _) => location,
+            Self::Sites(sites) => &sites.note,
+        }
+    }
+
+    fn kind(&self) -> SourceKind {
+        match self {
+            Self::File(_, kind) => *kind,
+            Self::Sites(_) => SourceKind::Copy,
+        }
+    }
+}
 
 /// Tells the server's sources of each game's places, and returns them all. A game has none unless each of its
 /// releases has one, since a withdrawal need not have been written to another release's.
 pub(super) fn name_sources(
     server: &Server,
     releases: &mut [GivenRelease],
-) -> Result<Vec<PathBuf>, Error> {
+) -> Result<Vec<Place>, Error> {
     let Some(origin) = &server.config.origin else { return Ok(Vec::new()) };
     let mut found = Vec::new();
     for GivenRelease { options, keeper, .. } in
@@ -27,70 +62,46 @@ pub(super) fn name_sources(
             keeper.set_channels(vec![followed.name.clone()], Default::default());
         }
     }
-    let mut all = Vec::new();
-    for (keeper, places) in &found {
-        let has_a_channel = places.iter().any(|it| it.1 == SourceKind::Channel);
-        if has_a_channel
-            || found.iter().all(|(other, places)| !other.is(keeper) || !places.is_empty())
-        {
-            for (location, kind) in places {
-                server.sources.set_place(location, *kind, Some(keeper));
-                all.extend((!all.contains(location)).then(|| location.clone()));
+    let lacking = Vec::from_iter(found.iter().filter(|it| it.1.is_empty()).map(|it| it.0.clone()));
+    let mut all = Vec::<Place>::new();
+    for (keeper, places) in found {
+        let has_a_channel = places.iter().any(|it| it.kind() == SourceKind::Channel);
+        if has_a_channel || !lacking.iter().any(|it| it.is(&keeper)) {
+            for place in places {
+                server.sources.set_place(place.location(), place.kind(), Some(&keeper));
+                if all.iter().all(|it| it.location() != place.location()) {
+                    all.push(place);
+                }
             }
         }
     }
     Ok(all)
 }
 
-fn places_of(
-    options: &mut Options,
-    game: &Game,
-    key: &Path,
-) -> Result<Vec<(PathBuf, SourceKind)>, Error> {
+fn places_of(options: &mut Options, game: &Game, key: &Path) -> Result<Vec<Place>, Error> {
     let location = options.location.clone();
     let location = location.as_deref();
     if let Some(followed) = options.manifest.followed() {
-        return Ok(vec![(followed.location.clone(), SourceKind::Channel)]);
+        return Ok(vec![Place::File(followed.location.clone(), SourceKind::Channel)]);
     } else if let Some(url) = location.filter(|it| is_url(it)) {
         let urls = [url].into_iter().chain(options.found_at.as_deref());
-        return Ok(urls.map(|it| (statement_location(it), SourceKind::Copy)).collect());
+        return Ok(urls.map(|it| Place::File(statement_location(it), SourceKind::Copy)).collect());
     }
     let mut copies = Vec::new();
     for out in own_folders(location, &options.manifest, key)? {
         let manifest = out.join("public").join(Release::MANIFEST);
         let beside_key = out.join(format!("{:.16}.ledger", game.id()));
-        let sites = channels_that_may_stop(&out, &beside_key, &options.manifest);
-        copies.extend([statement_location(&manifest), beside_key].map(|it| (it, SourceKind::Copy)));
-        copies.extend(sites.into_iter().map(|it| (it, SourceKind::Copy)));
+        let sites = Sites::that_may_stop(&out, &beside_key, options.manifest.id());
+        copies.extend(
+            [statement_location(&manifest), beside_key].map(|it| Place::File(it, SourceKind::Copy)),
+        );
+        copies.extend(sites.map(Place::Sites));
         // An earlier program's withdrawal may lie there too.
         if !location.is_some_and(|it| it.canonicalize().is_ok_and(|it| it == manifest)) {
             options.also_at.push(manifest);
         }
     }
     Ok(copies)
-}
-
-/// The channels on the sites in `out`'s note that have withdrawn the release, or whose disk fails. A command
-/// that was given only a site and a key from elsewhere does not find `out`. The other sites are no sources, or
-/// each that was ever deleted or left behind would hold up every receipt.
-fn channels_that_may_stop(out: &Path, beside_key: &Path, manifest: &Manifest) -> Vec<PathBuf> {
-    let note = std::fs::read(out.join("folders.txt")).unwrap_or_default();
-    let known = std::fs::read(beside_key).ok().and_then(|it| Ledger::from_copy(&it).ok());
-    let channels_on = |line: &str| {
-        let (relative, whole) = line.split_once('\t').unwrap_or((line, line));
-        let site = out.join(relative).canonicalize().unwrap_or_else(|_| out.join(whole));
-        known.iter().flat_map(Ledger::channels).map(move |(name, _)| site.join(name))
-    };
-    let may_stop = |copy: &PathBuf| match std::fs::read(copy) {
-        Ok(bytes) => {
-            Ledger::from_copy(&bytes).is_ok_and(|it| it.withdrawal(manifest.id()).is_some())
-        }
-        Err(error) => !matches!(
-            error.kind(),
-            ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::PermissionDenied
-        ),
-    };
-    files::text(&note).lines().flat_map(channels_on).filter(may_stop).collect()
 }
 
 /// The folders of its manifest and its key, if `release` has written them for this release. Servers are given the other

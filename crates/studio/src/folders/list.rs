@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::files::{self, FileContext, Lock};
+use patchswarm_store::Noted;
 use patchswarm_update::Release;
 
 use super::note;
@@ -21,6 +22,10 @@ pub(crate) struct FolderList {
     pub(super) folders: Vec<Folder>,
     /// Noted folders that are absent or cannot be read, as on a share that is not mounted.
     pub(super) out_of_reach: Vec<OutOfReach>,
+    /// The folders, in reach or not, in which releases have been promoted.
+    sites: BTreeSet<PathBuf>,
+    /// Those of them that were [missing](Noted::is_a_missing_site) when the command began.
+    pub(super) missing_sites: Vec<OutOfReach>,
     locks: Vec<Lock>,
     /// A site's folder that has been made for the command.
     made: Option<PathBuf>,
@@ -45,8 +50,8 @@ pub(super) enum Role {
 impl FolderList {
     /// `named` are manifests and channels. A URL or a pipe among them, or among the keys, has no folder.
     pub(crate) fn find(key_files: &[&Path], named: &[&Path]) -> Result<Self, Error> {
-        let mut list =
-            Self { folders: Vec::new(), out_of_reach: Vec::new(), locks: Vec::new(), made: None };
+        let (folders, out_of_reach, sites, missing_sites, locks, made) = Default::default();
+        let mut list = Self { folders, out_of_reach, sites, missing_sites, locks, made };
         for file in key_files {
             for file in with_its_target(file)? {
                 list.add(folder_of(&file), Role::Keys)?;
@@ -79,6 +84,7 @@ impl FolderList {
             crate::site::create(folder)?;
             self.made = Some(folder.into());
         }
+        self.sites.extend(real_path(folder)?);
         self.add(folder.into(), Role::Named)
     }
 
@@ -114,7 +120,9 @@ impl FolderList {
                 (Err(_), Role::Noted) => continue,
                 (read, _) => read?,
             };
-            for folder in noted {
+            for noted in noted {
+                self.note_site(&noted, &path);
+                let folder = noted.folder;
                 match folder.canonicalize() {
                     Ok(real) if self.folders.iter().any(|it| it.real == real) => {}
                     Ok(real) => {
@@ -136,6 +144,13 @@ impl FolderList {
             }
         }
         Ok(())
+    }
+
+    fn note_site(&mut self, noted: &Noted, keys: &Path) {
+        let folder = noted.folder.canonicalize().unwrap_or_else(|_| noted.folder.clone());
+        if noted.is_site && self.sites.insert(folder.clone()) && noted.is_a_missing_site() {
+            self.missing_sites.push(OutOfReach { folder, note: note::path_in(keys) });
+        }
     }
 
     /// Waits so long for other commands that use any of the folders. Returns one that is still in use.
@@ -166,20 +181,14 @@ impl FolderList {
         self.folders.iter().map(|it| it.path.clone()).collect()
     }
 
-    /// Whether the note lists this folder, and it is not there.
-    pub(crate) fn has_lost(&self, folder: &Path) -> bool {
-        let parent = real_path(&folder_of(folder)).ok().flatten();
-        let whole = parent.zip(folder.file_name()).map(|(parent, name)| parent.join(name));
-        self.out_of_reach.iter().any(|it| Some(&it.folder) == whole.as_ref())
-    }
-
     /// Lists all the folders in the note in `folder`.
     pub(crate) fn write_note(&self, folder: &Path) -> Result<(), patchswarm_runtime::Error> {
         let in_reach = self.folders.iter().map(|it| &it.real);
         let own = note::path_in(folder).canonicalize().ok();
         // A folder that is gone stays in the one note that lists it, so that deleting one line gives it up.
         let gone = self.out_of_reach.iter().filter(|it| it.note.canonicalize().ok() == own);
-        note::write(folder, in_reach.chain(gone.map(|it| &it.folder)))
+        let noted = |it: &PathBuf| Noted { folder: it.clone(), is_site: self.sites.contains(it) };
+        note::write(folder, in_reach.chain(gone.map(|it| &it.folder)).map(noted))
     }
 }
 
@@ -197,7 +206,7 @@ pub(super) fn is_private(folder: &Path) -> Result<bool, patchswarm_runtime::Erro
 }
 
 /// Whoever can upload to a site could plant a note there, so only a folder of keys has one.
-fn noted_in(folder: &Path, role: Role) -> Result<Vec<PathBuf>, patchswarm_runtime::Error> {
+fn noted_in(folder: &Path, role: Role) -> Result<Vec<Noted>, patchswarm_runtime::Error> {
     if role != Role::Keys && !is_private(folder)? {
         return Ok(Vec::new());
     }

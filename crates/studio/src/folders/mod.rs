@@ -24,7 +24,7 @@ use crate::change::{Copies, Home, Swap};
 use crate::given::{Channel, Given, Located};
 use crate::paths::{folder_of, public_manifest};
 use crate::store::NamedStore;
-use crate::{Error, import};
+use crate::{Error, OutOfReach, import};
 
 /// Another command holds the folders for as long as it copies a release.
 pub(crate) const LOCK_WAIT: Duration = Duration::from_secs(120);
@@ -280,10 +280,33 @@ impl Folders {
 
     /// Fails unless every noted folder and every copy could be read.
     pub(crate) fn ensure_all_read(&mut self) -> Result<(), Error> {
-        match self.list.out_of_reach.first() {
+        match self.list.out_of_reach.first().or(self.list.missing_sites.first()) {
             Some(folder) => Err(Error::CopyOutOfReach(folder.clone())),
             None => self.unread.pop().map_or(Ok(()), Err),
         }
+    }
+
+    /// A site that is not there, and that may hold this release. No site has one that has never been promoted.
+    pub(crate) fn missing_site_of(&self, release: &Manifest) -> Option<OutOfReach> {
+        let latest = self.latest();
+        let is_listed = latest.is_some_and(|it| it.release(release.id()).is_some());
+        let is_from_before_ledgers = is_a_release(release) && release.terms().game.is_none();
+        let has_a_store = latest.is_some_and(|it| it.keys().store.is_some());
+        let site = self.list.missing_sites.first();
+        site.filter(|_| (is_listed || is_from_before_ledgers) && !has_a_store).cloned()
+    }
+
+    /// Whether a channel in the folder of the promotion's own serves this release already.
+    pub(crate) fn target_site_serves(&self, patch: PatchId) -> bool {
+        let mut channels = self.copies().filter_map(LedgerCopy::channel);
+        channels.any(|it| {
+            self.is_beside_the_target(&it.location) && it.state().is_ok_and(|it| it.serves(patch))
+        })
+    }
+
+    fn is_beside_the_target(&self, file: &Path) -> bool {
+        let name = |it: &Target| it.path.file_name().unwrap_or_default().to_owned();
+        self.target.as_ref().is_some_and(|it| is_one_file(&it.path, &file.with_file_name(name(it))))
     }
 
     /// What has been written so far.

@@ -1,70 +1,38 @@
-//! The one note beside a key, which lists the folders that hold copies of a ledger.
-//!
-//! No guarantee rests on the note. An origin whose source was missed gives no receipt.
-//!
-//! A line has the path from the note's folder, a tab, and the whole path. The first keeps a copy of the studio's
-//! whole tree within itself, and the second still holds once only the note's folder has moved.
+//! Reads and writes the one note beside a key. [`Noted`] has its format.
 
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::Error;
 use patchswarm_runtime::files::{self, FileContext, Readers};
+use patchswarm_store::Noted;
 
 use crate::paths::{path_from, read_if_file};
 
-const NAME: &str = "folders.txt";
-
 pub(crate) fn path_in(folder: &Path) -> PathBuf {
-    folder.join(NAME)
+    folder.join(Noted::FILE)
 }
 
 /// The folders that the note in `folder` lists, the latest first. `None` if there is no note.
-pub(crate) fn read(folder: &Path) -> Result<Option<Vec<PathBuf>>, Error> {
-    Ok(read_if_file(&path_in(folder))?.map(|bytes| parse(folder, &bytes)))
-}
-
-/// A folder that is out of reach is given by its whole path. The note in a copy of the studio's tree, as for a
-/// rehearsal, never leads out of that copy.
-pub(crate) fn parse(folder: &Path, note: &[u8]) -> Vec<PathBuf> {
-    let text = files::text(note);
-    let lines = text.lines().filter(|it| !it.trim().is_empty());
-    let lines = Vec::from_iter(lines.map(|line| {
-        let (relative, whole) = line.split_once('\t').unwrap_or((line, line));
-        (folder.join(relative).canonicalize().ok(), folder.join(whole))
-    }));
-    let is_a_copy = lines.iter().any(|(near, whole)| {
-        near.as_ref().is_some_and(|near| whole.canonicalize().is_ok_and(|it| it != *near))
-    });
-    lines.into_iter().filter_map(|(near, whole)| near.or((!is_a_copy).then_some(whole))).collect()
+pub(crate) fn read(folder: &Path) -> Result<Option<Vec<Noted>>, Error> {
+    Ok(read_if_file(&path_in(folder))?.map(|bytes| Noted::parse(folder, &bytes)))
 }
 
 /// Makes the note in `folder` list these folders, whose paths must be whole.
-pub(crate) fn write<'a>(
-    folder: &Path,
-    listed: impl IntoIterator<Item = &'a PathBuf>,
-) -> Result<(), Error> {
+pub(crate) fn write(folder: &Path, listed: impl IntoIterator<Item = Noted>) -> Result<(), Error> {
     let own = folder.canonicalize().to("read", folder)?;
-    let mut text = String::new();
-    for other in listed.into_iter().filter(|it| **it != own) {
-        let Some(whole) = other.to_str().filter(|it| !it.contains(char::is_control)) else {
-            continue;
-        };
-        if let Ok(Some(relative)) = path_from(&own, other) {
-            text.extend([&relative, "\t"]);
-        }
-        text.extend([whole, "\n"]);
-    }
+    let line = |it: Noted| it.line(path_from(&own, &it.folder).ok().flatten().as_deref());
+    let text = String::from_iter(listed.into_iter().filter(|it| it.folder != own).filter_map(line));
     match read_if_file(&path_in(folder))?.unwrap_or_default() == text.as_bytes() {
         true => Ok(()),
         false => files::write_durably(path_in(folder), text.as_bytes(), Readers::Anyone),
     }
 }
 
-/// Puts one folder at the top of the note in `folder`.
-pub(crate) fn add(folder: &Path, latest: &Path) -> Result<(), Error> {
-    let latest = latest.canonicalize().to("read", latest)?;
-    let listed = read(folder)?.unwrap_or_default().into_iter();
-    let mut listed = Vec::from_iter(listed.map(|it| it.canonicalize().unwrap_or(it)));
-    listed.retain(|it| *it != latest);
-    write(folder, [&latest].into_iter().chain(&listed))
+/// Puts a release's `--out` at the top of the note in `folder`.
+pub(crate) fn add(folder: &Path, out: &Path) -> Result<(), Error> {
+    let latest = Noted { folder: out.canonicalize().to("read", out)?, is_site: false };
+    let real = |it: Noted| Noted { folder: it.folder.canonicalize().unwrap_or(it.folder), ..it };
+    let mut listed = Vec::from_iter(read(folder)?.unwrap_or_default().into_iter().map(real));
+    listed.retain(|it| it.folder != latest.folder);
+    write(folder, [latest].into_iter().chain(listed))
 }

@@ -138,14 +138,9 @@ impl Folders {
         }
         for found in self.copies.iter().filter(|it| it.copy.is_local() && it.takes(ledger)) {
             // Another site goes on as it was until the release is promoted there too. A withdrawal cannot wait.
-            let is_beside_the_target = self.target.as_ref().is_some_and(|it| {
-                is_one_file(
-                    &it.path,
-                    &found.copy.path.with_file_name(it.path.file_name().unwrap_or_default()),
-                )
-            });
-            let must_write =
-                self.wanted.at_any_cost || is_beside_the_target || found.is_on_the_command_line;
+            let must_write = self.wanted.at_any_cost
+                || self.is_beside_the_target(&found.copy.path)
+                || found.is_on_the_command_line;
             if !must_write && found.lacks_the_live_release(ledger) {
                 continue;
             }

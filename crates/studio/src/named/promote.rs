@@ -39,7 +39,7 @@ pub enum PromotionState {
     Live,
     /// The channel names the release, but some origin lacks the change, or none serves the release yet.
     Pending,
-    /// A later release went live while this one was being pushed, and stays live. This one is kept.
+    /// A later push or a promotion changed the channel while this release was being pushed. This one is kept.
     Superseded,
 }
 
@@ -67,8 +67,9 @@ pub(crate) struct Promoting<'a> {
     pub(crate) manifest: &'a Manifest,
     pub(crate) destination: &'a Destination,
     pub(crate) signer: &'a Identity,
-    /// Set for a push, which must not undo a hotfix that has overtaken it.
-    pub(crate) yields_to_later: bool,
+    /// For a push, the channel's [count of promotions](patchswarm_trust::ChannelState::promotions) when it began.
+    /// A push must undo neither a promotion since then, nor a later push that has overtaken it.
+    pub(crate) pushed_after: Option<u64>,
 }
 
 enum Step {
@@ -91,7 +92,7 @@ pub fn promote(
     let manifest = store.manifest(&ledger, find_release(ledger.releases(), version)?)?;
     store.ensure_objects(&manifest, version, |_| true)?;
     previous.inspect(|old| roster::warn_of_derived_keys([&manifest].into_iter(), old.id()));
-    let promoting = Promoting { manifest: &manifest, destination, signer, yields_to_later: false };
+    let promoting = Promoting { manifest: &manifest, destination, signer, pushed_after: None };
     let origins = &mut Origins::default();
     let Some(previous) = previous else { return promoting.run(store, origins, &|_| Ok(())) };
     let commit = |draft: &mut Draft| hand_over(draft, previous, signer);
@@ -182,14 +183,19 @@ impl Promoting<'_> {
             return Err(NamedError::StoppedRelease(entry.version.clone()).into());
         }
         let mut state = draft.channel(file).cloned().unwrap_or_default();
-        let standing = state.live.filter(|it| draft.withdrawal(*it).is_none());
-        let is_later =
-            standing.and_then(|it| draft.release(it)).is_some_and(|it| it.number > entry.number);
-        if self.yields_to_later && is_later {
+        let other = state.live.filter(|it| *it != patch && draft.withdrawal(*it).is_none());
+        if let Some((live, promotions)) =
+            other.and_then(|it| draft.release(it)).zip(self.pushed_after)
+            && (live.number > entry.number || state.promotions > promotions)
+        {
             return Ok(Step::Superseded);
         }
         roster::apply_to(draft, self.manifest);
         if state.live == Some(patch) || self.is_ready(&heard.reports, file) {
+            if state.live != Some(patch) && self.pushed_after.is_none() {
+                state.promotions = state.promotions.saturating_add(1);
+                draft.set_channel(file, state);
+            }
             return placing::put(draft, file, patch, placing, unix_ms()).map(|()| Step::Placed);
         } else if !state.serves(patch) {
             state.earlier.truncate(patchswarm_trust::LISTED_MAX - 1);

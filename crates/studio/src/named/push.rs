@@ -138,7 +138,7 @@ impl Job<'_> {
             manifest: release.manifest(),
             destination: &push.destination,
             signer: self.signer,
-            yields_to_later: true,
+            pushed_after: Some(self.promotions_in(&entered.ledger)),
         };
         let promoted = promoting.run(store, &mut self.origins, &|draft| {
             if !draft.close_push(id) {
@@ -149,6 +149,10 @@ impl Job<'_> {
             Ok(())
         })?;
         Ok(Pushed { summary: summary(store, &release, &recipe), promoted })
+    }
+
+    fn promotions_in(&self, ledger: &Ledger) -> u64 {
+        ledger.channel(&self.file).map_or(0, |it| it.promotions)
     }
 
     fn upload(
@@ -221,7 +225,7 @@ impl Job<'_> {
             manifest: release.manifest(),
             destination: &self.push.destination,
             signer: self.signer,
-            yields_to_later: true,
+            pushed_after: Some(self.promotions_in(ledger)),
         };
         let promoted = promoting.run(store, &mut self.origins, &|_| Ok(()))?;
         Ok(Pushed { summary: summary(store, &release, &recipe), promoted })

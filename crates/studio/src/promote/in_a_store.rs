@@ -57,7 +57,7 @@ pub(super) fn promote(
     let destination =
         Destination { channel: channel.clone(), earlier: options.earlier, wait: options.wait };
     let promoting =
-        Promoting { manifest, destination: &destination, signer: key, yields_to_later: false };
+        Promoting { manifest, destination: &destination, signer: key, pushed_after: None };
     let promoted = promoting.run(&mut store, &mut Origins::default(), &enter)?;
 
     let served = promoted.ledger.channel(&channel).into_iter().flat_map(|it| it.served());

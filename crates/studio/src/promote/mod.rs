@@ -23,7 +23,7 @@ use crate::given::{Channel, Given, Located, is_a_channels_name, shown};
 use crate::paths::{ensure_local, folder_of};
 use crate::placing::{self, Placing};
 use crate::subject::ensure_may_sign;
-use crate::{Error, roster, site};
+use crate::{Error, OutOfReach, roster, site};
 
 /// The shortest and the longest validity of a channel. An expiry bounds a withdrawal only if it comes.
 pub const VALID: std::ops::RangeInclusive<Duration> =
@@ -56,7 +56,7 @@ pub struct PromoteOptions {
     /// Says that the channel is the one of its name, though that was last promoted on another machine or in
     /// another folder.
     pub same_channel: bool,
-    /// Makes a lost site again though no origin is sure of the ledger.
+    /// Goes on though a site is missing, and no origin is sure of the ledger.
     pub origins_down: bool,
     /// The settings of a game in a store, unless they are `./patchswarm.toml`.
     pub config: Option<PathBuf>,
@@ -99,8 +99,8 @@ struct Promoter<'a> {
     location: PathBuf,
     /// The folders that may hold the release's notes.
     outs: Vec<PathBuf>,
-    /// Whether the channel's folder was noted, and had to be made again.
-    was_site_lost: bool,
+    /// A site that is not there, and may hold the release's withdrawal. It may be the channel's own.
+    missing_site: Option<OutOfReach>,
     target: Target,
 }
 
@@ -157,7 +157,7 @@ impl<'a> Promoter<'a> {
         options.check_paths()?;
         let key = files::read_key(&options.publisher_key)?;
         let previous = options.previous_key.as_deref().map(files::read_key).transpose()?;
-        let (list, was_site_lost) = options.lock_the_folders()?;
+        let list = options.lock_the_folders()?;
         // Nothing is read before this, since the release may be named by a channel that another command was writing.
         let given = Given::read(&options.manifest)?;
         let Located { manifest, location } = given.live()?;
@@ -206,8 +206,11 @@ impl<'a> Promoter<'a> {
         folders.set_target(target.clone());
         let (name, source, outs) =
             (file_name_of(&options.channel), given.channel().cloned(), folders.list().paths());
+        let missing_site = folders
+            .missing_site_of(release.manifest())
+            .filter(|_| !folders.target_site_serves(release.manifest().id()));
         let promoter =
-            Self { options, key, name, source, release, location, outs, was_site_lost, target };
+            Self { options, key, name, source, release, location, outs, missing_site, target };
         Ok(ControlFlow::Continue((promoter, folders)))
     }
 
@@ -225,9 +228,10 @@ impl<'a> Promoter<'a> {
         {
             return Err(Error::CopiedChannel(options.channel.clone()));
         }
-        let is_known = draft.release(manifest.id()).is_some();
-        if self.was_site_lost && is_known && !heard.has_sure_origin() && !options.origins_down {
-            return Err(Error::SiteLost(folder_of(&options.channel)));
+        if let Some(site) = &self.missing_site
+            && !(heard.has_sure_origin() || options.origins_down)
+        {
+            return Err(Error::SiteLost(site.clone()));
         }
         let old = read_target(&options.channel)?;
         let past = Past::read(old.as_ref(), before.as_ref(), draft, manifest.id());
@@ -351,17 +355,14 @@ impl PromoteOptions {
         Ok(ChannelFile::check_name(&file_name_of(&self.channel))?)
     }
 
-    /// Also returns whether the channel's folder was noted, and is gone.
-    fn lock_the_folders(&self) -> Result<(FolderList, bool), Error> {
+    fn lock_the_folders(&self) -> Result<FolderList, Error> {
         let keys = Vec::from_iter(
             [&self.publisher_key].into_iter().chain(&self.previous_key).map(PathBuf::as_path),
         );
         let named = [&self.channel, &self.manifest].into_iter().chain(&self.handovers_from);
         let mut list = FolderList::find(&keys, &Vec::from_iter(named.map(PathBuf::as_path)))?;
-        let site = folder_of(&self.channel);
-        let was_lost = list.has_lost(&site);
-        list.add_site(&site)?;
-        list.lock(LOCK_WAIT).map_or(Ok((list, was_lost)), |it| Err(Error::FolderInUse(it)))
+        list.add_site(&folder_of(&self.channel))?;
+        list.lock(LOCK_WAIT).map_or(Ok(list), |it| Err(Error::FolderInUse(it)))
     }
 }
 

@@ -34,6 +34,8 @@ pub struct ChannelState {
     pub highest_rank: u64,
     /// The Unix time of the last promotion, in milliseconds.
     pub promoted_ms: u64,
+    /// How often `promote` has changed the live release in a store. A push yields if that rises while it runs.
+    pub promotions: u64,
     /// For how long the channel holds after the ledger was signed or renewed. `None` is for ever.
     pub valid_ms: Option<u64>,
     /// A hash of the host and the folder from which the channel was last promoted.
@@ -205,15 +207,16 @@ impl ChannelState {
             _ => (choice(self) == choice(other)).then_some(later),
         };
         let highest_rank = self.highest_rank.max(other.highest_rank);
+        let promotions = self.promotions.max(other.promotions);
         let Some(winner) = winner else {
             let both = |list: fn(&Self) -> &[PatchId]| {
                 let named = self.named().chain(other.named());
                 distinct(named.chain([list(self), list(other)].concat()))
             };
             let (earlier, former) = (both(|it| &it.earlier), both(|it| &it.former));
-            return Self { earlier, former, highest_rank, ..later.disputed() };
+            return Self { earlier, former, highest_rank, promotions, ..later.disputed() };
         };
-        Self { highest_rank, ..winner.clone() }
+        Self { highest_rank, promotions, ..winner.clone() }
     }
 
     /// The channel, naming nothing. Servers go on carrying what it named.
