@@ -8,14 +8,11 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
-| S1 | [A handover only warns of derived origins' keys](a-handover-only-warns-of-derived-keys.md) | new | open |
 | S1 | [An origin's disk and its source both lose a withdrawal](an-origins-disk-and-source-both-lose-a-withdrawal.md) | new | no fix is possible |
 | S1 | [An origin's key cannot be revoked](an-origins-key-cannot-be-revoked.md) | B81 | no fix is possible |
 | S1 | [The first release's program forgets a withdrawal](an-earlier-program-forgets-a-withdrawal.md) | B76 | no fix is possible |
 | S1 | [`get` saves a withdrawn patch if nobody in reach knows](get-saves-a-withdrawn-patch.md) | B60 | no fix is possible |
-| S1 | [`revoke` signs a thief's release again](revoke-signs-a-thiefs-release-again.md) | new | open |
 | S2 | [A full uplink began no handshake](a-full-slow-uplink-begins-no-handshake.md) | B9 | partly mended |
-| S2 | [A handover stops a granted key's live release](a-handover-stops-a-granted-keys-live-release.md) | new | open |
 | S2 | [A huge crowd of culprits is expelled late on slow lines](a-huge-crowd-of-culprits-is-expelled-late.md) | B99 | open |
 | S2 | [A large beta that exchanges a small program cannot be left](a-beta-that-swaps-a-helper-cannot-be-left.md) | new | open |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
@@ -59,7 +56,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A pause in a handshake puts off the next dial to an origin](a-pause-in-a-handshake-puts-off-the-next-dial.md) | new | open |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | partly mended |
-| S3 | [A rerun of `revoke` takes the name's new key](a-rerun-of-revoke-takes-the-names-new-key.md) | new | open |
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
@@ -114,6 +110,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A game that had been restored from a backup lost a pak while it was called ready](a-restored-game-was-rewritten-while-called-ready.md) | new | mended |
 | S1 | [A handover during an update is forgotten](a-handover-during-an-update-is-forgotten.md) | new | mended |
 | S1 | [A handover of an old copy of a channel rolls all players back](a-handover-of-an-old-copy-asks-no-mirror.md) | new | mended |
+| S1 | [A handover only warns of derived origins' keys](a-handover-only-warns-of-derived-keys.md) | new | mended |
 | S1 | [A hit that repeated an inner cache's age said yes](a-hit-with-an-inner-caches-age-says-yes.md) | new | mended |
 | S1 | [A hotfix beside a beta resets every player's settings](a-hotfix-beside-a-beta-resets-every-players-settings.md) | new | mended |
 | S1 | [A hotfix of the old game took over a fetched release, and deleted a part](a-hotfix-takes-a-fetched-betas-parts.md) | new | mended |
@@ -356,6 +353,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`release` overwrote the payloads of an earlier release](release-overwrote-earlier-payloads.md) | new | mended |
 | S1 | [`release` signed a file cut short if it grew meanwhile](release-signed-a-growing-file.md) | F9 | mended |
 | S1 | [`release` takes over a key that has rotted](release-signs-with-a-rotten-key.md) | new | mended |
+| S1 | [`revoke` signs a thief's release again](revoke-signs-a-thiefs-release-again.md) | new | mended |
 | S1 | [`status` believed a stale cache](status-believes-a-stale-cache.md) | new | mended |
 | S1 | [`status` keeps a handover from an install](status-keeps-a-handover-from-an-install.md) | new | mended |
 | S1 | [`unlock` gives out the key of a release whose withdrawal was confirmed](unlock-gives-out-the-key-of-a-confirmed-withdrawal.md) | new | mended |
@@ -435,6 +433,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A half fetched hotfix destroyed what a half updated game needed](a-hotfix-destroys-what-a-half-updated-game-needs.md) | new | mended |
 | S2 | [A half updated game could not be finished without the server of its manifest](a-rewrite-needed-its-manifests-server.md) | new | mended |
 | S2 | [A handover keeps a serial that is used up](a-handover-keeps-a-used-up-serial.md) | new | mended |
+| S2 | [A handover stops a granted key's live release](a-handover-stops-a-granted-keys-live-release.md) | new | mended |
 | S2 | [A holder's answer came just after a round of inquiries, and cost an interval](a-holders-late-answer-was-ignored.md) | new | mended |
 | S2 | [A hostile relay made a player keep memory without limit](a-relay-filled-its-client.md) | T7 | mended |
 | S2 | [A hotfix draws a second key for an origin that the beta has added](a-hotfix-gets-a-second-key-for-an-origin.md) | new | mended |
@@ -803,6 +802,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A repair that kept failing set the same part aside at each try](a-failing-repair-sets-the-same-part-aside-again.md) | new | mended |
 | S3 | [A replaced pre-load forgot its parts](a-replaced-pre-load-forgets-its-parts.md) | new | mended |
 | S3 | [A rerun deletes the whole build that it had turned to](a-rerun-deletes-the-whole-build-that-it-had-turned-to.md) | new | mended |
+| S3 | [A rerun of `revoke` takes the name's new key](a-rerun-of-revoke-takes-the-names-new-key.md) | new | mended |
 | S3 | [A restarting origin makes a rollback a refusal](a-restarting-origin-makes-a-rollback-a-refusal.md) | new | mended |
 | S3 | [A resumed download reported less than it had](a-resumed-download-seemed-to-start-again.md) | new | mended |
 | S3 | [A resumed update passed `--max-disk`](a-resumed-update-passes-max-disk.md) | new | mended |

@@ -1,6 +1,6 @@
 # A handover only warns of derived origins' keys
 
-Found as new. Severity S1. Open.
+Found as new. Severity S1. Mended.
 
 **Found by.** A review of the ledger's design against what was built.
 
@@ -8,6 +8,8 @@ Found as new. Severity S1. Open.
 
 **Cause.** A manifest from before ledgers has spare origins' keys that follow from the publisher's. A handover does not revoke them.
 
-**Test.** No expected failure has been written yet.
+**Fix.** `promote --previous-key` goes on to revoke those keys, by `revoke`'s own routine. If that cannot end, the command fails and names the `revoke` to run.
 
-**Still open.** After a handover, the thief of the old key can still act as an origin that was added to a release from before ledgers. Run `revoke` with the old key's id.
+**Test.** `a_handover_stops_the_origins_keys_that_follow_from_the_old_key`.
+
+**Cost.** Such a game's players get no update between the two steps, which with uploads by hand takes a second command. The keys are found in the manifests at hand, so one that only a deleted release shows as derived is missed; `release` refuses that key under the new owner.

@@ -1,6 +1,6 @@
 # A handover stops a granted key's live release
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent trial.
 
@@ -10,11 +10,8 @@ Found as new. Severity S2. Open.
 
 **Cause.** A handover revokes every granted key, and players refuse a release that a revoked key has signed. Only `revoke` signs such a release again.
 
-**Fix.** None yet. The handover exits with 5 and names the `revoke` to run, which `a_handover_says_how_to_sign_a_granted_keys_live_release_again` shows. It could sign those releases again itself.
+**Fix.** A handover ends such a grant without revoking the key. The key signs nothing more, and its releases count while the ledger keeps them, like the old owner's. Signing them again was rejected: a later `revoke` could then not tell a thief's release from the owner's.
 
-**Test.** The expected failure below, in `crates/cli/tests/commands/revocations.rs`.
+**Test.** `a_granted_keys_live_release_is_still_given_after_a_handover`, and `a_handover_ends_a_grant_and_leaves_its_live_release_until_that_key_is_revoked`.
 
-**Cost.** None.
-
-**Still open.** After a handover, a channel whose live release a granted key has signed gives no update. The handover exits with 5. Run the `revoke` that it names, with the new key.
-The expected failure is `a_granted_keys_live_release_is_still_given_after_a_handover`.
+**Cost.** An ended grant counts toward a ledger's 32 until its key is revoked.

@@ -1,6 +1,6 @@
 # A rerun of `revoke` takes the name's new key
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent trial.
 
@@ -10,11 +10,8 @@ Found as new. Severity S3. Open.
 
 **Cause.** A name is free as soon as its key is stopped, which is the first of `revoke`'s two steps. `revoke NAME` means the key that has the name now.
 
-**Fix.** None yet. [The manual](../../docs/stolen-keys.md) says to wait. `grant` could refuse a name whose revocation has not ended.
+**Fix.** `revoke` frees the name in a last change, once all else is confirmed, and `grant` refuses it until then. Asking the origins in `grant` was rejected, since one that is off would block the name long after the revocation.
 
-**Test.** The expected failure below, in `crates/cli/tests/commands/revocations.rs`.
+**Test.** `a_revocation_that_is_run_again_spares_a_key_granted_meanwhile`.
 
-**Cost.** None.
-
-**Still open.** If a name is granted again before its `revoke` has succeeded, the next `revoke NAME` revokes the new key and withdraws what it has pushed. Wait with the grant, or give `revoke` the old key's id.
-The expected failure is `a_revocation_that_is_run_again_spares_a_key_granted_meanwhile`.
+**Cost.** One more change of the ledger for each granted key that is revoked.

@@ -45,16 +45,19 @@ fn enter(draft: &mut Draft, name: &str, key: PeerId, file: &Path) -> Result<(), 
         || keys.admission == Some(key)
         || keys.origins.iter().any(|it| it.key == key)
         || keys.grants.get(&key).is_some_and(|it| *it != grant);
-    let mut others = keys.grants.iter().filter(|(id, _)| **id != key && !draft.is_stopped(**id));
+    let mut others = keys.grants.iter().filter(|(id, _)| **id != key && !keys.has_ended(**id));
     if name.parse::<PeerId>().is_ok() {
         return Err(LedgerError::Name(name.into()).into());
     } else if has_another_job || draft.is_stopped(key) {
         return Err(Error::Key(KeyError::UsedKey(file.into())));
-    } else if others.any(|(_, it)| it.name == name) {
-        return Err(Error::Key(KeyError::GrantTaken(name.into())));
+    } else if let Some((holder, _)) = others.find(|(_, it)| it.name == name) {
+        return Err(Error::Key(match draft.is_stopped(*holder) {
+            true => KeyError::StillRevoking(name.into()),
+            false => KeyError::GrantTaken(name.into()),
+        }));
     }
     let keys = draft.keys_mut();
-    keys.grants.retain(|id, _| !keys.revoked.contains(id));
+    keys.grants.retain(|id, it| it.role != KeyRole::Ended || !keys.revoked.contains(id));
     keys.grants.insert(key, grant);
     Ok(())
 }

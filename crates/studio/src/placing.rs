@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use patchswarm_runtime::files::FileContext;
+use patchswarm_runtime::unix_ms;
 use patchswarm_trust::{ChannelFile, ChannelState, Digest, Draft, PatchId, ReleaseEntry};
 use patchswarm_update::Release;
 
@@ -76,6 +77,28 @@ pub(crate) fn put(
     };
     draft.set_channel(channel, state);
     Ok(())
+}
+
+/// Replaces the withdrawn live release of a store's channel, which keeps its settings.
+pub(crate) fn put_instead(draft: &mut Draft, channel: &str, patch: PatchId) -> Result<(), Error> {
+    let state = draft.channel(channel).cloned().unwrap_or_default();
+    let valid = state.valid_ms.map(Duration::from_millis);
+    let placing =
+        Placing { earlier: state.earlier.len(), valid, site: None, can_serve_too: &|_| true };
+    put(draft, channel, patch, &placing, unix_ms())
+}
+
+/// The kept releases to which a channel may step back, the last live one first. One that is newer than the live
+/// release was left on purpose.
+pub(crate) fn older_releases(draft: &Draft, state: &ChannelState) -> impl Iterator<Item = PatchId> {
+    let number = |patch| draft.release(patch).map(|it| it.number);
+    let live = state.live.and_then(number);
+    state.former.iter().copied().filter(move |it| number(*it).is_some() && number(*it) < live)
+}
+
+/// What a release is called in messages.
+pub(crate) fn version_of(draft: &Draft, patch: PatchId) -> String {
+    draft.release(patch).map_or_else(|| format!("{patch:.16}"), |it| it.version.clone())
 }
 
 /// Fails if the release is withdrawn.

@@ -34,19 +34,6 @@ pub(crate) fn derived_from(manifest: &Manifest, publisher: PeerId) -> Vec<PeerId
     manifest.origin_keys().skip(manifest.published_origins().len()).filter(|_| is_derived).collect()
 }
 
-/// A handover stops no release, so it leaves those keys standing.
-pub(crate) fn warn_of_derived_keys<'a>(
-    mut manifests: impl Iterator<Item = &'a Manifest>,
-    old: PeerId,
-) {
-    if manifests.any(|it| !derived_from(it, old).is_empty()) {
-        tracing::warn!(
-            "the old key's holder can work out origins' keys of releases from before ledgers; `patchswarm revoke \
-             {old}` stops those"
-        );
-    }
-}
-
 /// Whether the release names a key that has been revoked.
 pub(crate) fn names_a_revoked_key(draft: &Draft, manifest: &Manifest) -> bool {
     let mut keys = manifest.origin_keys().chain([manifest.terms().admission, manifest.publisher()]);

@@ -1,16 +1,16 @@
 //! `patchswarm promote` and `patchswarm renew`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use clap::Args;
 use patchswarm_runtime::{files, without_password};
 use patchswarm_studio::named::{Destination, NamedStore, PromotionState, channel_name};
-use patchswarm_studio::{PromoteOptions, Promotion, RenewOptions};
+use patchswarm_studio::{PromoteOptions, Promotion, RenewOptions, RevokeOptions};
 use patchswarm_trust::{Ledger, UrlError, WebUrl};
 use patchswarm_update::Release;
 
-use super::{finish, named, print_written};
+use super::{finish, keys, named, print_written};
 use crate::failure::Failure;
 use crate::screen::{answer, print};
 
@@ -97,6 +97,13 @@ pub(crate) struct RenewArgs {
 
 pub(crate) fn promote(args: PromoteArgs) -> Result<(), Failure> {
     crate::log::install_for_warnings();
+    let revocation = RevokeOptions {
+        given: args.channel.clone(),
+        config: args.config.clone(),
+        publisher_key: args.publisher_key.clone(),
+        origins_down: args.origins_down,
+        ..RevokeOptions::default()
+    };
     let Some(channel) = args.channel else {
         let channel = args.to.expect("clap requires --channel or --to");
         let destination = Destination { channel, earlier: args.earlier, wait: args.wait };
@@ -111,7 +118,8 @@ pub(crate) fn promote(args: PromoteArgs) -> Result<(), Failure> {
             &key,
             previous.as_ref(),
         )?;
-        return named::print_promoted(&promoted, args.json);
+        named::print_promoted(&promoted, args.json)?;
+        return end_a_handover(args.previous_key.as_deref(), &revocation, args.json);
     };
     let promotion = patchswarm_studio::promote(&PromoteOptions {
         manifest: args.manifest,
@@ -120,7 +128,7 @@ pub(crate) fn promote(args: PromoteArgs) -> Result<(), Failure> {
         wait: args.wait,
         publisher_key: args.publisher_key,
         renewal_key: args.renewal_key,
-        previous_key: args.previous_key,
+        previous_key: args.previous_key.clone(),
         handovers_from: args.handovers_from,
         url: args.url,
         copy: args.copy,
@@ -133,7 +141,23 @@ pub(crate) fn promote(args: PromoteArgs) -> Result<(), Failure> {
         true => answer(promotion_json(&promotion))?,
         false => print_promotion(&promotion),
     }
+    end_a_handover(args.previous_key.as_deref(), &revocation, args.json)?;
     finish(promotion.failure)
+}
+
+fn end_a_handover(
+    previous: Option<&Path>,
+    options: &RevokeOptions,
+    as_json: bool,
+) -> Result<(), Failure> {
+    let Some(previous) = previous else { return Ok(()) };
+    let done = patchswarm_studio::revoke_derived_keys(previous, options)?;
+    if !done.keys.is_empty() && !as_json {
+        keys::print_revoked(&done, options)?;
+    } else if !done.keys.is_empty() && done.failure.is_none() {
+        answer(keys::revoked_json(&done))?;
+    }
+    finish(done.failure)
 }
 
 fn promotion_json(promotion: &Promotion) -> serde_json::Value {

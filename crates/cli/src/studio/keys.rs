@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use clap::Args;
 use patchswarm_runtime::files;
-use patchswarm_studio::RevokeOptions;
 use patchswarm_studio::named::{NamedStore, channel_name};
+use patchswarm_studio::{Distrusted, Reissued, RevokeOptions, Revoked};
 use patchswarm_trust::Origin;
 use serde_json::json;
 
@@ -35,15 +35,13 @@ pub(crate) struct RevokeArgs {
     key: String,
     /// A channel or a manifest of the game; leave it out for a game in a store
     manifest: Option<PathBuf>,
-    // Keeps the owner's signature off a build that the thief has pushed. Off because the channels then give
-    // players nothing until the studio has acted again.
-    /// Withdraw the key's releases for good, and sign none again; use this if a thief may have pushed one
-    #[arg(long)]
-    stop_only: bool,
+    /// Sign this release of a granted key again, since you trust its build; may be repeated
+    #[arg(long, value_name = "RELEASE_ID")]
+    keep: Vec<String>,
     // Gains an end to the outage while an origin is off. Off because that origin could later confirm a
     // replaced release from a restored store.
     /// Sign the live releases again though some origin lacks the revocation
-    #[arg(long, conflicts_with = "stop_only")]
+    #[arg(long)]
     origins_down: bool,
     /// An origin at an address that the ledger lacks; may be repeated
     #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse_peer)]
@@ -73,37 +71,59 @@ pub(crate) fn grant(args: &GrantArgs) -> Result<(), Failure> {
 
 pub(crate) fn revoke(args: RevokeArgs) -> Result<(), Failure> {
     crate::log::install_for_warnings();
-    let RevokeArgs {
-        key,
-        manifest: given,
-        stop_only,
-        origins_down,
-        peers,
-        config,
-        publisher_key,
-        json,
-    } = args;
-    let options =
-        RevokeOptions { key, given, config, publisher_key, peers, stop_only, origins_down };
+    let RevokeArgs { key, manifest: given, keep, origins_down, peers, config, publisher_key, json } =
+        args;
+    let options = RevokeOptions { key, given, config, publisher_key, peers, keep, origins_down };
     let done = patchswarm_studio::revoke(&options)?;
-    let secrets = Vec::from_iter(done.secrets.iter().map(|it| it.display().to_string()));
     if !json {
-        let mut lines = Vec::from_iter(done.keys.iter().map(|it| format!("revoked    {it}")));
-        lines.extend(secrets.iter().map(|it| format!("secret     {it}, which is new")));
-        lines.extend(done.withdrawn.iter().map(|it| format!("withdrawn  {it}")));
-        lines.extend(done.reissued.iter().map(|it| {
-            format!("reissued   {} ({}) on {}", it.patch, it.version, channel_name(&it.channel))
-        }));
-        answer(lines.join("\n"))?;
-        print_written(&done.written);
+        print_revoked(&done, &options)?;
     } else if done.failure.is_none() {
-        answer(json!({
-            "event": "revoked",
-            "keys": done.keys,
-            "secrets": secrets,
-            "withdrawn": done.withdrawn,
-            "reissued": done.reissued,
-        }))?;
+        answer(revoked_json(&done))?;
     }
     finish(done.failure)
+}
+
+pub(super) fn revoked_json(done: &Revoked) -> serde_json::Value {
+    json!({
+        "event": "revoked",
+        "keys": done.keys,
+        "secrets": Vec::from_iter(done.secrets.iter().map(|it| it.display().to_string())),
+        "withdrawn": done.withdrawn,
+        "reissued": done.reissued,
+        "distrusted": done.distrusted,
+    })
+}
+
+pub(super) fn print_revoked(done: &Revoked, options: &RevokeOptions) -> Result<(), Failure> {
+    let mut lines = Vec::from_iter(done.keys.iter().map(|it| format!("revoked    {it}")));
+    lines
+        .extend(done.secrets.iter().map(|it| format!("secret     {}, which is new", it.display())));
+    lines.extend(done.withdrawn.iter().map(|it| format!("withdrawn  {it}")));
+    for Reissued { channel, version, patch } in &done.reissued {
+        lines.push(match channel {
+            Some(file) => format!("reissued   {patch} ({version}) on {}", channel_name(file)),
+            None => format!("reissued   {patch} ({version}), which `promote` can now make live"),
+        });
+    }
+    for Distrusted { channel, version, patch, back_to } in &done.distrusted {
+        let (channel, game) = (channel_name(channel), options.game_arguments());
+        let keep = format!("`patchswarm revoke {} {game} --keep {patch:.16}`", done.keys[0]);
+        lines.push(match back_to {
+            Some(older) => format!(
+                "back       {channel} has {older}, since a revoked key has pushed {version}"
+            ),
+            None => {
+                format!("stopped    {channel} has no release that a revoked key has not pushed")
+            }
+        });
+        lines.push(format!(
+            "to keep    {version}, if your own job has pushed {patch:.16}, run {keep}"
+        ));
+        if back_to.is_some() {
+            lines.push(format!("           and then `promote` it to {channel} again"));
+        }
+    }
+    answer(lines.join("\n"))?;
+    print_written(&done.written);
+    Ok(())
 }

@@ -27,6 +27,15 @@ fn push_as_ci(game: &Game, version: &str) {
     game.succeed(&format!("{} {AS_CI}", game.push_line(version, "live")));
 }
 
+fn live_patch(game: &Game, channel: &str) -> String {
+    game.json("list")["channels"][channel]["live_patch"].as_str().unwrap().into()
+}
+
+/// The command line that a message gives between backticks, without the program's name.
+fn advised(said: &str) -> &str {
+    said.split_once("`patchswarm ").and_then(|it| it.1.split_once('`')).expect(said).0
+}
+
 #[test]
 fn a_granted_key_pushes_and_promotes_and_does_no_more() {
     let game = game_with_a_grant();
@@ -54,6 +63,8 @@ fn a_slip_grants_and_revokes_nothing() {
         ("grant x --out www/x.key", "inside the store"),
         ("grant a/b --out second.key", "cannot be a name"),
         ("revoke cj", "neither"),
+        ("revoke ci --keep 1.0", "at least 16 digits"),
+        (&format!("revoke ci --keep {:.15}", live_patch(&game, "live")), "at least 16 digits"),
         (&format!("revoke {}", key_in(&game.launch, "keys/publisher.key")), "hand over"),
     ] {
         game.start(line).expect_failure(2, said);
@@ -63,7 +74,7 @@ fn a_slip_grants_and_revokes_nothing() {
 }
 
 #[test]
-fn a_revoked_keys_live_release_is_signed_again_once_the_origin_knows() {
+fn a_kept_release_is_signed_again_once_the_origin_knows() {
     let game = game_with_a_grant();
     let origin = game.origin(&["live", "beta"]);
     push_as_ci(&game, "1.1");
@@ -72,15 +83,16 @@ fn a_revoked_keys_live_release_is_signed_again_once_the_origin_knows() {
     game.assert_gives("live", "1.2");
     drop(origin);
 
-    let patch = |channel: &str| game.json("list")["channels"][channel]["live_patch"].clone();
+    let patch = |channel: &str| live_patch(&game, channel);
     let old = patch("live");
-    game.start("revoke ci").expect_failure(7, "run this again");
+    let line = format!("revoke ci --keep {old}");
+    game.start(&line).expect_failure(7, "run this again");
     assert_eq!(patch("live"), old);
     game.start(&format!("{} {AS_CI}", game.push_line("1.3", "live"))).expect_failure(4, "revoked");
     let _origin = game.origin(&["live", "beta"]);
-    assert_eq!(game.json("revoke ci")["reissued"].as_array().unwrap().len(), 2);
+    assert_eq!(game.json(&line)["reissued"].as_array().unwrap().len(), 2);
     assert!(patch("live") != old && patch("live") == patch("beta"));
-    assert_eq!(game.json("revoke ci")["reissued"], json!([]));
+    assert_eq!(game.json(&line)["reissued"], json!([]));
     game.assert_gives("live", "1.2");
     game.start("promote 1.1 --to live").expect_failure(11, "replaced a key");
     game.succeed("promote 1.2 --to live");
@@ -92,16 +104,61 @@ fn a_revoked_keys_live_release_is_signed_again_once_the_origin_knows() {
 }
 
 #[test]
-fn a_thiefs_release_is_not_signed_again_with_stop_only() {
+fn a_thiefs_release_is_not_signed_again_and_its_channels_step_back_or_stop() {
+    let game = game_with_a_grant();
+    let _origin = game.origin(&["live", "beta"]);
+    push_as_ci(&game, "1.1");
+    push_as_ci(&game, "6.6");
+    game.succeed(&format!("promote 6.6 --to beta {AS_CI}"));
+    game.assert_gives("live", "6.6");
+    let (said, patch) = (game.json("revoke ci"), live_patch(&game, "beta"));
+    let left = |channel, back_to| json!({ "channel": channel, "version": "6.6", "patch": patch, "back_to": back_to });
+    assert_eq!(
+        said["distrusted"],
+        json!([left("beta.channel", None), left("live.channel", Some("1.0"))])
+    );
+    assert_eq!(said["reissued"], json!([]));
+    game.assert_gives("live", "1.0");
+    game.update("beta").expect_failure(11, "replaced a key");
+    game.start("promote 6.6 --to live").expect_failure(11, "replaced a key");
+}
+
+#[test]
+fn a_good_release_is_kept_as_revoke_advises() {
     let game = game_with_a_grant();
     let _origin = game.origin(&["live"]);
-    push_as_ci(&game, "6.6");
-    let said = game.json("revoke ci --stop-only");
-    assert_eq!((&said["withdrawn"], &said["reissued"]), (&json!(["6.6"]), &json!([])));
-    assert_eq!(game.json("revoke ci")["reissued"], json!([]));
-    game.update("live").expect_failure(11, "revoked a key");
-    game.succeed("promote 1.0 --to live");
+    push_as_ci(&game, "1.1");
+    let said = game.succeed("revoke ci");
     game.assert_gives("live", "1.0");
+    game.succeed("grant ci --out next.key");
+    game.succeed(advised(&said));
+    game.succeed("promote 1.1 --to live");
+    game.assert_gives("live", "1.1");
+    game.succeed(&format!("{} --publisher-key next.key", game.push_line("1.2", "live")));
+}
+
+#[test]
+fn a_channel_steps_back_from_a_thiefs_release_to_the_kept_one() {
+    let game = game_with_a_grant();
+    let _origin = game.origin(&["live"]);
+    push_as_ci(&game, "1.1");
+    let good = live_patch(&game, "live");
+    push_as_ci(&game, "6.6");
+    game.succeed(&format!("revoke ci --keep {good:.16}"));
+    game.assert_gives("live", "1.1");
+}
+
+#[test]
+fn revoking_another_key_does_not_sign_a_granted_keys_release_unasked() {
+    let game = game_with_a_grant();
+    let _origin = game.origin(&["live"]);
+    push_as_ci(&game, "1.1");
+    let line = format!("revoke {}", key_in(&game.launch, "keys/admission.key"));
+    let keep = format!("--keep {:.16}", live_patch(&game, "live"));
+    game.start(&line).expect_failure(5, &keep);
+    game.update("live").expect_failure(11, "replaced a key");
+    game.succeed(&format!("{line} {keep}"));
+    game.assert_gives("live", "1.1");
 }
 
 #[test]
@@ -160,22 +217,28 @@ fn a_build_that_is_withdrawn_before_or_after_its_reissue_stays_withdrawn() {
     for is_reissued in [false, true] {
         let game = game_with_a_grant();
         push_as_ci(&game, "1.1");
-        let old = game.json("list")["channels"]["live"]["live_patch"].clone();
-        game.start("revoke ci").expect_failure(7, "run this again");
+        let old = live_patch(&game, "live");
+        let line = format!("revoke ci --keep {old}");
+        game.start(&line).expect_failure(7, "run this again");
         let _origin = game.origin(&["live"]);
         if is_reissued {
-            game.succeed("revoke ci");
+            game.succeed(&line);
         }
-        let id = &old.as_str().unwrap()[..16];
+        let id = &old[..16];
         let key = "--publisher-key keys/publisher.key";
         game.succeed(&format!("withdraw www/releases/{id}/release.manifest --reason faulty {key}"));
+        assert_eq!(game.start(&line).end().0, Some(if is_reissued { 0 } else { 11 }));
         assert_eq!(game.json("revoke ci")["reissued"], json!([]));
         game.update("live").expect_failure(11, "faulty");
     }
 }
 
 #[test]
-fn revoking_a_retired_owner_stops_the_origins_keys_that_follow_from_it() {
+fn a_handover_stops_the_origins_keys_that_follow_from_the_old_key() {
+    [false, true].into_iter().for_each(hand_over_a_release_from_before_ledgers);
+}
+
+fn hand_over_a_release_from_before_ledgers(is_the_origin_off: bool) {
     let launch = releases(1);
     let (path, old) =
         ("r1/public/release.manifest", read_key(&launch.path("r1/publisher.key")).unwrap());
@@ -189,15 +252,17 @@ fn revoking_a_retired_owner_stops_the_origins_keys_that_follow_from_it() {
     launch.succeed("identity --state new");
     let new_key = "--publisher-key new/identity.key";
     let handover = promotion(1).replace("--publisher-key", &format!("{new_key} --previous-key"));
-    let advice = format!("revoke {}", old.id());
+    let origin = (!is_the_origin_off).then(|| follower(&launch, 1));
     let ended = launch.command(&handover).output().unwrap();
-    let said = String::from_utf8_lossy(&ended.stderr);
-    assert!(ended.status.success() && said.contains(&advice), "{said}");
-
-    let _origin = follower(&launch, 1);
-    launch.succeed(&format!("{advice} {LIVE} {new_key}"));
+    let (code, said) = (ended.status.code(), String::from_utf8_lossy(&ended.stderr));
+    assert_eq!(code, Some(if is_the_origin_off { 7 } else { 0 }), "{said}");
     let after = ledger(&launch, LIVE);
     assert!(after.keys().revoked.contains(&derived) && after.withdrawal(early.id()).is_some());
+
+    let _origin = origin.unwrap_or_else(|| follower(&launch, 1));
+    if is_the_origin_off {
+        launch.succeed(advised(&said));
+    }
     assert_eq!(after.keys().origins.len(), 1);
     assert_gives(&launch, LIVE, "v1");
 }
@@ -209,7 +274,8 @@ fn a_rollback_finds_a_release_that_was_signed_again_for_another_channel() {
     push_as_ci(&game, "1.1");
     game.succeed("promote 1.1 --to beta");
     push_as_ci(&game, "1.2");
-    game.succeed("revoke ci");
+    let [first, second] = ["beta", "live"].map(|it| live_patch(&game, it));
+    game.succeed(&format!("revoke ci --keep {first} --keep {second}"));
     assert_eq!(game.json("rollback live")["channels"], json!({ "live": "1.1" }));
     game.assert_gives("live", "1.1");
 }
@@ -221,7 +287,7 @@ fn a_rollback_that_is_run_again_after_a_revocation_goes_no_further() {
     push_as_ci(&game, "1.1");
     push_as_ci(&game, "1.2");
     game.succeed("rollback live");
-    game.succeed("revoke ci");
+    game.succeed(&format!("revoke ci --keep {}", live_patch(&game, "live")));
     let said = game.json("rollback live");
     assert_eq!((&said["version"], &said["repeated"]), (&json!("1.2"), &json!(true)));
     game.assert_gives("live", "1.1");
@@ -251,19 +317,20 @@ fn revoking_the_key_of_an_origin_that_is_off_names_the_way_on() {
 }
 
 #[test]
-fn a_handover_says_how_to_sign_a_granted_keys_live_release_again() {
+fn a_handover_ends_a_grant_and_leaves_its_live_release_until_that_key_is_revoked() {
     for promotion in ["promote 1.1 --to live", "promote 1.0 --to beta"] {
         let game = game_with_a_grant();
         let _origin = game.origin(&["live", "beta"]);
         push_as_ci(&game, "1.1");
         game.succeed("identity --state new");
         let new_key = "--publisher-key new/identity.key";
-        let handover = format!("{promotion} {new_key} --previous-key keys/publisher.key");
-        let advice = format!("revoke {}", key_in(&game.launch, "ci.key"));
-        game.start(&handover).expect_failure(5, &advice);
-        game.succeed(&format!("{advice} {new_key}"));
-        game.succeed(&handover);
+        game.succeed(&format!("{promotion} {new_key} --previous-key keys/publisher.key"));
         game.assert_gives("live", "1.1");
+        assert_eq!(game.json("list")["grants"], json!({}));
+        game.start(&format!("{} {AS_CI}", game.push_line("1.2", "live")))
+            .expect_failure(4, "handed");
+        game.succeed(&format!("revoke ci {new_key}"));
+        game.assert_gives("live", "1.0");
     }
 }
 
@@ -283,7 +350,6 @@ fn a_revocation_ends_once_the_origin_that_was_off_runs_with_its_new_key() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a handover stops a granted key's live release")]
 fn a_granted_keys_live_release_is_still_given_after_a_handover() {
     let game = game_with_a_grant();
     let _origin = game.origin(&["live", "beta"]);
@@ -294,27 +360,20 @@ fn a_granted_keys_live_release_is_still_given_after_a_handover() {
     let keys = "--publisher-key new/identity.key --previous-key keys/publisher.key";
     game.start(&format!("promote 1.0 --to beta {keys}")).end();
     assert_eq!(game.live("beta"), "1.0");
-    let (code, errors) = game.update("live").end();
-    assert_ne!(
-        code,
-        Some(3),
-        "known issue: a handover stops a granted key's live release: {errors}"
-    );
-    assert_eq!(code, Some(0), "{errors}");
+    game.assert_gives("live", "1.1");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a rerun of revoke takes the name's new key")]
 fn a_revocation_that_is_run_again_spares_a_key_granted_meanwhile() {
     let game = game_with_a_grant();
     game.start("revoke ci").expect_failure(7, "run this again");
-    // Refusing this grant would mend the bug too.
-    game.start("grant ci --out next.key").end();
+    game.succeed("grant other --out other.key");
+    game.start("grant ci --out next.key").expect_failure(2, "has not ended");
     let granted = game.json("list")["grants"].clone();
     let _origin = game.origin(&["live"]);
     game.succeed("revoke ci");
-    let left = &game.json("list")["grants"];
-    assert_eq!(left, &granted, "known issue: a rerun of revoke takes the name's new key");
+    assert_eq!(game.json("list")["grants"], granted);
+    game.succeed("grant ci --out next.key");
 }
 
 #[test]
@@ -333,4 +392,26 @@ fn an_install_on_the_lost_side_of_a_fork_takes_a_granted_keys_release() {
     game.launch.copy("before", "game");
     let _origin = game.origin(&["live"]);
     game.assert_gives("live", "1.2");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the game's own release is called a stranger's")]
+fn a_revoked_keys_release_that_a_restored_store_has_promoted_is_called_withdrawn() {
+    let game = game_with_a_grant();
+    let origin = game.origin(&["live"]);
+    push_as_ci(&game, "1.1");
+    let names = ["ledger", "live.channel", "objects.statement"];
+    let backup = names.map(|it| game.read(it));
+    game.succeed(&format!("revoke ci --keep {}", live_patch(&game, "live")));
+    drop(origin);
+    names.iter().zip(backup).for_each(|(name, bytes)| game.overwrite(name, &bytes));
+    game.succeed("promote 1.1 --to beta");
+    let _origin = game.origin(&["live"]);
+    game.succeed("repair");
+    let (code, errors) = game.update("beta").end();
+    assert!(
+        !errors.contains("pinned"),
+        "known issue: the game's own release is called a stranger's"
+    );
+    assert_eq!(code, Some(11), "{errors}");
 }

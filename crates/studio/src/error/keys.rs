@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use patchswarm_runtime::Code;
-use patchswarm_trust::PeerId;
+use patchswarm_trust::PatchId;
 
 /// A failure that has to do with a granted or a revoked key.
 #[derive(Debug, thiserror::Error)]
@@ -36,10 +36,24 @@ pub enum KeyError {
     )]
     NotReissued(String),
     #[error(
-        "the game is handed over, which has ended the granted key that pushed the live release of {channel}, so \
-         players cannot update; to sign it again, run `patchswarm revoke {key}` with the new --publisher-key"
+        "the revocation of {0} has not ended; run `patchswarm revoke {0}` until it succeeds, or choose another name"
     )]
-    GrantEnded { channel: String, key: PeerId },
+    StillRevoking(String),
+    #[error(
+        "the key is revoked, and {channel} gives players nothing, since a granted key has pushed its live release \
+         {version}; if you trust that build, run this again with `--keep {patch:.16}`"
+    )]
+    NotKept { channel: String, version: String, patch: PatchId },
+    #[error(
+        "{0} is not the id of one of this game's releases; give --keep at least 16 digits of the id that `push` \
+         printed, since a thief can choose any version's name"
+    )]
+    NothingToKeep(String),
+    #[error(
+        "the game is handed over, but players get no update until the origins' keys that follow from the old key \
+         have been replaced: {cause}; to finish, run `patchswarm revoke {arguments}` until it succeeds"
+    )]
+    HandoverUnfinished { cause: Box<super::Error>, arguments: String },
     #[error(
         "{0} has been replaced as the renewal key, and may have leaked; name a new file with --renewal-key"
     )]
@@ -51,8 +65,11 @@ impl KeyError {
     pub fn code(&self) -> Code {
         match self {
             Self::OnlyGranted => Code::Credentials,
-            Self::NotReissued(_) | Self::GrantEnded { .. } => Code::Conflict,
+            Self::NotReissued(_) | Self::NotKept { .. } => Code::Conflict,
+            Self::HandoverUnfinished { cause, .. } => cause.code(),
             Self::GrantTaken(_)
+            | Self::StillRevoking(_)
+            | Self::NothingToKeep(_)
             | Self::UsedKey(_)
             | Self::NoSuchKey(_)
             | Self::RevokingTheOwner

@@ -97,7 +97,10 @@ impl<'a> Listing<'a> {
             .open_pushes()
             .map(|(_, it)| ListedPush { version: &it.version, began_ms: it.began_ms });
         let keys = ledger.keys();
-        let grants = keys.grants.iter().filter(|(key, _)| !keys.revoked.contains(key));
+        let grants = keys
+            .grants
+            .iter()
+            .filter(|(key, _)| !keys.revoked.contains(key) && !keys.has_ended(**key));
         Self {
             admission: keys.admission,
             grants: grants.map(|(key, it)| (&*it.name, *key)).collect(),

@@ -23,7 +23,7 @@ pub use self::init::{Init, Initialised, init};
 pub use self::list::{ListedChannel, ListedPush, ListedRelease, Listing};
 pub(crate) use self::outage::withdraw_at_the_origins;
 pub use self::promote::{Destination, Promoted, PromotionState, promote};
-pub(crate) use self::promote::{Promoting, ensure_live_signers_stand, hand_over};
+pub(crate) use self::promote::{Promoting, hand_over};
 pub(crate) use self::push::unlock_key;
 pub use self::push::{BaseChoice, Push, Pushed, push};
 pub use self::rollback::{Rollback, RolledBack, rollback};

@@ -12,7 +12,7 @@ use serde::Serialize;
 use super::{NamedError, NamedStore, channel_file, channel_name, find_release};
 use crate::change::{Changed, Delivery, Heard, OriginOutcome, Origins, Request, change_with};
 use crate::placing::{self, Placing};
-use crate::{Error, KeyError, roster};
+use crate::{Error, roster};
 
 /// How often the origins are asked whether they serve the release.
 const POLL: Duration = Duration::from_millis(200);
@@ -79,7 +79,7 @@ enum Step {
 }
 
 /// Makes the release with this version's name or id the live one of a channel. With a `previous` key, that first
-/// hands the game over to the `signer`.
+/// hands the game over to the `signer`, and [`revoke_derived_keys`](crate::revoke_derived_keys) must follow.
 pub fn promote(
     store: &mut NamedStore,
     version: &str,
@@ -91,35 +91,9 @@ pub fn promote(
     store.ensure_channel_is_free(&ledger, &channel_file(&destination.channel)?)?;
     let manifest = store.manifest(&ledger, find_release(ledger.releases(), version)?)?;
     store.ensure_objects(&manifest, version, |_| true)?;
-    previous.inspect(|old| roster::warn_of_derived_keys([&manifest].into_iter(), old.id()));
     let promoting = Promoting { manifest: &manifest, destination, signer, pushed_after: None };
-    let origins = &mut Origins::default();
-    let Some(previous) = previous else { return promoting.run(store, origins, &|_| Ok(())) };
-    let commit = |draft: &mut Draft| hand_over(draft, previous, signer);
-    let live = ledger.channel(&channel_file(&destination.channel)?).and_then(|it| it.live);
-    // A handover revokes each granted key, whose release could then not be promoted.
-    if live == Some(manifest.id()) && !ledger.game().has_owner(manifest.publisher()) {
-        let request = Request::new(signer, Delivery::AtOnce);
-        let changed = change_with(origins, store, &request, |draft, _| commit(draft))?;
-        ensure_live_signers_stand(&changed.ledger)?;
-    }
-    let promoted = promoting.run(store, origins, &commit)?;
-    ensure_live_signers_stand(&promoted.ledger).map(|()| promoted)
-}
-
-/// Fails if a handover has revoked the granted key that pushed a live release.
-pub(crate) fn ensure_live_signers_stand(ledger: &Ledger) -> Result<(), Error> {
-    for (file, state) in ledger.channels() {
-        let standing = state.live.filter(|it| ledger.withdrawal(*it).is_none());
-        let signer = standing.and_then(|it| ledger.release(it)).map(|it| it.signer);
-        let is_revoked =
-            |key: &_| ledger.keys().revoked.contains(key) && !ledger.game().has_owner(*key);
-        if let Some(key) = signer.filter(is_revoked) {
-            let channel = channel_name(file).into();
-            return Err(KeyError::GrantEnded { channel, key }.into());
-        }
-    }
-    Ok(())
+    let commit = |draft: &mut Draft| previous.map_or(Ok(()), |it| hand_over(draft, it, signer));
+    promoting.run(store, &mut Origins::default(), &commit)
 }
 
 /// Gives the game to `next`, unless an earlier run has.

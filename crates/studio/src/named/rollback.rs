@@ -4,14 +4,12 @@
 //! release, until the channel is promoted again.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use patchswarm_runtime::unix_ms;
 use patchswarm_trust::{ChannelState, Draft, Identity, Manifest, PatchId, Statement};
 use serde::Serialize;
 
 use super::{NamedError, NamedStore, channel_file, channel_name, find_release};
-use crate::placing::{self, Placing};
+use crate::placing::{self, version_of};
 use crate::telling::{Act, Announcement};
 use crate::{Error, roster};
 
@@ -135,14 +133,12 @@ fn last_rollback(draft: &Draft, state: &ChannelState) -> Option<PatchId> {
     (is_one && draft.withdrawal(live).is_none()).then_some(last)
 }
 
-/// The release that was last live on the channel, among those that are older than its live one and still stand. A
-/// newer one was left on purpose.
+/// The last of the channel's [older releases](placing::older_releases) that still stands.
 fn release_before(draft: &Draft, state: &ChannelState) -> Option<PatchId> {
-    let number = draft.release(state.live?)?.number;
-    state.former.iter().copied().find(|patch| {
-        let entry = draft.release(*patch).filter(|it| !draft.keys().revoked.contains(&it.signer));
-        draft.withdrawal(*patch).is_none() && entry.is_some_and(|it| it.number < number)
-    })
+    let is_revoked =
+        |patch| draft.release(patch).is_some_and(|it| draft.keys().revoked.contains(&it.signer));
+    placing::older_releases(draft, state)
+        .find(|it| draft.withdrawal(*it).is_none() && !is_revoked(*it))
 }
 
 /// Where each channel goes on which this release is live.
@@ -157,14 +153,6 @@ fn step_back(
     to: PatchId,
     manifests: &[Manifest],
 ) -> Result<(), Error> {
-    let state = draft.channel(file).cloned().unwrap_or_default();
-    let valid = state.valid_ms.map(Duration::from_millis);
-    let placing =
-        Placing { earlier: state.earlier.len(), valid, site: None, can_serve_too: &|_| true };
     manifests.iter().filter(|it| it.id() == to).for_each(|it| roster::apply_to(draft, it));
-    placing::put(draft, file, to, &placing, unix_ms())
-}
-
-fn version_of(draft: &Draft, patch: PatchId) -> String {
-    draft.release(patch).map_or_else(|| format!("{patch:.16}"), |it| it.version.clone())
+    placing::put_instead(draft, file, to)
 }

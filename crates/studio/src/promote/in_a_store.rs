@@ -10,9 +10,7 @@ use patchswarm_update::Release;
 use super::{PromoteOptions, Promotion};
 use crate::change::{Origins, Outcome};
 use crate::folders::Written;
-use crate::named::{
-    Destination, NamedError, NamedStore, Promoting, channel_file, ensure_live_signers_stand,
-};
+use crate::named::{Destination, NamedError, NamedStore, Promoting, channel_file};
 use crate::{Error, placing, roster, site};
 
 /// Copies the release into the store unless that has it, and makes it live there once an origin serves it.
@@ -75,7 +73,7 @@ pub(super) fn promote(
             .filter(|it| it.outcome != Outcome::Receipt)
             .collect(),
         advice: Vec::new(),
-        failure: previous.and_then(|_| ensure_live_signers_stand(&promoted.ledger).err()),
+        failure: None,
         ledger: promoted.ledger,
     })
 }

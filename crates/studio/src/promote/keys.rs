@@ -10,7 +10,7 @@ use super::{Advice, PromoteOptions};
 use crate::KeyError;
 use crate::folders::{Folders, LedgerCopy};
 use crate::given::{Given, shown};
-use crate::{Error, placing, roster};
+use crate::{Error, placing};
 
 /// Signs the handover of the game from `previous` to `next`, unless that has been done.
 ///
@@ -46,8 +46,6 @@ pub(super) fn hand_over(
     for release in folders.copies_beside_the_keys().filter_map(LedgerCopy::release) {
         draft.import_statements(&release.manifest);
     }
-    let releases = folders.copies().filter_map(LedgerCopy::release);
-    roster::warn_of_derived_keys(releases.map(|it| &it.manifest), previous.id());
     let owner = draft.game().clone();
     draft.hand_over(previous, next.id())?;
     let shown = folders.copies().filter_map(LedgerCopy::ledger);

@@ -42,6 +42,7 @@ pub struct PromoteOptions {
     /// Replaces the game's renewal keys with this one, which is made if need be.
     pub renewal_key: Option<PathBuf>,
     /// The game's key until now, which hands over to `publisher_key` for good.
+    /// [`revoke_derived_keys`](crate::revoke_derived_keys) ends the handover.
     pub previous_key: Option<PathBuf>,
     /// Another channel of the game, whose ledger is folded in.
     pub handovers_from: Option<PathBuf>,

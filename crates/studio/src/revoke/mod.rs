@@ -1,29 +1,31 @@
 //! `revoke`: stopping a granted key, an origin's key or the admission key for good.
 //!
 //! A first change stops the key, gives its job to a new one, and withdraws the releases that name it. Only once the
-//! origins have that, a second signs the live ones again. In one change, a restored store could bring back a release
-//! that has been replaced.
+//! origins have that, a second gives each channel a release again. In one change, a restored store could bring back a
+//! release that has been replaced. A last change frees a granted key's name.
 
 mod place;
+mod reissue;
 mod successor;
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files;
-use patchswarm_trust::{Draft, Identity, Ledger, Manifest, Origin, PatchId, PeerId, Statement};
+use patchswarm_trust::{
+    Draft, Identity, KeyRole, Ledger, Manifest, Origin, PatchId, PeerId, Statement,
+};
 
 use self::place::Place;
+use self::reissue::Kept;
 use self::successor::Successors;
 use crate::KeyError;
 use crate::change::{Delivery, Outcome, Request, change};
 use crate::folders::Written;
 use crate::paths::{ensure_local, folder_of};
+use crate::placing::version_of;
 use crate::subject::ensure_owns;
 use crate::{Error, roster};
-
-/// Players are shown this for a release that no later run may sign again.
-const FINAL_REASON: &str = "the studio has revoked a key that it names";
 
 /// An origin whose key has been replaced has nothing to serve before the second step, and so cannot answer.
 const HELD_BACK_ADVICE: &str = "; players get no update until then, so if an origin stays off, or was off when \
@@ -45,8 +47,8 @@ pub struct RevokeOptions {
     pub publisher_key: PathBuf,
     /// Origins at addresses that no ledger has.
     pub peers: Vec<Origin>,
-    /// Withdraws the releases for good, since a live one may be the thief's.
-    pub stop_only: bool,
+    /// The ids of granted keys' releases that the studio trusts. No other of theirs gets the owner's signature.
+    pub keep: Vec<String>,
     /// Signs the live releases again though some origin lacks the revocation.
     pub origins_down: bool,
 }
@@ -60,35 +62,88 @@ pub struct Revoked {
     pub secrets: Vec<PathBuf>,
     /// The versions that this run has withdrawn.
     pub withdrawn: Vec<String>,
-    /// The live releases that this run has signed again.
+    /// The releases that this run has signed again.
     pub reissued: Vec<Reissued>,
+    /// The live releases that a granted key has pushed, and that this run has not signed again.
+    pub distrusted: Vec<Distrusted>,
     /// Where the ledger has been written.
     pub written: Written,
     /// Why the command has failed all the same. Running it again is safe.
     pub failure: Option<Error>,
 }
 
-/// A live release under a new id.
+/// A release under a new id.
 #[derive(Debug, serde::Serialize)]
 pub struct Reissued {
-    /// The name of the channel's file.
-    pub channel: String,
+    /// The name of the file of the channel on which it is now live. A kept release may be on none.
+    pub channel: Option<String>,
     /// The version's name, which stays.
     pub version: String,
     /// The new id.
     pub patch: PatchId,
 }
 
-/// Stops a key and every release that names it, and puts the live ones back under keys that stand.
+/// A channel's live release that may be a thief's.
+#[derive(Debug, serde::Serialize)]
+pub struct Distrusted {
+    /// The name of the channel's file.
+    pub channel: String,
+    /// The version's name.
+    pub version: String,
+    /// The id, for [`RevokeOptions::keep`].
+    pub patch: PatchId,
+    /// The version to which the channel has stepped back. With none, it gives players nothing.
+    pub back_to: Option<String>,
+}
+
+/// Stops a key and every release that names it, and gives each channel a release under keys that stand.
 ///
 /// The result has a failure until every origin has the change, and runs with the key that the ledger names.
 pub fn revoke(options: &RevokeOptions) -> Result<Revoked, Error> {
+    revoke_found(options, |known, manifests| find_keys(known, manifests, &options.key))
+}
+
+/// Ends a handover from the key in the file `previous`: revokes the origins' keys that its holder can work out.
+///
+/// Only releases from before ledgers name such keys. The result has no keys if the game has none of those.
+/// [`RevokeOptions::key`] is not read.
+pub fn revoke_derived_keys(previous: &Path, options: &RevokeOptions) -> Result<Revoked, Error> {
+    let old = files::read_key(previous)?.id();
+    let mut revoked = revoke_found(options, |_, manifests| Ok(derived_keys(manifests, old)))
+        .unwrap_or_else(|error| Revoked { failure: Some(error), ..Revoked::default() });
+    revoked.failure = revoked.failure.map(|cause| {
+        let arguments = format!("{old} {}", options.game_arguments());
+        KeyError::HandoverUnfinished { cause: cause.into(), arguments }.into()
+    });
+    Ok(revoked)
+}
+
+impl RevokeOptions {
+    /// The arguments that give another command the same game and key.
+    pub fn game_arguments(&self) -> String {
+        let given = self.given.iter().map(|it| format!("{} ", it.display()));
+        let config = self.config.iter().map(|it| format!("--config {} ", it.display()));
+        given
+            .chain(config)
+            .chain([format!("--publisher-key {}", self.publisher_key.display())])
+            .collect()
+    }
+}
+
+fn revoke_found(
+    options: &RevokeOptions,
+    find: impl Fn(&Draft, &[Manifest]) -> Result<Vec<PeerId>, Error>,
+) -> Result<Revoked, Error> {
     ensure_local(&options.publisher_key)?;
     let owner = files::read_key(&options.publisher_key)?;
     let (mut place, known) = Place::open(options, &owner)?;
     ensure_owns(&known, &owner)?;
     let mut manifests = place.manifests(&known)?;
-    let keys = find_keys(&known, &manifests.all(), &options.key)?;
+    let keys = find(&known, &manifests.all())?;
+    if keys.is_empty() {
+        return Ok(Revoked::default());
+    }
+    let kept = Kept::find(&known, &options.keep)?;
     let successors = Successors::beside(&folder_of(&options.publisher_key));
 
     // The machine of a revoked origin must learn of it too.
@@ -107,7 +162,7 @@ pub fn revoke(options: &RevokeOptions) -> Result<Revoked, Error> {
         manifests.complete(draft)?;
         manifests.all().iter().take(1).for_each(|it| roster::begin(draft, it));
         keys.iter().try_for_each(|key| successors.replace(draft, *key))?;
-        withdraw_all(draft, &manifests.all(), &owner, options.stop_only)
+        withdraw_all(draft, &manifests.all(), &owner)
     })?;
     let mut revoked = Revoked {
         secrets: successors.put_in_place(&keys, &stopped.ledger)?,
@@ -121,25 +176,44 @@ pub fn revoke(options: &RevokeOptions) -> Result<Revoked, Error> {
         there.any(|it| it.outcome == Outcome::Receipt)
     };
     let may_go_on = options.origins_down || stopped.unconfirmed().all(is_known_at);
-    let channels = awaiting(&stopped.ledger);
-    let has_step_two = !options.stop_only && !channels.is_empty();
+    let has_step_two = !awaiting(&stopped.ledger).is_empty() || !kept.is_empty();
     if may_go_on && has_step_two {
-        place.reissue(&stopped.ledger, options, &request, &mut revoked)?;
-    } else {
-        if has_step_two && let Some(Error::NotConfirmed { advice, .. }) = &mut revoked.failure {
-            advice.push_str(HELD_BACK_ADVICE);
-        }
-        revoked.written = place.into_written();
+        place.reissue(&stopped.ledger, &kept, &request, &mut revoked)?;
+    } else if has_step_two && let Some(Error::NotConfirmed { advice, .. }) = &mut revoked.failure {
+        advice.push_str(HELD_BACK_ADVICE);
     }
-    Ok(revoked)
+    if revoked.failure.is_none() {
+        free_the_names(&mut place, &stopped.ledger, &revoked.keys, &request)?;
+    }
+    place.finish(options, &mut revoked).map(|()| revoked)
 }
 
-/// A retired owner's key stands for the origins' keys that follow from it. Several grants share
-/// a name only after a fork. A slip of the hand must not pass for a revocation.
+/// Until now the studio may have had to run the command again by the name, so `grant` has refused that.
+fn free_the_names(
+    place: &mut Place,
+    ledger: &Ledger,
+    keys: &[PeerId],
+    request: &Request,
+) -> Result<(), Error> {
+    let known = ledger.keys();
+    if keys.iter().all(|it| !known.grants.contains_key(it) || known.has_ended(*it)) {
+        return Ok(());
+    }
+    let changed = change(place.home(), request, |draft, _| {
+        let granted = draft.keys_mut().grants.iter_mut().filter(|(key, _)| keys.contains(key));
+        granted.for_each(|(_, it)| it.role = KeyRole::Ended);
+        Ok(())
+    });
+    changed.map(drop)
+}
+
+/// A retired owner's key stands for the origins' keys that follow from it. A name means the ended grants only while
+/// no other has it, and several of those share one only after a fork. A slip of the hand must not pass for a revocation.
 fn find_keys(known: &Draft, manifests: &[Manifest], given: &str) -> Result<Vec<PeerId>, Error> {
     let keys = known.keys();
-    let named = keys.grants.iter().filter(|(_, it)| it.name == given);
-    let named = Vec::from_iter(named.map(|(key, _)| *key));
+    let named = keys.grants.iter().filter(|(_, it)| it.name == given).map(|(key, _)| *key);
+    let (ended, present): (Vec<_>, Vec<_>) = named.partition(|it| keys.has_ended(*it));
+    let named = if present.is_empty() { ended } else { present };
     let key = match given.parse::<PeerId>() {
         _ if !named.is_empty() => return Ok(named),
         Ok(key) => key,
@@ -150,14 +224,18 @@ fn find_keys(known: &Draft, manifests: &[Manifest], given: &str) -> Result<Vec<P
         || keys.admission == Some(key)
         || keys.origins.iter().any(|it| it.key == key)
         || manifests.iter().any(|it| keys_of(it).any(|it| it == key));
-    let derived =
-        BTreeSet::from_iter(manifests.iter().flat_map(|it| roster::derived_from(it, key)));
+    let derived = derived_keys(manifests, key);
     match known.game().has_owner(key) {
-        true if key != known.game().owner() && !derived.is_empty() => Ok(Vec::from_iter(derived)),
+        true if key != known.game().owner() && !derived.is_empty() => Ok(derived),
         true => Err(Error::Key(KeyError::RevokingTheOwner)),
         false if is_known => Ok(vec![key]),
         false => Err(Error::Key(KeyError::NoSuchKey(given.into()))),
     }
+}
+
+fn derived_keys(manifests: &[Manifest], owner: PeerId) -> Vec<PeerId> {
+    let derived = manifests.iter().flat_map(|it| roster::derived_from(it, owner));
+    Vec::from_iter(BTreeSet::from_iter(derived))
 }
 
 fn keys_of(manifest: &Manifest) -> impl Iterator<Item = PeerId> {
@@ -169,22 +247,18 @@ fn withdraw_all(
     draft: &mut Draft,
     manifests: &[Manifest],
     owner: &Identity,
-    is_final: bool,
 ) -> Result<Vec<String>, Error> {
     let is_revoked = |key| key != owner.id() && draft.keys().revoked.contains(&key);
     let naming =
         manifests.iter().filter(|it| roster::names_a_revoked_key(draft, it)).map(Manifest::id);
     let signed = draft.releases().filter(|(_, it)| is_revoked(it.signer)).map(|it| it.0);
-    let standing = naming
-        .chain(signed)
-        .filter(|it| draft.withdrawal(*it).is_none() || (is_final && draft.awaits_reissue(*it)));
-    let reason = if is_final { FINAL_REASON } else { Draft::REISSUE_REASON };
+    let standing = naming.chain(signed).filter(|it| draft.withdrawal(*it).is_none());
     let mut patches = Vec::from_iter(BTreeSet::from_iter(standing));
     let named = BTreeSet::from_iter(draft.channels().flat_map(|(_, it)| it.named()));
     patches.sort_by_key(|it| (!named.contains(it), draft.release(*it).map(|it| it.number)));
     let withdraw = |patch: PatchId| {
-        draft.withdraw(patch, Statement::withdrawal(patch, owner, reason)?);
-        Ok(draft.release(patch).map_or_else(|| format!("{patch:.16}"), |it| it.version.clone()))
+        draft.withdraw(patch, Statement::withdrawal(patch, owner, Draft::REISSUE_REASON)?);
+        Ok(version_of(draft, patch))
     };
     patches.into_iter().take(WITHDRAWALS_MAX).map(withdraw).collect()
 }

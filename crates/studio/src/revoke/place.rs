@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, Readers};
-use patchswarm_runtime::{is_url, unix_ms};
-use patchswarm_trust::{Draft, Hint, Identity, Ledger, Manifest, PatchId, Terms};
-use patchswarm_update::Release;
+use patchswarm_runtime::is_url;
+use patchswarm_trust::{Draft, Hint, Identity, Ledger, Manifest, PatchId};
 
+use super::reissue::{Kept, in_a_store, sign_again};
 use super::{Reissued, RevokeOptions, Revoked, awaiting};
 use crate::KeyError;
 use crate::change::{Delivery, Home, Request, change};
@@ -15,13 +15,13 @@ use crate::error::{Error, NamedError};
 use crate::folders::{FolderList, Folders, LOCK_WAIT, Wanted, Written};
 use crate::given::{Channel, Given, Located};
 use crate::paths::{folder_of, reissued_beside};
-use crate::placing::{self, Placing};
 use crate::store::{NamedStore, in_lanes};
-use crate::{PromoteOptions, promote, roster, site};
+use crate::{PromoteOptions, promote, site};
 
 pub(super) enum Place {
     Store(Box<NamedStore>),
-    Folders(Box<Folders>),
+    /// With the promotions that are left to make.
+    Folders(Box<Folders>, Vec<PromoteOptions>),
 }
 
 /// The manifests that could be read, to see which keys they name.
@@ -42,7 +42,7 @@ impl Place {
                 let mut folders = open_folders(location, options, owner)?;
                 let Some(store) = folders.named_store()? else {
                     let known = folders.draft()?;
-                    return Ok((Self::Folders(folders.into()), known));
+                    return Ok((Self::Folders(folders.into(), Vec::new()), known));
                 };
                 store
             }
@@ -54,7 +54,7 @@ impl Place {
     pub(super) fn home(&mut self) -> &mut dyn Home {
         match self {
             Self::Store(store) => &mut **store,
-            Self::Folders(folders) => &mut **folders,
+            Self::Folders(folders, _) => &mut **folders,
         }
     }
 
@@ -62,7 +62,7 @@ impl Place {
         let mut manifests = Manifests { store: None, read: BTreeMap::new(), first: None };
         match self {
             Self::Store(store) => manifests.store = Some((store.reopened(), store.ledger()?)),
-            Self::Folders(folders) => {
+            Self::Folders(folders, _) => {
                 let channels = || folders.copies().filter_map(|it| it.channel());
                 let listed = channels()
                     .flat_map(|it| it.hints.iter().filter_map(|hint| it.release(hint.patch).ok()));
@@ -76,35 +76,41 @@ impl Place {
         manifests.complete(known).map(|()| manifests)
     }
 
-    pub(super) fn into_written(self) -> Written {
-        match self {
-            Self::Store(store) => Written { store: Some(store.address()), ..Written::default() },
-            Self::Folders(folders) => folders.into_written(),
-        }
-    }
-
-    /// Signs again and promotes each live release that the `ledger` has withdrawn for a revocation.
+    /// Gives a release to each channel whose live one the `ledger` has withdrawn for a revocation.
     pub(super) fn reissue(
-        mut self,
+        &mut self,
         ledger: &Ledger,
-        options: &RevokeOptions,
+        kept: &Kept,
         request: &Request,
         revoked: &mut Revoked,
     ) -> Result<(), Error> {
-        let promotions = match &mut self {
-            Self::Store(store) => {
-                in_a_store(store, ledger, request, revoked).map(|()| Vec::new())?
+        match self {
+            Self::Store(store) => in_a_store(store, ledger, kept, request, revoked),
+            Self::Folders(folders, promotions) => {
+                in_folders(folders, ledger, kept, request, revoked).map(|it| *promotions = it)
             }
-            Self::Folders(folders) => in_folders(folders, ledger, request, revoked)?,
+        }
+    }
+
+    /// Makes the promotions that are left, each of which takes the lock on the folders itself.
+    pub(super) fn finish(
+        self,
+        options: &RevokeOptions,
+        revoked: &mut Revoked,
+    ) -> Result<(), Error> {
+        let promotions;
+        (revoked.written, promotions) = match self {
+            Self::Store(store) => {
+                (Written { store: Some(store.address()), ..Written::default() }, Vec::new())
+            }
+            Self::Folders(folders, promotions) => (folders.into_written(), promotions),
         };
-        // Each promotion takes the lock on the folders itself.
-        revoked.written = self.into_written();
         for promotion in promotions {
             let publisher_key = options.publisher_key.clone();
             let done = promote(&PromoteOptions { publisher_key, ..promotion })?;
             let (patch, index) = (done.release.manifest().id(), done.release.index());
             let version = index.version.clone();
-            revoked.reissued.push(Reissued { channel: done.channel, version, patch });
+            revoked.reissued.push(Reissued { channel: Some(done.channel), version, patch });
             revoked.failure = revoked.failure.take().or(done.failure);
             for file in done.written.files {
                 if !revoked.written.files.contains(&file) {
@@ -152,72 +158,11 @@ fn open_folders(
     }
 }
 
-fn in_a_store(
-    store: &mut NamedStore,
-    ledger: &Ledger,
-    request: &Request,
-    revoked: &mut Revoked,
-) -> Result<(), Error> {
-    let reader = store.reopened();
-    let mut changed = change(store, request, |draft, _| {
-        let (mut reissued, mut lost) = (Vec::new(), None);
-        let is_still_live = |(file, old): &(String, PatchId)| {
-            draft.channel(file).is_some_and(|it| it.live == Some(*old))
-                && draft.awaits_reissue(*old)
-        };
-        let channels = Vec::from_iter(awaiting(ledger).into_iter().filter(is_still_live));
-        for (channel, old) in &channels {
-            let old = match reader.manifest(ledger, *old) {
-                Err(Error::Named(NamedError::LostManifest(_))) => {
-                    lost = Some(Error::Key(KeyError::NotReissued(channel.clone())));
-                    continue;
-                }
-                read => read?,
-            };
-            let release = sign_again(draft, &old, request.signer, channel)?;
-            let (patch, state) = (release.manifest().id(), draft.channel(channel));
-            reader.store.put(&Hint::default_location(patch), release.manifest().to_bytes())?;
-            let placing = Placing {
-                earlier: state.map_or(0, |it| it.earlier.len()),
-                valid: reader.settings.valid,
-                site: None,
-                can_serve_too: &|_| true,
-            };
-            placing::put(draft, channel, patch, &placing, unix_ms())?;
-            let version = release.index().version.clone();
-            reissued.push((old.id(), Reissued { channel: channel.clone(), version, patch }));
-        }
-        // A version's name stands for one release.
-        for (old, new) in &reissued {
-            draft.remove_release(*old);
-            remember_successor(draft, *old, new.patch);
-        }
-        Ok((reissued, lost))
-    })?;
-    let failure = changed.unpublished.take().or_else(|| changed.lack_of_receipts());
-    let (reissued, lost) = changed.value;
-    revoked.reissued.extend(reissued.into_iter().map(|(_, it)| it));
-    revoked.failure = lost.or(failure);
-    Ok(())
-}
-
-/// Lets each channel that once had `old` roll back to `new`. The old id stays, since installs go by it.
-fn remember_successor(draft: &mut Draft, old: PatchId, new: PatchId) {
-    let lacking = draft.channels().filter(|(_, it)| !it.names(new) && !it.former.contains(&new));
-    for (name, mut state) in Vec::from_iter(lacking.map(|(name, it)| (name.to_owned(), it.clone())))
-    {
-        if let Some(place) = state.former.iter().position(|it| *it == old) {
-            state.former.insert(place, new);
-            state.former.truncate(patchswarm_trust::LISTED_MAX);
-            draft.set_channel(&name, state);
-        }
-    }
-}
-
 /// Writes the new manifests beside the old ones, enters them, and returns the promotions that are left to make.
 fn in_folders(
     folders: &mut Folders,
     ledger: &Ledger,
+    kept: &Kept,
     request: &Request,
     revoked: &mut Revoked,
 ) -> Result<Vec<PromoteOptions>, Error> {
@@ -237,7 +182,7 @@ fn in_folders(
     let changed = change(folders, &request, |draft, _| {
         let mut promotions = Vec::new();
         for (channel, old) in &jobs {
-            if !draft.awaits_reissue(old.manifest.id()) {
+            if !kept.may_sign_again(draft, &old.manifest) {
                 continue;
             }
             let release = sign_again(draft, &old.manifest, request.signer, &channel.name)?;
@@ -278,33 +223,4 @@ fn place_for(channel: &Channel, old: &Located, new: PatchId) -> PathBuf {
         true => site::manifest_in(&site, new),
         false => reissued_beside(&old.location, old.manifest.id()),
     }
-}
-
-/// Enters the same objects and index under the game's present keys, with the old release's amendments.
-fn sign_again(
-    draft: &mut Draft,
-    old: &Manifest,
-    owner: &Identity,
-    channel: &str,
-) -> Result<Release, Error> {
-    let (keys, amended) = (draft.keys(), roster::terms_of(draft, old));
-    let terms = Terms {
-        origins: keys.running_origins().collect(),
-        spare_origins: keys.spare_origins().collect(),
-        admission: keys.admission.unwrap_or(amended.admission),
-        deadline: draft.deadline(old.id()).unwrap_or(amended.deadline),
-        game: Some(draft.game().clone()),
-        ..amended
-    };
-    let new = old
-        .reissued(terms, owner)
-        .map_err(|_| Error::Key(KeyError::NotReissued(channel.into())))?;
-    let release = Release::maybe_sealed(new, None)?;
-    // A game ticket must reach the same releases as before.
-    let added_ms = draft.release(old.id()).map_or(u64::MAX, |it| it.added_ms).min(unix_ms());
-    placing::enter(draft, &release, added_ms);
-    if let Some(unlocking) = draft.unlock(old.id()) {
-        draft.set_unlock(release.manifest().id(), unlocking);
-    }
-    Ok(release)
 }

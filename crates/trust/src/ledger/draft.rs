@@ -235,9 +235,10 @@ impl Draft {
         self.history.is_empty()
     }
 
-    /// Whether `key` has been revoked, or has handed the game over.
+    /// Whether `key` has been revoked, has handed the game over, or has lost its grant by a handover.
     pub fn is_stopped(&self, key: PeerId) -> bool {
-        key != self.game.owner() && (self.game.has_owner(key) || self.keys.revoked.contains(&key))
+        let has_ended = self.keys.revoked.contains(&key) || self.keys.has_ended(key);
+        key != self.game.owner() && (self.game.has_owner(key) || has_ended)
     }
 
     /// The keys that may sign a ledger or a withdrawal.
@@ -245,8 +246,8 @@ impl Draft {
         std::iter::once(self.game.owner()).chain(self.keys.with_role(KeyRole::Push))
     }
 
-    /// Gives the game to `next`, which must then sign. What the old key has granted is revoked, since
-    /// its thief may have done that.
+    /// Gives the game to `next`, which must then sign. Every grant ends, since the old key's thief may have
+    /// made it. The releases that the ledger keeps go on counting, whether the old key or a granted one has signed them.
     pub fn hand_over(&mut self, owner: &Identity, next: PeerId) -> Result<(), LedgerError> {
         if self.game.has_retired(owner.id()) {
             return Err(LedgerError::StoppedKey);
@@ -256,8 +257,11 @@ impl Draft {
         let game = self.game.handed_over(owner, next);
         self.game = game.is_valid().then_some(game).ok_or(LedgerError::Handover)?;
         self.renewed_ms = 0;
-        let granted = std::mem::take(&mut self.keys.grants);
-        self.keys.revoked.extend(granted.into_keys().filter(|key| *key != next));
+        let signers = BTreeSet::from_iter(self.releases().map(|(_, it)| it.signer));
+        let Keys { grants, revoked, .. } = &mut self.keys;
+        grants.remove(&next);
+        revoked.extend(grants.extract_if(.., |key, _| !signers.contains(key)).map(|(key, _)| key));
+        grants.values_mut().for_each(|it| it.role = KeyRole::Ended);
         Ok(())
     }
 
@@ -289,6 +293,11 @@ impl Draft {
     /// See [`Ledger::withdrawal`].
     pub fn withdrawal(&self, patch: PatchId) -> Option<&Statement> {
         self.withdrawals.get(&patch)
+    }
+
+    /// Every release that has been withdrawn.
+    pub fn withdrawn(&self) -> impl Iterator<Item = PatchId> {
+        self.withdrawals.keys().copied()
     }
 
     /// Stops a release for good, by a withdrawal that the caller has made or checked. An earlier one stays, unless

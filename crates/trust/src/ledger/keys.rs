@@ -42,6 +42,9 @@ pub enum KeyRole {
     Renew,
     /// Signs the list of seeders.
     ListSeeders,
+    /// Signs nothing any more, and its name is free. Unless the key is revoked too, the releases that the ledger
+    /// keeps still count.
+    Ended,
 }
 
 /// An origin's key, bound to its address.
@@ -80,6 +83,11 @@ impl Keys {
     pub fn with_role(&self, role: KeyRole) -> impl Iterator<Item = PeerId> {
         let holders = self.grants.iter().filter(move |(_, grant)| grant.role == role);
         holders.map(|(key, _)| *key).filter(|key| !self.revoked.contains(key))
+    }
+
+    /// Whether `key` had a grant that has [ended](KeyRole::Ended).
+    pub fn has_ended(&self, key: PeerId) -> bool {
+        self.grants.get(&key).is_some_and(|it| it.role == KeyRole::Ended)
     }
 
     /// The origins that have an address.

@@ -75,9 +75,10 @@ impl Memory {
         key != self.game().owner() && (is_listed || self.stops.revoked.contains(&key))
     }
 
-    /// Whether `key` has been revoked, or has handed the game over.
+    /// Whether `key` has been revoked, has handed the game over, or has lost its grant by a handover.
     pub fn is_stopped(&self, key: PeerId) -> bool {
-        self.is_revoked(key) || self.game().has_retired(key)
+        let has_ended = self.ledger().is_some_and(|it| it.keys().has_ended(key));
+        self.is_revoked(key) || self.game().has_retired(key) || has_ended
     }
 
     /// The owner, and the unstopped keys that have been granted this role.

@@ -163,7 +163,8 @@ impl Life {
             6..9 => Order::Withdraw { version },
             9..11 => Order::Rollback { channel },
             11 => Order::Repair,
-            12 | 13 => Order::Revoke,
+            12 => Order::Revoke { keep: None },
+            13 => Order::Revoke { keep: Some(version) },
             _ => Order::Grant,
         }
     }

@@ -11,7 +11,7 @@ pub(super) enum Order {
     Withdraw { version: u32 },
     Rollback { channel: &'static str },
     Repair,
-    Revoke,
+    Revoke { keep: Option<u32> },
     Grant,
 }
 
@@ -26,6 +26,8 @@ pub(super) enum Outcome {
     Nothing,
     /// Every origin has given its receipt.
     Confirmed(Order),
+    /// The same for a revocation, of the keys that have pushed these versions.
+    Revoked(Vec<u32>),
     Installed,
     Refused,
 }
@@ -50,6 +52,10 @@ pub(super) struct Model {
     ever: BTreeMap<&'static str, BTreeSet<u32>>,
     is_rollback_in_this_round: bool,
     withdrawn: BTreeSet<u32>,
+    /// What revoked keys have pushed.
+    distrusted: BTreeSet<u32>,
+    /// What any revocation has been told to keep.
+    kept: BTreeSet<u32>,
     /// Until the next confirmed change.
     loss: Option<Loss>,
     is_loss_in_this_round: bool,
@@ -57,7 +63,7 @@ pub(super) struct Model {
 }
 
 impl Outcome {
-    pub(super) fn of_command(order: &Order, Ended { code, said }: Ended) -> Self {
+    pub(super) fn of_command(order: &Order, Ended { code, said, of_revoked_keys }: Ended) -> Self {
         // Killed, refused as it stands, cut off, or withdrawn. Anything else is a fault of the program.
         assert!(
             matches!(code, None | Some(0 | 2 | 4 | 5 | 7 | 11)),
@@ -65,8 +71,9 @@ impl Outcome {
         );
         let is_confirmed = match order {
             Order::Push { .. } | Order::Promote { .. } => said["state"] == "live",
-            Order::Withdraw { .. } | Order::Repair | Order::Revoke => code == Some(0),
-            Order::Grant => false,
+            Order::Withdraw { .. } | Order::Repair => code == Some(0),
+            Order::Revoke { .. } if code == Some(0) => return Self::Revoked(of_revoked_keys),
+            Order::Revoke { .. } | Order::Grant => false,
             Order::Rollback { .. } => {
                 let version = said["version"].as_str().filter(|_| code == Some(0));
                 let withdrawal =
@@ -120,9 +127,13 @@ impl Model {
                 releases.entry(channel).or_default().insert(*version);
             }
         }
-        self.is_rollback_in_this_round |= matches!(order, Order::Rollback { .. });
+        if let Order::Revoke { keep } = order {
+            self.kept.extend(keep);
+        }
+        self.is_rollback_in_this_round |=
+            matches!(order, Order::Rollback { .. } | Order::Revoke { .. });
         if self.is_rollback_in_this_round {
-            // A rollback of any channel may take each other one back too.
+            // A rollback of any channel may take each other one back too, and so may a revocation.
             (self.possible, self.of_this_round) = (self.ever.clone(), self.ever.clone());
         }
     }
@@ -145,6 +156,8 @@ impl Model {
             return Outcome::Nothing;
         }
         assert!(!self.withdrawn.contains(&version), "{version} was installed after its withdrawal");
+        let is_trusted = !self.distrusted.contains(&version) || self.kept.contains(&version);
+        assert!(is_trusted, "{version} was installed after its key's revocation");
         let is_possible = self.possible.get(channel).is_some_and(|it| it.contains(&version));
         assert!(is_possible, "{channel} gave {version}, and not one of {:?}", self.possible);
         if before == after { Outcome::Nothing } else { Outcome::Installed }
@@ -154,6 +167,10 @@ impl Model {
         for outcome in outcomes {
             match outcome {
                 Outcome::Confirmed(order) => self.confirm(&order),
+                Outcome::Revoked(versions) => {
+                    self.confirm(&Order::Revoke { keep: None });
+                    self.distrusted.extend(versions);
+                }
                 Outcome::Installed => self.counts.installs += 1,
                 Outcome::Refused => self.counts.refusals += 1,
                 Outcome::Nothing => {}
@@ -174,7 +191,7 @@ impl Model {
                 self.counts.confirmed_stops += 1;
                 self.withdrawn.insert(*version);
             }
-            Order::Rollback { .. } | Order::Repair | Order::Revoke | Order::Grant => {}
+            Order::Rollback { .. } | Order::Repair | Order::Revoke { .. } | Order::Grant => {}
         }
     }
 }

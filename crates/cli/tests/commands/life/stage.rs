@@ -35,6 +35,8 @@ pub(super) enum Disk {
 pub(super) struct Ended {
     pub(super) code: Option<i32>,
     pub(super) said: Value,
+    /// The versions that were pushed with the keys that it has revoked.
+    pub(super) of_revoked_keys: Vec<u32>,
 }
 
 /// The versions that an install held before and after an update.
@@ -61,6 +63,8 @@ pub(super) struct Stage {
     granted: AtomicU32,
     /// The ids of the keys that had been drawn when a revocation ran.
     maybe_revoked: Mutex<Vec<String>>,
+    /// Each version that a granted key has tried to push, with that key's id and the release's, if that was printed.
+    of_granted_keys: Mutex<Vec<(u32, Value, Value)>>,
 }
 
 #[derive(Default)]
@@ -119,6 +123,7 @@ impl Stage {
             story: Mutex::default(),
             granted: AtomicU32::new(0),
             maybe_revoked: Mutex::default(),
+            of_granted_keys: Mutex::default(),
         }
     }
 
@@ -168,7 +173,12 @@ impl Stage {
             Order::Withdraw { version } => format!("withdraw v{version}"),
             Order::Rollback { channel } => format!("rollback {channel}"),
             Order::Repair => "repair".into(),
-            Order::Revoke => "revoke ci".into(),
+            Order::Revoke { keep } => {
+                let pushed = self.of_granted_keys.lock().unwrap();
+                let kept =
+                    pushed.iter().filter(|it| Some(it.0) == *keep).find_map(|it| it.2.as_str());
+                kept.map_or("revoke ci".into(), |it| format!("revoke ci --keep {it}"))
+            }
             Order::Grant => format!("grant ci --out ../ci-{new_key}.key"),
         };
         let may_be_granted =
@@ -194,12 +204,19 @@ impl Stage {
         if matches!(order, Order::Grant) && code == Some(0) {
             self.granted.store(new_key, Ordering::Relaxed);
         }
-        Ended { code, said }
+        let mut pushed = self.of_granted_keys.lock().unwrap();
+        if let (Order::Push { version, .. }, true) = (order, is_granted) {
+            let key = read_key(&self.launch.path(&format!("ci-{granted}.key"))).unwrap().id();
+            pushed.push((*version, key.to_string().into(), said["patch"].clone()));
+        }
+        let is_revoked = |key| said["keys"].as_array().is_some_and(|it| it.contains(key));
+        let of_revoked_keys = pushed.iter().filter(|it| is_revoked(&it.1)).map(|it| it.0).collect();
+        Ended { code, said, of_revoked_keys }
     }
 
     /// The other machine may grant a key while the revocation runs, so this is called before and after it.
     fn note_keys_if_revoking(&self, order: &Order) {
-        if matches!(order, Order::Revoke) {
+        if matches!(order, Order::Revoke { .. }) {
             let files =
                 (0..=self.granted.load(Ordering::Relaxed) + 3).map(|it| format!("ci-{it}.key"));
             let keys = files.filter_map(|it| read_key(&self.launch.path(&it)).ok());
