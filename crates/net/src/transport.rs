@@ -69,6 +69,10 @@ impl Transport {
         self.server.iter().for_each(|server| server.on_turned_away(only));
     }
 
+    pub(crate) fn take_relayed_bytes(&self) -> u64 {
+        self.server.as_ref().map_or(0, |server| server.take_relayed_bytes())
+    }
+
     /// Waits until the system has been given all that is to go by TCP.
     pub(crate) async fn flush(&self) {
         while !(self.clients.has_written_all() && self.server.iter().all(|it| it.has_written_all()))

@@ -95,6 +95,9 @@ pub enum Event {
     /// Written by an origin's driver with each sample: the bytes of all messages but blocks since
     /// the last.
     Control { sent_bytes: u64, received_bytes: u64 },
+    /// Written by an origin's or a seeder's driver with each sample: the bytes of all its messages
+    /// since the last, and those that its relay passed on.
+    Served { sent_bytes: u64, relayed_bytes: u64 },
 }
 
 /// Enough to judge a block against the real patch.

@@ -25,6 +25,7 @@ use crate::violation::Breaches;
 pub struct Summary {
     pub(crate) end: Time,
     pub(crate) machine: Option<Machine>,
+    pub(crate) mirror_bytes: u64,
     pub(crate) peers: BTreeMap<PeerIndex, PeerSummary>,
     pub(crate) keys: Keys,
     pub(crate) breaches: Breaches,
@@ -49,6 +50,9 @@ pub(crate) struct Conduct {
     /// Only origins count these.
     pub(crate) control_sent_bytes: u64,
     pub(crate) control_received_bytes: u64,
+    /// Only origins and seeders count these.
+    pub(crate) served_bytes: u64,
+    pub(crate) relayed_bytes: u64,
     pub(crate) unchecked_peak_bytes: u64,
     pub(crate) blocks: Blocks,
     pub(crate) course: Course,
@@ -78,6 +82,8 @@ pub(crate) struct Dealings {
     /// When each link began.
     pub(crate) links: Vec<Time>,
     pub(crate) sent: u32,
+    /// The payloads of those.
+    pub(crate) sent_bytes: u64,
     pub(crate) received: u32,
     pub(crate) received_unasked: u32,
     pub(crate) received_bad: u32,

@@ -17,6 +17,9 @@ pub struct Timeline {
     pub end_us: u64,
     /// In order of time.
     pub entries: Vec<Entry>,
+    /// All that the web mirrors sent.
+    #[serde(default)]
+    pub mirror_bytes: u64,
     /// How the test bed itself fared; a simulation has none.
     pub machine: Option<Machine>,
 }

@@ -51,6 +51,7 @@ enum Packed {
     Verified(u32),
     Suspended(Vec<u32>),
     Sample(u64, Progress),
+    Served(u64, u64),
     Rare,
 }
 
@@ -96,6 +97,9 @@ impl Record {
                 Packed::Suspended(culprits.into_iter().map(of_culprit).collect())
             }
             Event::Sample { received_bytes, progress } => Packed::Sample(received_bytes, progress),
+            Event::Served { sent_bytes, relayed_bytes } => {
+                Packed::Served(sent_bytes, relayed_bytes)
+            }
             rare => {
                 self.rare.push(rare);
                 Packed::Rare
@@ -129,6 +133,9 @@ impl Record {
                 Event::Suspended { culprits: culprits.into_iter().map(culprit).collect() }
             }
             Packed::Sample(received_bytes, progress) => Event::Sample { received_bytes, progress },
+            Packed::Served(sent_bytes, relayed_bytes) => {
+                Event::Served { sent_bytes, relayed_bytes }
+            }
             Packed::Rare => return None,
         })
     }

@@ -200,6 +200,7 @@ impl World {
         let entries = remains.iter_mut().flat_map(|host| std::mem::take(&mut host.entries));
         let mut entries: Vec<_> = entries.collect();
         entries.sort_by_key(|entry| entry.at_us);
-        (Timeline { end_us: end / MICROSECOND, entries, ..Timeline::new(0) }, remains)
+        let mirror_bytes = remains.iter().map(|host| host.traffic.mirror_bytes).sum();
+        (Timeline { end_us: end / MICROSECOND, entries, mirror_bytes, ..Timeline::new(0) }, remains)
     }
 }

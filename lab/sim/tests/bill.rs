@@ -105,6 +105,24 @@ fn a_trickle_from_withholders_does_not_pass_for_a_full_downlink() {
 }
 
 #[test]
+fn a_flooder_raises_the_bill_though_not_the_share_of_what_players_got() {
+    let [quiet, flooded] = ["upload_copies = 0", "attack = 'flood'"].map(|attack| {
+        let text = format!(
+            "name = 'bill'\nseed = 1\npatch_mib = 8\nkey_interval_s = 1\nmax_skew_s = 0.5
+            deadline_s = 100
+            group = [
+              {{ name = 'origin', role = 'origin', count = 1, up_mbit = 50, down_mbit = 50 }},
+              {{ name = 'player', role = 'player', count = 2, up_mbit = 1, down_mbit = 5, upload_copies = 0 }},
+              {{ name = 'guest', role = 'player', count = 1, up_mbit = 20, down_mbit = 20, {attack} }},
+            ]"
+        );
+        simulate(&text.parse().unwrap(), Options::default()).unwrap()
+    });
+    assert!(quiet.studio_share == 1.0 && (1.0..1.1).contains(&quiet.studio_bill), "{quiet}");
+    assert!(flooded.bill.to_attackers > 0.2 && flooded.studio_bill > 1.2, "{flooded}");
+}
+
+#[test]
 fn random_launches_with_a_pace_keep_every_promise() {
     let launch = |seed| {
         let scenario = random::scenario_with_a_pace(seed);

@@ -81,9 +81,10 @@ pub fn run(plan: &Plan, programs: &Programs, options: &Options) -> Result<WorkFo
     let stage = Stage::new(plan, programs, folder.clone(), network.into());
     stage.set().with_context(|| format!("cannot set up the run in {}", folder.root().display()))?;
 
-    let _mirrors = mirrors::Mirrors::start(plan, &folder, &*stage.network)?;
+    let mirrors = mirrors::Mirrors::start(plan, &folder, &*stage.network)?;
     let _time_servers = time_servers::TimeServers::start(plan, &folder, &*stage.network)?;
-    let (timeline, interrupted) = Launch::new(&stage)?.run()?;
+    let (mut timeline, interrupted) = Launch::new(&stage)?.run()?;
+    timeline.mirror_bytes = mirrors.sent_bytes().context("cannot read the mirrors' logs")?;
     folder.save(plan, &timeline).context("cannot write the timeline")?;
     ensure!(!interrupted, "the run was interrupted");
     Ok(folder)

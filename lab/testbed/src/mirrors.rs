@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::net::{SocketAddrV4, TcpListener, TcpStream};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
@@ -23,7 +23,11 @@ const START_MAX: Duration = Duration::from_secs(30);
 const TRICKLE: u32 = 200;
 
 /// Running mirrors, which end when this is dropped.
-pub struct Mirrors(Vec<Child>);
+pub struct Mirrors {
+    children: Vec<Child>,
+    /// Each has a line for each answer, with its length.
+    logs: Vec<PathBuf>,
+}
 
 /// What the manifest says of them. They are the hosts after the peers in [`Plan::hosts`].
 pub fn urls(plan: &Plan, network: &dyn Network) -> Vec<String> {
@@ -34,7 +38,7 @@ pub fn urls(plan: &Plan, network: &dyn Network) -> Vec<String> {
 impl Mirrors {
     /// Returns once they all listen.
     pub fn start(plan: &Plan, folder: &RunFolder, network: &dyn Network) -> Result<Self> {
-        let mut mirrors = Self(Vec::new());
+        let mut mirrors = Self { children: Vec::new(), logs: Vec::new() };
         for (host, mirror) in (plan.peers.len()..).zip(&plan.mirrors) {
             let home = std::path::absolute(folder.root().join("mirrors").join(&mirror.name))?;
             fs::create_dir_all(&home)?;
@@ -52,7 +56,8 @@ impl Mirrors {
             command.stdin(Stdio::null()).process_group(0);
             network.place(host, &mut command);
             sys::start_tethered(&mut command, rustix::process::getpriority_process(None)?);
-            mirrors.0.push(command.spawn().context("a mirror needs nginx; install it")?);
+            mirrors.logs.push(home.join("access.log"));
+            mirrors.children.push(command.spawn().context("a mirror needs nginx; install it")?);
             // It writes this file once it listens.
             let began = Instant::now();
             while !home.join("nginx.pid").exists() {
@@ -63,11 +68,18 @@ impl Mirrors {
         }
         Ok(mirrors)
     }
+
+    /// The bytes of all answers that have ended, whole or not.
+    pub fn sent_bytes(&self) -> io::Result<u64> {
+        let sum =
+            |log: String| log.lines().filter_map(|line| line.parse::<u64>().ok()).sum::<u64>();
+        self.logs.iter().map(|log| fs::read_to_string(log).map(sum)).sum()
+    }
 }
 
 impl Drop for Mirrors {
     fn drop(&mut self) {
-        for child in &mut self.0 {
+        for child in &mut self.children {
             child.kill().and_then(|()| child.wait()).ok();
         }
     }
@@ -95,7 +107,7 @@ fn furnish(
         "daemon off; master_process off; pid nginx.pid; user root;
          events {{ worker_connections 16384; }}
          http {{
-             {temporary} access_log access.log; sendfile on;
+             {temporary} log_format sent '$bytes_sent'; access_log access.log sent; sendfile on;
              server {{ listen {listen} backlog=4096; root .; limit_rate {limit}; }}
          }}\n"
     );

@@ -69,6 +69,8 @@ pub(crate) struct Server {
     ledger: Arc<Ledger>,
     rates: Rates,
     connections: AtomicU64,
+    /// Bytes passed on between clients since they were last [taken](Self::take_relayed_bytes).
+    relayed: AtomicU64,
     /// By the connection's number.
     tunnels: Mutex<HashMap<u64, Queue>>,
     /// By key and number. A key's newest connection gets its frames.
@@ -120,6 +122,7 @@ impl Server {
             seats: Seats::new(descriptors::spare().min(CLIENTS_MAX)),
             ledger: Arc::default(),
             connections: AtomicU64::new(0),
+            relayed: AtomicU64::new(0),
             tunnels: Mutex::default(),
             clients: Mutex::default(),
             turned_away_at: Mutex::new(LruCache::sparse(TURNED_AWAY_MAX)),
@@ -148,6 +151,10 @@ impl Server {
         [None, Some(Source::Address(subscriber(asker)))]
             .iter()
             .any(|it| turned_away_at.peek(it).is_some_and(|at| at.elapsed() < BUSY_FOR))
+    }
+
+    pub(crate) fn take_relayed_bytes(&self) -> u64 {
+        self.relayed.swap(0, Relaxed)
     }
 
     pub(crate) fn has_written_all(&self) -> bool {
@@ -239,7 +246,9 @@ impl Server {
     fn forward(&self, (from, at): (&Key, IpAddr), to: Key, datagram: &[u8]) -> Option<()> {
         (!datagram.is_empty() && (self.service.allow)(to)).then_some(())?;
         let queue = lock(&self.clients).range((to, 0)..=(to, u64::MAX)).next_back()?.1.clone();
-        queue.push_for(Some(at), wire::frames(from, datagram, datagram.len()))
+        let frames = wire::frames(from, datagram, datagram.len());
+        let len = frames.len() as u64;
+        queue.push_for(Some(at), frames).map(|()| _ = self.relayed.fetch_add(len, Relaxed))
     }
 }
 

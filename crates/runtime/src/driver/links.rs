@@ -58,6 +58,8 @@ pub(crate) struct Links {
     sent: u64,
     /// What that was when the places were last worked out.
     sent_before: u64,
+    /// And when it was last put on record.
+    sent_on_record: u64,
     received: u64,
     /// Bytes of all but blocks, sent and received, since they were last taken.
     control: [u64; 2],
@@ -108,6 +110,7 @@ impl Links {
             frames: Frames::default(),
             sent: 0,
             sent_before: 0,
+            sent_on_record: 0,
             received: 0,
             control: [0; 2],
         }
@@ -163,6 +166,12 @@ impl Links {
     pub(super) fn take_control(&mut self) -> Option<Event> {
         let [sent_bytes, received_bytes] = std::mem::take(&mut self.control);
         self.is_origin().then_some(Event::Control { sent_bytes, received_bytes })
+    }
+
+    /// What a source has cost the studio since the last call.
+    pub(super) fn take_served(&mut self) -> Event {
+        let sent_bytes = self.sent - std::mem::replace(&mut self.sent_on_record, self.sent);
+        Event::Served { sent_bytes, relayed_bytes: self.network.take_relayed_bytes() }
     }
 
     fn is_origin(&self) -> bool {

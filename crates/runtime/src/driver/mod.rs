@@ -409,6 +409,9 @@ impl Driver {
         if let Some(control) = self.links.take_control() {
             self.record.add(self.at.true_us, control);
         }
+        if self.role != Role::Player {
+            self.record.add(self.at.true_us, self.links.take_served());
+        }
         let (now, size) = (self.at.now.monotonic, self.saving.patch().wanted_bytes());
         let totals =
             Totals { received_bytes, mirror_bytes, sent_bytes: self.links.sent(), ..self.totals };

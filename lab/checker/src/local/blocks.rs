@@ -102,7 +102,7 @@ impl<'a> Flow<'a> {
         block: &BlockId,
     ) {
         let BlockId { generation, coefficients, hash } = *block;
-        let bytes = self.case.scaled(self.case.manifest.layout().block_len_of(generation) as u64);
+        let bytes = self.case.block_bytes(generation);
         let good = self.case.ledger.is_good(block);
         let is_leftover = kept == Kept::Leftover;
         let asked = is_leftover || answer(&mut self.owed, (from.into(), generation));

@@ -63,7 +63,8 @@ pub(crate) fn summarise(
 ) -> Result<Summary, CheckError> {
     let release_us = timeline.release_us;
     let end = since(release_us, timeline.end_us);
-    let mut summary = Summary { end, machine: timeline.machine.clone(), ..Summary::default() };
+    let (machine, mirror_bytes) = (timeline.machine.clone(), timeline.mirror_bytes);
+    let mut summary = Summary { end, machine, mirror_bytes, ..Summary::default() };
 
     let mut events = BTreeMap::<_, Vec<_>>::new();
     for entry in &timeline.entries {
@@ -116,6 +117,11 @@ impl Case<'_> {
     /// The plan's bytes that so many bytes of blocks stand for.
     fn scaled(&self, bytes: u64) -> u64 {
         (bytes as f64 * self.byte_scale).round() as u64
+    }
+
+    /// The plan's length of a block of this generation.
+    fn block_bytes(&self, generation: u32) -> u64 {
+        self.scaled(self.manifest.layout().block_len_of(generation) as u64)
     }
 
     /// Whether the harness made this peer's data rot by then.

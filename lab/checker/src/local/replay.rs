@@ -118,6 +118,10 @@ impl Replay<'_> {
                 self.out.conduct.control_sent_bytes += sent_bytes;
                 self.out.conduct.control_received_bytes += received_bytes;
             }
+            Event::Served { sent_bytes, relayed_bytes } => {
+                self.out.conduct.served_bytes += sent_bytes;
+                self.out.conduct.relayed_bytes += relayed_bytes;
+            }
             Event::Sample { received_bytes, progress } => {
                 self.reported_bytes = received_bytes;
                 self.flow.hold(&mut self.out, time, self.case.scaled(progress.unchecked_bytes));
@@ -248,7 +252,10 @@ impl Replay<'_> {
         self.expulsions.forbid(&mut self.out, time, to, "served");
         self.forbid_while_refused(time, "sent blocks");
         self.forbid_once_withdrawn(time, "sent blocks");
-        self.out.conduct.neighbour(to).sent += blocks.len() as u32;
+        let dealings = self.out.conduct.neighbour(to);
+        dealings.sent += blocks.len() as u32;
+        dealings.sent_bytes +=
+            blocks.iter().map(|it| self.case.block_bytes(it.generation)).sum::<u64>();
         self.flow.send(&mut self.out, time, inputs, blocks);
     }
 

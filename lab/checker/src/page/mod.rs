@@ -29,6 +29,8 @@ pub struct Page {
     pub groups: BTreeMap<String, Waits>,
     /// Where the time went.
     pub time_spent: Option<TimeSpent>,
+    /// The median wait of each group that has one, over the time that its line would take.
+    pub waits_over_line: BTreeMap<String, f64>,
     /// What happened when.
     pub moments: Moments,
     /// Each promise's verdict.
@@ -46,9 +48,11 @@ impl Page {
         let mut figures = vec![
             ("players saved", format!("{} of {}", report.players_saved, report.players_scored)),
             ("wait p50, p99", format!("{:.1} s, {:.1} s", report.wait_p50_s, report.wait_p99_s)),
+            ("mean wait", format!("{:.1} s", report.wait_mean_s)),
             ("p99 of wait over bound", format!("{:.3}", report.score_p99)),
             ("the same under equal sharing", format!("{:.3}", report.equal_sharing_score)),
             ("blocks from players", format!("{:.0}%", 100.0 * report.players_share)),
+            ("the studio's bill", format!("{:.1}%", 100.0 * report.studio_bill)),
             ("overhead", format!("{:.1}%", 100.0 * report.overhead)),
             ("bad blocks forwarded", report.bad_blocks_forwarded.to_string()),
         ];
@@ -68,6 +72,10 @@ impl Page {
             figures,
             groups: groups.collect(),
             time_spent: report.time_spent.clone(),
+            waits_over_line: (report.groups.iter())
+                .map(|(name, group)| (name.clone(), group.wait_over_line.p50))
+                .filter(|(_, times)| times.is_finite())
+                .collect(),
             moments: report.moments.clone(),
             verdicts: Verdicts::of(report),
             problems: report.violations.iter().map(ToString::to_string).collect(),
@@ -105,11 +113,11 @@ impl Page {
         writeln!(f, "the bandwidth bound (dashed).</p><div class=groups>")?;
         for (name, waits) in self.groups.iter().take(GROUPS_SHOWN) {
             let (saved, all) = (waits.wait_ms.iter().flatten().count(), waits.wait_ms.len());
-            writeln!(
-                f,
-                "<figure><figcaption>{}: {saved} of {all} saved</figcaption>",
-                Escaped(name)
-            )?;
+            write!(f, "<figure><figcaption>{}: {saved} of {all} saved", Escaped(name))?;
+            if let Some(times) = self.waits_over_line.get(name) {
+                write!(f, "; the median in {times:.2} times its line's time")?;
+            }
+            writeln!(f, "</figcaption>")?;
             charts::waits(f, waits)?;
             writeln!(f, "</figure>")?;
         }

@@ -36,7 +36,8 @@ impl Report {
         writeln!(
             f,
             "  players    {players_saved} of {players_scored} saved; wait p50 {wait_p50_s:.1} s, \
-             p99 {wait_p99_s:.1} s; score {score_p99:.3}"
+             mean {:.1} s, p99 {wait_p99_s:.1} s; score {score_p99:.3}",
+            self.wait_mean_s
         )?;
         writeln!(
             f,
@@ -44,6 +45,7 @@ impl Report {
             self.equal_sharing_score,
             100.0 * self.players_share
         )?;
+        writeln!(f, "  bill       {}", self.bill)?;
         if let Some(late) = self.after_warm_up {
             let (wait, studio) = (late.wait_s, 100.0 * late.studio_share);
             writeln!(
@@ -57,8 +59,9 @@ impl Report {
             let (wait, bound, score) = (group.wait_s, group.bound_s.max, group.score.p99);
             writeln!(
                 f,
-                "    {name:<12} wait p50 {:.1} s, max {:.1} s; bound {bound:.1} s; score {score:.3}",
-                wait.p50, wait.max
+                "    {name:<12} wait p50 {:.1} s, max {:.1} s, {:.2} and {:.2} times its line's; \
+                 bound {bound:.1} s; score {score:.3}",
+                wait.p50, wait.max, group.wait_over_line.p50, group.wait_over_line.max
             )?;
         }
         Ok(())

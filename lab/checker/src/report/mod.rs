@@ -1,6 +1,7 @@
 //! The report of a launch. Times are seconds from release, and JSON has `null` for a figure that
 //! is infinite or that the launch does not define.
 
+mod bill;
 mod display;
 mod excused;
 mod moments;
@@ -19,6 +20,7 @@ use serde::Serialize;
 pub use crate::figures::{
     Attack, Bans, Blocks, Clocks, Excuses, Injector, LatePair, Proofs, Withdrawal,
 };
+pub use bill::Bill;
 pub use excused::Excused;
 pub use moments::Moments;
 pub(crate) use moments::Theme;
@@ -53,6 +55,8 @@ pub struct Report {
     pub players_saved: usize,
     /// The median wait, from scheduled arrival to the first save.
     pub wait_p50_s: f64,
+    /// The mean wait.
+    pub wait_mean_s: f64,
     /// The 99th percentile of the waits.
     pub wait_p99_s: f64,
     /// The last of the scored players' first saves.
@@ -71,6 +75,11 @@ pub struct Report {
     pub studio_share: f64,
     /// The share that came from another site than the player's.
     pub cross_site_share: f64,
+    /// All bytes that origins, seeders, mirrors and relays sent to anyone, attackers too, over the
+    /// bytes of the patch that honest players needed.
+    pub studio_bill: f64,
+    /// What that is made of.
+    pub bill: Bill,
     /// The players who came after the scenario's `warm_up_s`, if it has one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub after_warm_up: Option<Latecomers>,
@@ -198,6 +207,8 @@ impl Report {
         report.add_waits(swarm, bound);
         report.add_costs(swarm);
         report.add_supply_shares(swarm);
+        report.bill = Bill::of(swarm, summaries.iter().map(|summary| summary.mirror_bytes).sum());
+        report.studio_bill = report.bill.total();
         report
     }
 

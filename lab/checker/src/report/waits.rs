@@ -18,6 +18,10 @@ pub struct Group {
     pub saved: usize,
     /// Their waits.
     pub wait_s: Quantiles,
+    /// The mean of those.
+    pub wait_mean_s: f64,
+    /// Each one's wait over the time that the patch takes at the full rate of its downlink.
+    pub wait_over_line: Quantiles,
     /// Their bounds.
     pub bound_s: Quantiles,
     /// Each one's wait over its bound.
@@ -46,11 +50,12 @@ pub struct Waits {
     pub bound_ms: Vec<Option<u64>>,
 }
 
-/// Seconds; either may be infinite.
+/// Seconds; the wait and the bound may be infinite.
 #[derive(Clone, Copy)]
 struct Player {
     wait: f64,
     bound: f64,
+    line: f64,
 }
 
 impl Report {
@@ -64,7 +69,8 @@ impl Report {
             let saved = conduct.and_then(|conduct| conduct.saved).map(seconds);
             let bound = bound.peers_s[index].unwrap_or(f64::INFINITY);
             let wait = saved.map_or(f64::INFINITY, |saved| saved - arrival);
-            groups.entry(&planned.group).or_default().push(Player { wait, bound });
+            let line = swarm.plan.patch_bytes as f64 * 8e-6 / planned.down_mbit;
+            groups.entry(&planned.group).or_default().push(Player { wait, bound, line });
 
             in_time += u32::from(saved.is_some_and(|saved| saved <= deadline));
             possible += u32::from(arrival + bound <= deadline);
@@ -75,6 +81,7 @@ impl Report {
         let all = Group::of(&groups.values().flatten().copied().collect::<Vec<_>>());
         (self.players_scored, self.players_saved) = (all.scored, all.saved);
         (self.wait_p50_s, self.wait_p99_s) = (all.wait_s.p50, all.wait_s.p99);
+        self.wait_mean_s = all.wait_mean_s;
         self.score_p99 = all.score.p99;
         self.equal_sharing_score = Quantiles::of(bound.equal_sharing_scores()).p99;
         self.bound_jump = bound.jump.clone();
@@ -92,6 +99,8 @@ impl Group {
             scored: players.len(),
             saved: waits.clone().filter(|wait| wait.is_finite()).count(),
             wait_s: Quantiles::of(waits.clone()),
+            wait_mean_s: share(waits.clone().sum(), players.len() as f64),
+            wait_over_line: Quantiles::of(players.iter().map(|p| share(p.wait, p.line))),
             bound_s: Quantiles::of(bounds.clone()),
             score: Quantiles::of(players.iter().map(score)),
             players: Waits::of(waits.zip(bounds)),

@@ -16,7 +16,8 @@ mod story;
 mod suspensions;
 mod withdrawals;
 
-use launch::{ANN, Launch};
+use launch::{ANN, EVE, Launch, SEEDER, id};
+use patchswarm_checker::Report;
 use patchswarm_protocol::Event;
 use patchswarm_scenario::AttackKind;
 
@@ -53,6 +54,31 @@ fn a_block_crosses_sites_if_its_sender_is_at_another() {
     // Ann has two blocks from the origin, and Bob has one of hers and one of the seeder's.
     launch.plan.peers[ANN].site = "far".into();
     assert_eq!(launch.report().cross_site_share, 0.75);
+}
+
+#[test]
+fn the_bill_has_all_that_the_studio_sent_to_anyone() {
+    let mut launch = Launch::clean();
+    let needed = 2 * launch.plan.patch_bytes;
+    let share = |bytes: u64| bytes as f64 / needed as f64;
+    assert_eq!(launch.report().studio_bill, share(3 * 64));
+
+    let blocks = vec![launch.good(&[7]); 5];
+    launch.say(SEEDER, 0.3, Event::Send { to: id(EVE), inputs: Vec::new(), blocks });
+    launch.say(SEEDER, 8.0, Event::Served { sent_bytes: 6 * 64 + 100, relayed_bytes: 30 });
+    launch.timeline.mirror_bytes = 7;
+    let Report { bill, studio_bill, studio_share, .. } = launch.report();
+    assert_eq!((bill.to_honest, bill.to_attackers), (share(3 * 64), share(5 * 64)));
+    assert_eq!([bill.other_messages, bill.relays, bill.mirrors], [100, 30, 7].map(share));
+    assert!((studio_bill - share(8 * 64 + 137)).abs() < 1e-9 && studio_share == 0.75);
+}
+
+#[test]
+fn waits_are_given_as_a_mean_and_over_each_line_s_time() {
+    let launch = Launch::clean();
+    let line_s = launch.plan.patch_bytes as f64 * 8e-6 / launch.plan.peers[ANN].down_mbit;
+    let report = launch.report();
+    assert_eq!((report.wait_mean_s, report.groups["ann"].wait_over_line.p50), (8.5, 8.0 / line_s));
 }
 
 #[test]

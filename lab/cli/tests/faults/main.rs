@@ -43,7 +43,7 @@ scenarios! {
     false_queues: ["/attacks/tease/blocks_delivered"],
     bad_disks: ["/blocks/generations_damaged"],
     bad_origins: ["/blocks/generations_damaged", "/blocks/passed_mac"],
-    bad_mirrors: ["/blocks/imported_generations", "/blocks/passed_mac"],
+    bad_mirrors: ["/blocks/imported_generations", "/blocks/passed_mac", "/bill/mirrors"],
     wrong_clocks: ["/clocks/refusals"],
     cut_off_region: ["/blocks/passed_hash", "/blocks/failed_source"],
     stonewalled: ["/blocks/passed_hash", "/blocks/failed_source"],

@@ -45,6 +45,7 @@ impl Report {
             moments,
             verdicts: Verdicts::predicted(misses.into_iter().flatten()),
             problems: self.violations.clone(),
+            ..Page::default()
         }
     }
 }

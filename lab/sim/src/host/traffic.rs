@@ -12,6 +12,8 @@ pub(crate) struct Traffic {
     kinds: HashMap<Discriminant<Message>, (String, Received)>,
     /// An origin's own, and the calls that an origin has put through to this peer.
     pub(super) origin: OriginTraffic,
+    /// What web mirrors sent it, whether or not that made a generation.
+    pub(crate) mirror_bytes: u64,
 }
 
 impl Traffic {

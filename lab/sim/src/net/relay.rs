@@ -68,6 +68,7 @@ impl Net {
     /// It takes the origin's line, both ways, from the origin's own traffic.
     pub(super) fn forward(&mut self, mut packet: Box<Packet>, now: Nanos) {
         if self.map.connects(self.host, packet.to, now) {
+            self.relayed_bytes += packet.wire_len as u64;
             self.downlink.line.take(packet.wire_len, now);
             let left = self.uplink.line.take(packet.wire_len, now);
             packet.arrives = left + self.map.path(self.host, packet.to).delay;
