@@ -11,7 +11,6 @@ mod inbox;
 mod keys;
 mod outbox;
 mod ranges;
-mod size;
 #[cfg(test)]
 mod tests;
 mod waste;

@@ -10,8 +10,6 @@ use serde::{Deserialize, Serialize};
 pub use pie::{Pie, Verdict};
 pub use policer::Policer;
 
-use crate::{FaultKind, Scenario};
-
 /// The troubles of one line, in both directions. The default is a clean line.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -43,16 +41,6 @@ impl Line {
     /// Whether it has no trouble.
     pub fn is_clean(&self) -> bool {
         *self == Self::default()
-    }
-}
-
-impl Scenario {
-    /// The same launch with no `line` and no `new_port`. Arrivals and other faults' victims stay
-    /// as they were, so that the two runs can be compared.
-    pub fn on_clean_lines(mut self) -> Self {
-        self.groups.iter_mut().for_each(|group| group.line = Line::default());
-        self.faults.retain(|fault| fault.kind != FaultKind::NewPort);
-        self
     }
 }
 

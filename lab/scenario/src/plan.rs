@@ -267,6 +267,14 @@ impl Plan {
 }
 
 impl Scenario {
+    /// The same launch with no `line` and no `new_port`. Arrivals and other faults' victims stay
+    /// as they were, so that the two runs can be compared.
+    pub fn on_clean_lines(mut self) -> Self {
+        self.groups.iter_mut().for_each(|group| group.line = Line::default());
+        self.faults.retain(|fault| fault.kind != crate::FaultKind::NewPort);
+        self
+    }
+
     /// The same launch with the whole game shipped to every player, as one plain patch.
     pub fn without_deltas(mut self) -> Self {
         self.groups.iter_mut().for_each(|group| group.changed_percent = None);

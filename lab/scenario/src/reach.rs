@@ -16,11 +16,15 @@ pub enum Crossing {
 }
 
 impl Peer {
+    /// Whether a stranger's packets reach it.
+    pub fn takes_calls(&self) -> bool {
+        self.nat == Nat::None || self.port_mapping.is_some()
+    }
+
     /// How it meets `other`, as `docs/networks.md` says, if both have UDP.
     pub fn crossing_to(&self, other: &Self) -> Crossing {
-        let takes_calls = |peer: &Self| peer.nat == Nat::None || peer.port_mapping.is_some();
         let one_router = self.address.is_some() && self.address == other.address;
-        if takes_calls(self) || takes_calls(other) || one_router || (self.ipv6 && other.ipv6) {
+        if self.takes_calls() || other.takes_calls() || one_router || (self.ipv6 && other.ipv6) {
             return Crossing::Punch;
         }
         match (self.nat, other.nat) {

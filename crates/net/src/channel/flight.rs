@@ -5,13 +5,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use patchswarm_pacing::{Lane, Window};
+use patchswarm_pacing::{Lane, PacketSize, Reordering, Window};
 
-use super::{arrivals::ACK_DELAY, outbox::Span, size::PacketSize};
+use super::{arrivals::ACK_DELAY, outbox::Span};
 use crate::wire::{Ack, PACKET_HEADERS};
 
-/// A packet is lost once one that was sent this many later has arrived.
-const REORDERING_MAX: u32 = 3;
 /// Timers are no finer than this.
 const GRANULARITY: Duration = Duration::from_millis(1);
 /// Probes get no rarer than this or two timeouts, so that a path that returns is soon found.
@@ -66,6 +64,7 @@ pub(super) struct Flight {
     bytes: usize,
     window: Window,
     pub(super) size: PacketSize,
+    reordering: Reordering,
     pub(super) traffic: Traffic,
     epoch: Instant,
     /// The round trip: its latest reading, its mean, and its mean deviation.
@@ -82,12 +81,13 @@ impl Flight {
     pub(super) fn new(round_trip: Duration, packet_max: usize, now: Instant) -> Self {
         let (records, bytes, window, traffic, acked_end, probes) = Default::default();
         let (size, latest, deviation) =
-            (PacketSize::new(packet_max, now), round_trip, round_trip / 2);
+            (PacketSize::new(packet_max, 0.0), round_trip, round_trip / 2);
         Self {
             records,
             bytes,
             window,
             size,
+            reordering: Reordering::default(),
             traffic,
             epoch: now,
             latest,
@@ -107,6 +107,11 @@ impl Flight {
     /// Whether one more full packet fills the window.
     pub(super) fn is_nearly_full(&self) -> bool {
         self.bytes + self.size.get() >= self.window.size()
+    }
+
+    /// The size to try, if it is time.
+    pub(super) fn take_probe(&mut self, now: Instant) -> Option<usize> {
+        self.size.take_probe(self.seconds(now))
     }
 
     #[inline]
@@ -199,7 +204,7 @@ impl Flight {
         let (mut bytes, mut newest) = (0, None);
         while let Some(oldest) = self.records.front()
             && oldest.number < self.acked_end
-            && (oldest.number + REORDERING_MAX < self.acked_end
+            && (self.reordering.rules_out(self.acked_end - 1 - oldest.number)
                 || oldest.sent_at + self.reordering_time() <= now)
             && let Some(record) = self.records.pop_front()
         {
@@ -217,13 +222,13 @@ impl Flight {
         self.bytes -= len;
         match record.load {
             _ if len == 0 => {}
-            Load::Probe => self.size.on_probed(len, is_delivered, now),
+            Load::Probe => self.size.on_probed(len, is_delivered, self.seconds(now)),
             _ if is_delivered => {
                 self.size.on_acknowledged(len);
                 self.traffic.delivered_bytes += on_link;
             }
             _ => {
-                self.size.on_lost(len, record.sent_at, now);
+                self.size.on_lost(len, self.seconds(record.sent_at), self.seconds(now));
                 self.traffic.lost_bytes += on_link;
                 self.traffic.lost_packets += 1;
             }
@@ -237,7 +242,8 @@ impl Flight {
     }
 
     fn reordering_time(&self) -> Duration {
-        GRANULARITY.max(self.latest.max(self.round_trip) * 9 / 8)
+        let round_trip = self.latest.max(self.round_trip).as_secs_f64();
+        GRANULARITY.max(Duration::from_secs_f64(self.reordering.patience(round_trip)))
     }
 
     fn seconds(&self, time: Instant) -> f64 {

@@ -91,7 +91,7 @@ impl Channel {
 
     /// A packet that tries a larger size, if it is time for one.
     pub fn write_probe(&mut self, now: Instant) -> Option<Batch> {
-        let mut batch = Batch::new(self.sealing.clone(), self.flight.size.take_probe(now)?);
+        let mut batch = Batch::new(self.sealing.clone(), self.flight.take_probe(now)?);
         batch.begin_packet(self.next_number);
         Part::Ping(batch.room_in_packet() - PART_HEADER).encode(&mut batch.bytes);
         self.flight.add(self.next_number, Load::Probe, now);

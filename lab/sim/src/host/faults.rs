@@ -31,7 +31,7 @@ impl Host {
                 self.clocks.step(by_us);
                 self.witness(Event::Clock { error_us: self.clocks.error_us });
             }
-            Action::NewPort(_) => unreachable!("refused"),
+            Action::NewPort(_) => self.process.iter_mut().for_each(|it| it.net.change_port()),
             Action::Cut(_) | Action::Heal(_) => unreachable!("cuts are on the map, not on a host"),
         }
     }

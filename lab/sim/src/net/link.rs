@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use patchswarm_pacing::{Cap, Window};
+use patchswarm_pacing::{Cap, PacketSize, Reordering, Window};
 use patchswarm_protocol::LinkId;
 use patchswarm_protocol::wire::Lane;
 use patchswarm_scenario::PeerIndex;
@@ -36,6 +36,10 @@ pub(super) struct Link {
     pub(super) dialled: bool,
     /// When a packet last came, or the handshake began.
     pub(super) heard: Nanos,
+    pub(super) opened: Nanos,
+    pub(super) our_port: Port,
+    /// Only on a path that is narrow, or that reorders.
+    pub(super) learnt: Option<Box<Learnt>>,
     pub(super) outgoing: [Outgoing; 3],
     pub(super) incoming: [Incoming; 3],
     pub(super) window: Window,
@@ -49,6 +53,23 @@ pub(super) struct Link {
     pub(super) bulk_room: Option<usize>,
 }
 
+/// What a sender has learnt of a path that is narrow, or that reorders.
+pub(super) struct Learnt {
+    pub(super) size: PacketSize,
+    pub(super) reordering: Reordering,
+}
+
+/// Whether the other end of a link knows our outside port.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Port {
+    #[default]
+    Known,
+    /// It has changed, and we have sent nothing since.
+    New,
+    /// A packet has shown it, and the challenge will have been answered by then.
+    KnownFrom(Nanos),
+}
+
 impl Link {
     pub(super) fn new(state: State, peer: PeerId, host: PeerIndex, now: Nanos) -> Self {
         Self {
@@ -60,6 +81,9 @@ impl Link {
             relayed: false,
             dialled: state == State::Calling,
             heard: now,
+            opened: now,
+            our_port: Port::Known,
+            learnt: None,
             outgoing: Default::default(),
             incoming: Default::default(),
             window: Window::default(),

@@ -1,7 +1,8 @@
 //! Where hosts are, and what lies between them. The same for every host.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
 use std::sync::Arc;
 
 use patchswarm_scenario::{Action, Nat, PeerIndex, Plan};
@@ -39,6 +40,10 @@ pub(crate) struct Map {
     listed: Vec<Vec<PeerIndex>>,
     /// For each host: the times at which the plan starts or stops it.
     running: Vec<Vec<(Nanos, bool)>>,
+    /// Each change of a host's outside port, and when it comes.
+    new_ports: BTreeSet<(PeerIndex, Nanos)>,
+    /// Whether there is any, or any line that is not clean.
+    pub(super) has_troubles: bool,
     /// Whom the relays know. A key is entered before any packet can name it, so what a host finds
     /// here does not depend on the order in which hosts run.
     directory: papaya::HashMap<PeerId, PeerIndex, foldhash::quality::RandomState>,
@@ -71,7 +76,24 @@ impl Map {
         let (running, addresses) = (running_times(&plan), addresses(&plan));
         let directory =
             papaya::HashMap::with_capacity_and_hasher(2 * plan.peers.len(), Default::default());
-        Self { plan, addresses, sites, paths, origins, listed, running, directory }
+        let new_ports =
+            BTreeSet::from_iter(plan.steps.iter().filter_map(|step| match step.action {
+                Action::NewPort(host) => Some((host, step.at_us * MICROSECOND)),
+                _ => None,
+            }));
+        let has_troubles = !new_ports.is_empty() || plan.peers.iter().any(|it| !it.line.is_clean());
+        Self {
+            plan,
+            addresses,
+            sites,
+            paths,
+            origins,
+            listed,
+            running,
+            new_ports,
+            has_troubles,
+            directory,
+        }
     }
 
     pub(crate) fn address(&self, host: PeerIndex) -> SocketAddr {
@@ -98,6 +120,11 @@ impl Map {
 
     pub(super) fn connects(&self, a: PeerIndex, b: PeerIndex, at: Nanos) -> bool {
         self.plan.uncut(a, b, at / MICROSECOND)
+    }
+
+    pub(super) fn has_new_port(&self, host: PeerIndex, span: Range<Nanos>) -> bool {
+        let next = self.new_ports.range((host, span.start)..).next();
+        next.is_some_and(|&change| change < (host, span.end))
     }
 
     pub(super) fn has_many_keys(&self, host: PeerIndex) -> bool {

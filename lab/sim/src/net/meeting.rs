@@ -145,7 +145,13 @@ impl Net {
 
     fn way_to(&mut self, caller: PeerIndex, may_scan: bool, now: Nanos) -> Way {
         let peers = &self.map.plan.peers;
-        match peers[caller].crossing_to(&peers[self.host]) {
+        let ends = [&peers[caller], &peers[self.host]];
+        // The first probe to arrive takes the port that the answer needs.
+        let loses_port = ends.iter().any(|it| it.line.tracks_strangers)
+            && !ends.iter().any(|it| it.takes_calls())
+            && !ends.iter().all(|it| it.ipv6);
+        match ends[0].crossing_to(ends[1]) {
+            Crossing::Punch if loses_port => Way::Relay,
             Crossing::Punch => Way::Punch,
             Crossing::Relay => Way::Relay,
             Crossing::Scan if may_scan && self.may_scan(Side::Callee, now) => {

@@ -151,6 +151,43 @@ fn lost_packets_are_sent_again() {
 }
 
 #[test]
+fn a_policer_sets_the_rate_and_every_block_crosses_a_troubled_line() {
+    let mbit = |line| {
+        let link = "[[link]]\nsites = ['main', 'main']\nrtt_ms = 40";
+        Bench::new(8.0, &format!("line = {{ {line} }}\n{link}")).mbit_to(&[1])[0]
+    };
+    assert!((1.0..2.0).contains(&mbit("udp_mbit = 2")));
+    for line in ["mtu = 1280", "late_percent = 20, late_ms = 20", "pie_ms = 5"] {
+        assert!(mbit(line) > 0.5 && mbit(line) != mbit(""), "{line}");
+    }
+}
+
+#[test]
+fn after_a_new_port_only_a_public_neighbour_gets_through() {
+    let fault = "[[fault]]\nat_s = 9\nkind = 'new_port'\ngroup = 'p'";
+    let mut bench = Bench::new(10.0, &format!("nat = 'cone'\n{fault}"));
+    let links = [(0, None), (2, Some(0))].map(|(to, home)| {
+        bench.dial(1, to, home).unwrap();
+        (to, bench.nets[to].last_link)
+    });
+    bench.run_for(SECOND);
+    bench.nets[1].change_port();
+    for (from, link) in links {
+        let message = Some(Box::new(Message::ExpectedWait(from as u32)));
+        bench.nets[from].send(link, Frame { lane: Lane::Control, len: 9, message }, bench.now);
+    }
+    bench.run_for(20 * SECOND);
+    assert_eq!((bench.received(1).0, bench.closed()), (vec![0], 2));
+}
+
+#[test]
+fn cones_that_track_strangers_meet_only_through_a_relay() {
+    let mut bench = Bench::new(10.0, "nat = 'cone'\nline = { tracks_strangers = true }");
+    assert!(bench.dial(1, 0, None).is_some() && bench.dial(1, 2, Some(0)).is_some());
+    assert!(bench.inputs.iter().any(|(.., input)| matches!(input, Input::Relayed(_, true))));
+}
+
+#[test]
 fn control_and_evidence_stay_in_order_when_packets_are_lost() {
     for lane in [Lane::Control, Lane::Evidence] {
         let lossy = "[[link]]\nsites = ['main', 'main']\nrtt_ms = 80\nloss_percent = 3";

@@ -4,6 +4,7 @@
 mod believable;
 mod fair;
 mod faults;
+mod lines;
 mod summary;
 mod swarm;
 mod time_servers;
@@ -95,6 +96,11 @@ pub struct Variant {
     /// With --random, let refused peers correct their clocks
     #[arg(long, conflicts_with_all = ["scenario", "believable"])]
     correct_clocks: bool,
+    // Gains the transport's rules for troubled lines. Turn it on after changing the transport. See
+    // journal/real-lines.md.
+    /// With --random, give lines small packets, reordering, managed queues, plain NATs and new ports
+    #[arg(long, conflicts_with_all = ["scenario", "believable"])]
+    real_lines: bool,
 }
 
 /// The scenario that belongs to `seed`.
@@ -175,6 +181,9 @@ impl Variant {
                 if self.withdrawals {
                     withdrawals::add(&mut scenario, busy_s);
                 }
+                if self.real_lines {
+                    lines::add(&mut scenario, busy_s);
+                }
                 return scenario;
             }
         }
@@ -211,6 +220,7 @@ impl Variant {
         line.extend(self.paced.then_some(" --paced"));
         line.extend(self.time_service.then_some(" --time-service"));
         line.extend(self.correct_clocks.then_some(" --correct-clocks"));
+        line.extend(self.real_lines.then_some(" --real-lines"));
         line
     }
 }

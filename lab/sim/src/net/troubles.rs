@@ -1,0 +1,169 @@
+//! What a scenario's [`line`](patchswarm_scenario::Line) and `new_port` do to packets.
+//!
+//! Only chunks meet a size limit, a policer, a managed queue or lateness. The sender draws what its
+//! path does to them, and runs the product's own [`PacketSize`] and [`Reordering`] on the outcome.
+
+use patchswarm_pacing::{PacketSize, Reordering};
+use patchswarm_protocol::LinkId;
+use patchswarm_scenario::{Line, Peer, Pie, Policer, Verdict};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+use super::link::{Learnt, Link, Port, State};
+use super::packet::{HEADERS_LEN, PACKET_LEN, Signal};
+use super::{Due, Net};
+use crate::time::{Nanos, nanos, seconds};
+
+/// What a packet takes on the wire besides its UDP payload, and besides its IP packet.
+const AROUND_PAYLOAD: usize = 42;
+const AROUND_IP: usize = 14;
+
+/// The policer and the queue manager in one direction of a host's line.
+pub(super) struct Gates {
+    policer: Option<Policer>,
+    pie: Option<Pie>,
+}
+
+impl Gates {
+    /// A sender knows its uplink's speed here, and so gives a queue manager nothing to do.
+    pub(super) fn up(line: Line) -> Option<Box<Self>> {
+        Self::down(Line { pie_ms: None, ..line }, 0.0)
+    }
+
+    pub(super) fn down(line: Line, mbit: f64) -> Option<Box<Self>> {
+        let policer = line.udp_mbit.map(Policer::new);
+        let pie = line.pie_ms.map(|target_ms| Pie::new(target_ms, mbit));
+        (policer.is_some() || pie.is_some()).then(|| Box::new(Self { policer, pie }))
+    }
+
+    /// How much of a chunk passes. It comes `at` a queue that will be empty at `clear_at`.
+    pub(super) fn pass(
+        &mut self,
+        wire_len: usize,
+        (at, clear_at): (Nanos, Nanos),
+        rng: &mut ChaCha8Rng,
+    ) -> usize {
+        let (at, clear_at, len) = (seconds(at), seconds(clear_at), wire_len.min(PACKET_LEN));
+        let passes = |_: &usize| {
+            self.policer.as_mut().is_none_or(|it| it.admits(len, at))
+                && self
+                    .pie
+                    .as_mut()
+                    .is_none_or(|it| it.judge(at, clear_at, false, rng) != Verdict::Drop)
+        };
+        wire_len.min((0..wire_len.div_ceil(PACKET_LEN)).filter(passes).count() * PACKET_LEN)
+    }
+}
+
+/// What the acknowledgements will tell a sender, a round trip later.
+pub(super) enum News {
+    /// A packet of this length has tried the path.
+    Probed(usize, bool),
+    /// So many packets were `sent` then, and have come `late`.
+    Late { packets: usize, sent: Nanos, late: Nanos },
+}
+
+impl Link {
+    /// `wire_len` of a chunk that was `sent` then did not arrive.
+    pub(super) fn on_chunk_lost(&mut self, wire_len: usize, sent: Nanos, now: Nanos) {
+        if let Some(Learnt { size, .. }) = self.learnt.as_deref_mut() {
+            size.on_lost(size.get().min(wire_len - AROUND_PAYLOAD), seconds(sent), seconds(now));
+        }
+    }
+}
+
+impl Net {
+    /// How much of a chunk gets as far as the other end's downlink, and how late.
+    pub(super) fn cross(&mut self, id: LinkId, wire_len: usize, now: Nanos) -> (usize, Nanos) {
+        let Some(link) = self.links.get_mut(&id).filter(|_| self.map.has_troubles) else {
+            return (wire_len, 0);
+        };
+        let lines = [self.host, link.host].map(|host| self.map.plan.peers[host].line);
+        let round_trip = 2 * self.map.path(self.host, link.host).delay;
+        let (mut passed, mut late) = (wire_len, 0);
+        // A relay is reached by TCP.
+        if link.relayed {
+            return (passed, late);
+        }
+        if lines.iter().any(|line| line.mtu.is_some() || line.late_percent > 0.0) {
+            let size = PacketSize::new(PACKET_LEN - AROUND_PAYLOAD, seconds(now));
+            let fresh = || Box::new(Learnt { size, reordering: Reordering::default() });
+            let Learnt { size, .. } = &mut **link.learnt.get_or_insert_with(fresh);
+            let mtu = lines.iter().filter_map(|line| line.mtu).min().unwrap_or(PACKET_LEN);
+            let fits = |len: usize| len + AROUND_PAYLOAD <= mtu + AROUND_IP;
+            match size.get().min(wire_len - AROUND_PAYLOAD) {
+                len if fits(len) => size.on_acknowledged(len),
+                _ => passed = 0,
+            }
+            if let Some(len) =
+                (wire_len >= PACKET_LEN).then(|| size.take_probe(seconds(now))).flatten()
+            {
+                self.uplink.line.take(len + AROUND_PAYLOAD, now);
+                self.agenda
+                    .add(now + round_trip, Due::News(id, Box::new(News::Probed(len, fits(len)))));
+            }
+        }
+        if let Some(gates) = &mut self.uplink.gates {
+            passed = gates.pass(passed, (now, now), &mut self.rng);
+        }
+        for line in lines.iter().filter(|line| line.late_percent > 0.0) {
+            let is_late = |_: &usize| self.rng.random_bool(line.late_percent / 100.0);
+            if let packets @ 1.. = (0..passed.div_ceil(PACKET_LEN)).filter(is_late).count() {
+                let news = News::Late { packets, sent: now, late: nanos(line.late_ms / 1e3) };
+                late = late.max(nanos(line.late_ms / 1e3));
+                self.agenda.add(now + round_trip, Due::News(id, Box::new(news)));
+            }
+        }
+        (passed, late)
+    }
+
+    pub(super) fn take_news(&mut self, id: LinkId, news: News, now: Nanos) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        let Some(Learnt { size, reordering }) = link.learnt.as_deref_mut() else { return };
+        match news {
+            News::Probed(len, has_passed) => size.on_probed(len, has_passed, seconds(now)),
+            News::Late { packets, sent, late } => {
+                let (round_trip, late) =
+                    (seconds(link.round_trip.0.max(now - sent)), seconds(late));
+                let overtaken_by =
+                    (link.in_flight as f64 / PACKET_LEN as f64 * late / round_trip) as u32;
+                if reordering.rules_out(overtaken_by)
+                    || (overtaken_by > 0 && round_trip + late > reordering.patience(round_trip))
+                {
+                    // They are sent again, for nothing.
+                    link.window.lost(
+                        seconds(now),
+                        seconds(sent),
+                        packets * (PACKET_LEN - HEADERS_LEN),
+                    );
+                    self.signal(id, Signal::Empty, packets * PACKET_LEN, now);
+                }
+            }
+        }
+    }
+
+    /// Our NAT has forgotten every flow.
+    pub(crate) fn change_port(&mut self) {
+        let open = self.links.values_mut().filter(|link| link.state == State::Open);
+        open.for_each(|link| link.our_port = Port::New);
+    }
+
+    /// Whether a change of port at either end keeps this link's packet from us.
+    pub(super) fn is_stranded(&self, id: LinkId, sent: Nanos, at: Nanos) -> bool {
+        let Some(link) = self.links.get(&id).filter(|_| self.map.has_troubles) else {
+            return false;
+        };
+        let [we, they] = [self.host, link.host].map(|host| &self.map.plan.peers[host]);
+        if link.relayed || (we.ipv6 && they.ipv6) {
+            return false;
+        }
+        // A NAT lets in nothing from a port that it has not written to.
+        let is_refused = |by: &Peer, has_moved: bool| has_moved && !by.takes_calls();
+        is_refused(we, self.map.has_new_port(link.host, link.opened..sent))
+            || match link.our_port {
+                Port::Known => false,
+                Port::New => true,
+                Port::KnownFrom(then) => is_refused(they, true) || at < then,
+            }
+    }
+}
