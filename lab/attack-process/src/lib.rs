@@ -17,8 +17,8 @@ use patchswarm_attack::{Attacker, FolderCoven, Plot};
 use patchswarm_cli::GetArgs;
 use patchswarm_runtime::{Options, Peer, files, peer_key};
 use patchswarm_scenario::AttackKind;
+use patchswarm_slower::monotonic;
 use patchswarm_trust::Ticket;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::abuse::Abuser;
@@ -164,8 +164,4 @@ impl Process {
 
 fn time_until(monotonic_us: u64) -> Duration {
     Duration::from_micros(monotonic_us).saturating_sub(monotonic())
-}
-
-fn monotonic() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default()
 }

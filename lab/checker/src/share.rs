@@ -90,7 +90,14 @@ pub fn check_shares(
     if let Some(missing) = (0..launch.fleet.hosts.len()).find(|m| !shares.contains_key(m)) {
         return Err(unfit(&format!("that of machine {missing} is missing")));
     }
-    let (drawn, fleet) = (Plan::draw(&launch.scenario), fleet.unwrap_or(&launch.fleet));
+    let slower = |share: &ShareSummary| share.summary.machine.as_ref()?.slower;
+    let factor = slower(&shares[&0]);
+    if shares.values().any(|share| slower(share) != factor) {
+        return Err(unfit("their machines were not all given the same --slower"));
+    }
+    let corrected = fleet.map(|fleet| fleet.clone().slowed(factor.unwrap_or(1)));
+    let (drawn, fleet) =
+        (Plan::draw(&launch.scenario), corrected.as_ref().unwrap_or(&launch.fleet));
     if fleet.place(&drawn) != launch.fleet.place(&drawn) {
         return Err(unfit("--fleet puts peers elsewhere than they ran"));
     }

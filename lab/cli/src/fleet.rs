@@ -1,7 +1,7 @@
 //! The options with which `run` takes one machine's share of a launch.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -35,6 +35,15 @@ pub(crate) struct FleetArgs {
 }
 
 impl FleetArgs {
+    /// When a slower wall clock is right. A fleet's machines need one time, the same after a power cut.
+    pub(crate) fn anchor(&self) -> Result<Duration> {
+        if self.fleet.is_none() {
+            return Ok(SystemTime::UNIX_EPOCH.elapsed()?);
+        }
+        let start = self.start.context("give --slower the launch's --start, also with --resume")?;
+        Ok(Duration::try_from_secs_f64(start)?)
+    }
+
     /// Runs the share, leaves its summary in `keep`, and tells whether its own records held.
     pub(crate) fn run(
         &self,
@@ -48,7 +57,8 @@ impl FleetArgs {
             _ if self.resume => Begin::Resume,
             start => Begin::At(start.context("give --start, or --resume")??),
         };
-        let (fleet, disks) = (Fleet::load(path)?, self.disks.clone());
+        let fleet = Fleet::load(path)?.slowed(patchswarm_slower::factor());
+        let disks = self.disks.clone();
         let share = Share { fleet, machine, net, keep: keep.into(), disks, begin };
         let folder = run_share(&Plan::draw(&scenario), programs, &share)?;
 

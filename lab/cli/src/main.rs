@@ -13,6 +13,7 @@ use patchswarm_checker::page::Page;
 use patchswarm_checker::{Report, ShareSummary, check_folder, check_shares};
 use patchswarm_scenario::{Fleet, Plan, RunFolder, Scenario};
 use patchswarm_sim::SimArgs;
+use patchswarm_slower::FACTOR_MAX;
 use patchswarm_testbed::net::Mode;
 use patchswarm_testbed::{Options, Programs};
 
@@ -72,6 +73,13 @@ struct RunArgs {
     /// How links are imposed [default: loopback in a fleet or if it can impose the scenario, else kernel]
     #[arg(long, value_name = "loopback|kernel")]
     net: Option<Mode>,
+    // Gains about K times the peers on each core, with the same scores. Off because it hides what
+    // starved processes do. Turn it on for launches too large for the cores. See
+    // journal/a-slower-clock.md.
+    /// Run on a clock K times slower, so that each core carries K times the peers
+    #[arg(long, value_name = "K")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(FACTOR_MAX)))]
+    slower: Option<u32>,
     /// Work in this new folder and leave it [default: a temporary one, under TMPDIR]
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
@@ -118,6 +126,9 @@ fn main() -> ExitCode {
 }
 
 fn run(args: &RunArgs) -> Result<bool> {
+    if let Some(factor) = args.slower {
+        patchswarm_slower::enter(factor, args.share.anchor()?)?;
+    }
     let mut scenario = Scenario::load(&args.scenario)?;
     scenario.seed = args.seed.unwrap_or(scenario.seed);
     let scenario = if args.no_attacks { scenario.without_attacks() } else { scenario };

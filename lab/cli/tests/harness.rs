@@ -3,12 +3,14 @@
 //! These tests run the `patchswarm` beside the lab, which `cargo test --workspace` builds.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use patchswarm_scenario::RunFolder;
 use patchswarm_scenario::timeline::{Bytes32, Ending, Event, Moment};
+use patchswarm_testbed::net::NO_NAMESPACES;
 
 /// The player needs four seconds at least, so every fault finds it downloading.
 const LAUNCH: &str = "
@@ -137,6 +139,33 @@ fn rot_waits_until_a_running_player_has_reported_its_output() {
     let story = entries.filter_map(|entry| told(entry.event)).collect::<Vec<_>>().join(" ");
     // A starved machine may not have saved by the crash.
     assert!(!story.contains("found") || story.ends_with("found up saved rot"), "{story}");
+}
+
+/// A peer, a shaper or a record that kept real time would beat the bound, or break a promise.
+#[test]
+fn a_slower_launch_keeps_its_times_and_says_that_it_was_slower() {
+    let temporary = tempfile::tempdir().unwrap();
+    let here = temporary.path();
+    for net in ["loopback", "kernel"] {
+        let mut command = run(here, &LAUNCH.replace("patch_mib = 4", "patch_mib = 2"));
+        let began = Instant::now();
+        let output =
+            command.args(["--slower=3", "--report=run.json", "--net", net]).output().unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        if NO_NAMESPACES.iter().any(|lack| complaint.contains(lack)) {
+            return writeln!(std::io::stderr(), "SKIPPED a slower {net}: {complaint}").unwrap();
+        }
+        assert!(output.status.success(), "{output:?}");
+        let report: serde_json::Value =
+            serde_json::from_slice(&fs::read(here.join("run.json")).unwrap()).unwrap();
+        assert_eq!(report["machines"][0]["slower"], 3);
+        assert!(report["score_p99"].as_f64() > Some(0.9), "{report}");
+        assert!(Some(began.elapsed().as_secs_f64() / 3.0) > report["end_s"].as_f64());
+        let page = fs::read(here.join("run.html")).unwrap();
+        for text in [output.stdout, page] {
+            assert!(String::from_utf8_lossy(&text).contains("3 times slower"));
+        }
+    }
 }
 
 #[test]

@@ -50,6 +50,17 @@ impl Fleet {
         std::fs::read_to_string(path).map_err(|e| ScenarioError::Read(path.into(), e))?.parse()
     }
 
+    /// This fleet's real delays and cuts, as a clock sees them that is `factor` times slower.
+    pub fn slowed(mut self, factor: u32) -> Self {
+        let factor = f64::from(factor);
+        self.links.iter_mut().for_each(|link| link.rtt_ms /= factor);
+        for partition in &mut self.partitions {
+            partition.at_s /= factor;
+            partition.for_s = partition.for_s.map(|for_s| for_s / factor);
+        }
+        self
+    }
+
     /// The machine of each peer. They are dealt out in turn, so each machine has its part of every
     /// group. A group whose site the fleet names is dealt to that site's machines alone.
     pub fn place(&self, plan: &Plan) -> Vec<usize> {
@@ -237,6 +248,7 @@ mod tests {
         };
         assert_eq!(with(80).to_impose(&plan).links, []);
         assert_eq!(with(80).declare(&plan).links, plan.links);
+        assert_eq!(with(400).slowed(5).declare(&plan).links, plan.links);
         assert_eq!(with(20).to_impose(&plan).links, plan.links);
     }
 

@@ -222,7 +222,10 @@ pub struct Machine {
     pub net: String,
     /// The machine's cores.
     pub cores: usize,
-    /// The share of them that was busy, with any work at all, over the run.
+    /// How many times slower than real time its clock ran, if it did. Only processor time is real then.
+    #[serde(default)]
+    pub slower: Option<u32>,
+    /// The share of the cores that was busy, with any work at all, over the run.
     pub cpu_mean: f64,
     /// The same in the busiest second.
     pub cpu_peak: f64,

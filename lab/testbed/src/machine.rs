@@ -73,7 +73,8 @@ impl DiskMeter {
     }
 
     pub(crate) fn waited_s(&self) -> Option<f64> {
-        Some(seconds(disk_wait_us()?.saturating_sub(self.first_us?)))
+        let real_us = disk_wait_us()?.saturating_sub(self.first_us?);
+        Some(seconds(real_us) / f64::from(patchswarm_slower::factor()))
     }
 }
 

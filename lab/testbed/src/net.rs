@@ -11,6 +11,7 @@ mod modem;
 mod namespace;
 mod port_mapping;
 mod shaper;
+mod timers;
 mod trunk;
 
 use std::net::SocketAddrV4;

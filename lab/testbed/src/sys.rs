@@ -8,23 +8,21 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitStatus};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use anyhow::Context;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use rustix::thread::{self, LinkNameSpaceType, UnshareFlags};
-use rustix::time::{ClockId, clock_gettime};
 
 /// `CLOCK_MONOTONIC`, which all processes on the machine share.
 pub(crate) fn now_us() -> u64 {
-    let now = clock_gettime(ClockId::Monotonic);
-    now.tv_sec as u64 * 1_000_000 + now.tv_nsec as u64 / 1_000
+    patchswarm_slower::monotonic().as_micros() as u64
 }
 
 /// The wall clock minus the monotonic one. It changes only when the wall clock is set.
 pub(crate) fn wall_lead_us() -> i64 {
     let monotonic_us = now_us() as i64;
-    let wall = clock_gettime(ClockId::Realtime);
-    wall.tv_sec * 1_000_000 + wall.tv_nsec / 1_000 - monotonic_us
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64 - monotonic_us
 }
 
 /// Changes the calling thread's niceness, if that is allowed. It only sharpens

@@ -63,12 +63,11 @@ impl Page {
         }
         let groups =
             report.groups.iter().map(|(name, group)| (name.clone(), group.players.clone()));
+        let jump = report.bound_jump.as_ref().map(ToString::to_string);
+        let notes = report.slower_note().into_iter().chain(jump);
         Self {
             title: format!("{}, seed {}", report.scenario, report.seed),
-            method: report
-                .bound_jump
-                .as_ref()
-                .map_or(method.into(), |jump| format!("{method} {jump}.")),
+            method: notes.fold(method.into(), |text, note| format!("{text} {note}.")),
             figures,
             groups: groups.collect(),
             time_spent: report.time_spent.clone(),

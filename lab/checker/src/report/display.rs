@@ -15,6 +15,7 @@ const DISK_WAIT_NOTED: f64 = 0.1;
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}, seed {}, {:.1} s", self.scenario, self.seed, self.end_s)?;
+        self.slower_note().iter().try_for_each(|note| writeln!(f, "  note       {note}"))?;
         self.write_players(f)?;
         self.write_attacks(f)?;
         self.write_costs(f)?;
@@ -31,6 +32,14 @@ impl fmt::Display for Report {
 }
 
 impl Report {
+    /// What a reader must know of a run with `--slower`.
+    pub(crate) fn slower_note(&self) -> Option<String> {
+        let factor = self.machines.first()?.slower?;
+        Some(format!(
+            "The clock ran {factor} times slower than real time, so cores and disks seemed that much faster"
+        ))
+    }
+
     fn write_players(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Self { players_saved, players_scored, wait_p50_s, wait_p99_s, score_p99, .. } = self;
         writeln!(

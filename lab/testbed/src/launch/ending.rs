@@ -29,6 +29,7 @@ impl Launch<'_> {
         self.timeline.machine = Some(Machine {
             net: self.stage.network.name().into(),
             cores: std::thread::available_parallelism()?.get(),
+            slower: patchswarm_slower::setting(),
             cpu_mean,
             cpu_peak: self.cpu.peak.max(cpu_mean),
             disk_wait_s: self.disk.waited_s(),

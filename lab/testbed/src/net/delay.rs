@@ -105,7 +105,7 @@ impl Lane {
         self.let_out();
         let until_due = |(due, _): &(Instant, _)| due.saturating_duration_since(Instant::now());
         let wait = self.held.front().map_or(IDLE_WAIT, until_due).min(IDLE_WAIT);
-        let timeout = Timespec { tv_sec: 0, tv_nsec: wait.subsec_nanos().into() };
+        let timeout = Timespec::try_from(patchswarm_slower::real(wait)).unwrap_or_default();
         // An interrupted wait only means going round early.
         let _ = poll(&mut [PollFd::new(&self.tun, PollFlags::IN)], Some(&timeout));
     }

@@ -118,7 +118,7 @@ impl Home {
             let firewall = if peer.nat == Nat::None { "" } else { FIREWALL };
             ipv6::wire_home(&self.router, &self.machine, self.public, firewall)?;
         }
-        Ok(())
+        super::timers::stretch((peer.nat != Nat::None).then_some(&self.router), &self.machine)
     }
 
     fn limit_packets(&self, line: &Line) -> Result<()> {

@@ -70,7 +70,7 @@ fn carry(home: File, core: File, peer: &Peer, buffer_us: u64, seed: u64) -> Wire
         let wait = wait.unwrap_or(IDLE_WAIT).clamp(WAIT_MIN, IDLE_WAIT);
         let mut devices = [&home, &core].map(|device| PollFd::new(device, PollFlags::IN));
         // An interrupted wait only means going round early.
-        let _ = poll(&mut devices, wait.try_into().ok().as_ref());
+        let _ = poll(&mut devices, patchswarm_slower::real(wait).try_into().ok().as_ref());
     });
     wires
 }

@@ -20,7 +20,7 @@ pub(super) fn shaper(device: &str, mbit: f64, buffer_us: u64) -> String {
     let limit = queue_bytes(mbit, buffer_us);
     format!(
         "qdisc add dev {device} root tbf rate {:.0}bit burst {burst:.0} limit {limit:.0}\n",
-        mbit * 1e6
+        mbit * 1e6 / f64::from(patchswarm_slower::factor())
     )
 }
 

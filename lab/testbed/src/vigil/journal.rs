@@ -19,7 +19,7 @@ pub(crate) struct Journal(Arc<File>);
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Line {
-    Release { at_us: u64, wall_lead_us: i64 },
+    Release { at_us: u64, wall_lead_us: i64, slower: Option<u32> },
     Entry(Entry),
     Alive { at_us: u64, time_error_us: u64 },
     Outage(Outage),
@@ -40,7 +40,11 @@ impl Journal {
     pub(crate) fn create(folder: &RunFolder, release_us: u64) -> Result<(Self, Past)> {
         let file = File::options().append(true).create_new(true).open(path(folder))?;
         let (journal, wall_lead_us) = (Self(Arc::new(file)), sys::wall_lead_us());
-        journal.add(&Line::Release { at_us: release_us, wall_lead_us })?;
+        journal.add(&Line::Release {
+            at_us: release_us,
+            wall_lead_us,
+            slower: patchswarm_slower::setting(),
+        })?;
         Ok((journal, Past::new(release_us, wall_lead_us)))
     }
 
@@ -52,6 +56,10 @@ impl Journal {
         // Only the last line can be torn.
         let whole = &text[..text.rfind('\n').map_or(0, |end| end + 1)];
         let past = Past::read(whole).with_context(|| format!("{} is damaged", path.display()))?;
+        ensure!(
+            past.machine.slower == patchswarm_slower::setting(),
+            "give --resume the --slower of the first start"
+        );
         ensure!(
             past.lost_us <= Some(sys::now_us()),
             "the release is yet to come, or the monotonic clock has started again; \
@@ -76,10 +84,12 @@ impl Past {
 
     fn read(text: &str) -> Result<Self> {
         let mut lines = text.lines().map(serde_json::from_str);
-        let Some(Ok(Line::Release { at_us: mut last_us, wall_lead_us })) = lines.next() else {
+        let Some(Ok(Line::Release { at_us: mut last_us, wall_lead_us, slower })) = lines.next()
+        else {
             bail!("it does not begin with the release");
         };
         let mut past = Self::new(last_us, wall_lead_us);
+        past.machine.slower = slower;
         for line in lines {
             match line? {
                 Line::Release { .. } => bail!("it has two releases"),
