@@ -15,7 +15,7 @@ scenario or rule's removal was dropped. The authors' own lists were honest: both
 | A torn withdrawal that appears while `amend` runs | Nothing is overwritten. | Restored. |
 | A hotfix on a copy, beside a staged release | It could pass merely because the player found no manifest. | The player now has both manifests. |
 | `withdraw_elsewhere` took any exit code with the right message | Not run in a failing form. | It takes only 0 or 7. |
-| An origin that restarts behind a redirect, with an earlier format's withdrawal only beside the manifest | **The origin never learns of it.** The new test tells the origin directly. | Not restored. A following origin's source is its channel, and `withdraw` does not succeed until that has the change. |
+| An origin that restarts behind a redirect, with an earlier format's withdrawal only beside the manifest | **The origin never learnt of it.** The new test told the origin directly. | [Mended](bugs/a-restarted-origin-misses-a-withdrawal-behind-a-redirect.md) later, and the test is back. |
 | Launches in which an origin's clock is off at all now get time servers | Without them, an origin at +0.3 s refuses a player at −0.3 s, which breaks 5f. That launch held at 7b128498. By default the player corrects itself and finishes. | It is in [the stated limit](../docs/protocol/clocks.md#limits), with a test. No random family has a wrong origin without time servers. |
 
 ## Promise 8
@@ -57,7 +57,7 @@ These follow from the design, and are in [the changelog](../CHANGELOG.md). Each 
 - A beta's renewal key is the whole game's.
 - `withdraw` does not fail for a site that no origin follows, and backups are not searched.
 
-The other deleted tests asserted on notes, serials, channels of one name or `--web-confirms`. One loss has no successor: an amendment with no origin no longer notices a withdrawal that only a mirror has.
+The other deleted tests asserted on notes, serials, channels of one name or `--web-confirms`. One loss had no successor until [a later mend](bugs/with-the-origins-down-no-mirror-was-read.md): an amendment with no origin did not notice a withdrawal that only a mirror had.
 
 ## Set-ups, lanes and scripts
 

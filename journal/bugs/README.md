@@ -26,7 +26,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A slow bridge sent everyone every proof](a-bridge-sent-everyone-every-proof.md) | new | partly mended |
 | S2 | [After an origin starts, its first tag pages of a large patch are late](a-new-origins-first-pages-are-late.md) | K19f | open |
 | S2 | [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) | new | no fix is possible |
-| S2 | [An origin with no release to serve opens no port](an-origin-with-no-release-opens-no-port.md) | new | open |
 | S2 | [Answers to audits waited behind the tag pages that they stand in for](reviews-waited-behind-tag-pages.md) | B94 | partly mended |
 | S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | partly mended |
 | S2 | [Evidence is late across a chain of players that has only just formed](a-cold-chain-of-players-expels-late.md) | new | open |
@@ -159,6 +158,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A restart deleted what had been made of a later part](a-restart-deletes-a-later-parts-download.md) | new | mended |
 | S1 | [A restart deletes the live release](a-restart-deletes-the-live-release.md) | new | mended |
 | S1 | [A restarted origin looks for withdrawals in the wrong place](a-restarted-origin-looks-for-withdrawals-in-the-wrong-place.md) | new | mended |
+| S1 | [A restarted origin missed a withdrawal behind a redirect](a-restarted-origin-misses-a-withdrawal-behind-a-redirect.md) | new | mended |
 | S1 | [A restarted origin that copies a fix hides a withdrawal](a-restarted-origin-that-copies-a-fix-hides-a-withdrawal.md) | new | mended |
 | S1 | [A restore in place kept an origin's vouch](a-restore-in-place-keeps-a-vouch.md) | new | mended |
 | S1 | [A restored origin keeps a vouch under `--also`](a-restored-origin-keeps-a-vouch-under-also.md) | new | mended |
@@ -325,6 +325,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [With a link to the key, `withdraw` misses the release's folder](a-linked-key-withdraws-past-its-folder.md) | new | mended |
 | S1 | [With no record, a file that changed before it was dropped stays in the game](a-file-that-changed-before-it-was-dropped-stays.md) | new | mended |
 | S1 | [With the manifest as a URL, statements overwrote each other and were never read](statements-for-urls-shared-a-file.md) | new | mended |
+| S1 | [With the origins down, `amend` and `unlock` read no mirror](with-the-origins-down-no-mirror-was-read.md) | new | mended |
 | S1 | [Withdraw succeeds while the uploaded channel says yes](withdraw-succeeds-while-the-uploaded-channel-says-yes.md) | new | mended |
 | S1 | [`--fetch-only` missed what a later part needed](fetch-only-misses-what-a-later-part-needs.md) | new | mended |
 | S1 | [`--follow` forgets what its state folder knows](follow-forgets-what-its-state-folder-knows.md) | new | mended |
@@ -577,6 +578,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An origin that went back from `--follow` forgot a withdrawal](going-back-from-follow-forgets-a-withdrawal.md) | new | mended |
 | S2 | [An origin whose clock drifted refused lone right players, though it had been outvoted](a-drifting-origin-refused-lone-right-players.md) | new | mended |
 | S2 | [An origin with `--also` went back to the port of a withdrawn release](also-listened-on-a-withdrawn-releases-port.md) | new | mended |
+| S2 | [An origin with no release to serve opens no port](an-origin-with-no-release-opens-no-port.md) | new | mended |
 | S2 | [An origin's full disk stopped updates from the mirror](an-origins-full-disk-stops-updates-from-the-mirror.md) | new | mended |
 | S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7, B39 | mended |
 | S2 | [An unlock by the manifest is lost with the origin's disk](an-unlock-by-the-manifest-is-lost-with-the-origins-disk.md) | B109 | mended |
@@ -880,6 +882,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An origin said that its wrong clock was right again when its doubters were cut off](a-doubt-went-unreported-behind-a-cut.md) | new | mended |
 | S3 | [An origin that is added on two sites gets two keys](an-origin-added-on-two-sites-gets-two-keys.md) | new | mended |
 | S3 | [An origin that was still copying had the live manifest called out of date](a-copying-origin-calls-the-live-manifest-out-of-date.md) | new | mended |
+| S3 | [An origin warned of a store that had not gone back, and of a channel that had not expired](two-false-warnings-of-an-origin.md) | new | mended |
 | S3 | [An origin went on handing out a rotten proof over HTTP](a-rotten-proof-was-served-over-http.md) | new | mended |
 | S3 | [An origin whose clock is wrong is not refused](a-wrong-origin-goes-on-serving.md) | B50 | mended |
 | S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | B51 | mended |

@@ -211,9 +211,15 @@ pub(crate) struct PeerArgs {
 }
 
 impl OriginArgs {
-    pub(crate) fn config(&self) -> OriginConfig {
+    pub(crate) fn config(&self, peer: &PeerArgs) -> OriginConfig {
         let (key, settings) = (self.key.clone(), self.config.clone());
-        OriginConfig { key, trusts_disk: self.trust_disk, settings }
+        OriginConfig {
+            key,
+            trusts_disk: self.trust_disk,
+            settings,
+            listen: peer.listen,
+            limits: peer.limits(),
+        }
     }
 
     /// Adds what only an origin's peer has.

@@ -31,7 +31,7 @@ pub(crate) fn serve(
     };
     let config = Config {
         releases: args.releases(),
-        origin: origin.map(OriginArgs::config),
+        origin: origin.map(|it| it.config(peer)),
         trust: peer.trust(),
         state: peer.state.clone(),
         http: peer.http.endpoint(),

@@ -53,6 +53,8 @@ pub(crate) struct Board {
     pub(crate) saved: bool,
     /// How far ahead an origin's time servers put its clock, while they do.
     pub(crate) doubted_ms: Option<i64>,
+    /// What a seeder adds to its clock, while it does.
+    pub(crate) corrected_ms: Option<i64>,
     /// An origin's stamps tell no time, since most of its time servers fail.
     pub(crate) is_abstaining: bool,
     /// An origin's stamps state its own clock, which no time service keeps.
@@ -94,6 +96,7 @@ impl Board {
             disclosed_at: None,
             saved: false,
             doubted_ms: None,
+            corrected_ms: None,
             is_abstaining: false,
             is_unsynchronised: false,
             turned_away: false,
@@ -137,6 +140,7 @@ impl Board {
                 self.list(*culprit, proof);
             }
             Report::Doubted { error_ms } => self.doubted_ms = Some(*error_ms),
+            Report::Corrected { by_ms } => self.corrected_ms = (*by_ms != 0).then_some(*by_ms),
             Report::Abstaining { is_abstaining } => self.is_abstaining = *is_abstaining,
             Report::OwnClock { is_synchronised } => self.is_unsynchronised = !is_synchronised,
             Report::Admitted => self.doubted_ms = None,

@@ -96,6 +96,13 @@ impl Launch {
     }
 
     /// Of the whole process, so that they never fall.
+    /// The Unix time in milliseconds, less any error that a peer has found in this machine's clock.
+    pub(crate) fn now_ms(&self) -> u64 {
+        let error_ms =
+            self.boards.values().find_map(|it| it.doubted_ms.or(it.corrected_ms.map(|it| -it)));
+        patchswarm_runtime::unix_ms().saturating_add_signed(-error_ms.unwrap_or(0))
+    }
+
     pub(crate) fn totals(&self) -> Totals {
         self.boards.values().fold(self.gone, |sum, it| sum + it.totals())
     }

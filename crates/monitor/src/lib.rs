@@ -109,6 +109,13 @@ impl Monitor {
         }
     }
 
+    /// The Unix time in milliseconds, less any error that a peer has found in this machine's clock. `None` until one
+    /// has had the time to find that.
+    pub fn now_ms(&self) -> Option<u64> {
+        let launch = self.0.lock();
+        launch.boards.values().any(|it| it.status.is_some()).then(|| launch.now_ms())
+    }
+
     /// The keeper of each game that the server carries. Each request asks them afresh.
     pub fn note_keepers(&self, keepers: Vec<GameKeeper>) {
         self.0.lock().keepers = keepers;

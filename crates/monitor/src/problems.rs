@@ -4,7 +4,7 @@
 
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::{Code, unix_ms, without_password};
+use patchswarm_runtime::{Code, without_password};
 use serde::Serialize;
 
 use crate::board::Board;
@@ -91,8 +91,9 @@ pub(crate) fn causes(board: &Board) -> Vec<Cause> {
 
 /// One that several releases share is listed once.
 pub(crate) fn find(launch: &Launch, now: Instant) -> Vec<Problem> {
-    let mut found =
-        Vec::from_iter(launch.channels.values().filter_map(|it| of_channel(&it.status)));
+    let mut found = Vec::from_iter(
+        launch.channels.values().filter_map(|it| of_channel(&it.status, launch.now_ms())),
+    );
     for (name, text) in launch.ledger_troubles() {
         let kind = match name {
             "unsure" => Kind::Unsure,
@@ -155,7 +156,7 @@ fn of_live_releases(launch: &Launch, now: Instant) -> Vec<(Kind, String)> {
     found
 }
 
-fn of_channel(channel: &ChannelStatus) -> Option<(Kind, String)> {
+fn of_channel(channel: &ChannelStatus, now_ms: u64) -> Option<(Kind, String)> {
     let ChannelStatus { location, state, expires_ms, trouble, .. } = channel;
     if let Some(why) = trouble {
         return Some((Kind::ChannelFailed, format!("Cannot follow {location}: {why}.")));
@@ -164,7 +165,7 @@ fn of_channel(channel: &ChannelStatus) -> Option<(Kind, String)> {
     if state.live.is_none() {
         return Some((Kind::NothingLive, format!("{location} names no release. Promote one.")));
     }
-    let left_ms = (*expires_ms)?.saturating_sub(unix_ms());
+    let left_ms = (*expires_ms)?.saturating_sub(now_ms);
     let text = format!("{location} expires in {} min. Renew it.", left_ms.div_ceil(60_000));
     (left_ms < state.valid_ms? / LIFETIME_PARTS).then_some((Kind::ChannelExpiring, text))
 }

@@ -146,10 +146,10 @@ pub(crate) async fn bind(
     let (network, events) = match shared.as_deref() {
         Some(Some(network)) => network.join(config.alpn, Some(config.frame_max)),
         _ => {
-            let bound = Network::bind(config.clone()).await?;
             let is_origin = config.serve_relay.as_ref().is_some_and(|it| it.is_origin);
+            let bound = Network::bind(config).await?;
             if let Some(keepers) = keepers.filter(|_| is_origin) {
-                desk::open(&bound.0, &config, keepers);
+                desk::open(&bound.0, keepers);
             }
             bound
         }

@@ -54,6 +54,7 @@ mod keeper;
 mod listen;
 pub mod listing;
 mod location;
+mod lone_desk;
 mod opened;
 mod options;
 mod patch;
@@ -92,6 +93,7 @@ pub use location::{
     ChannelCopy, Loaded, Loader, Trust, file_name_of, load_manifest, load_manifest_as_published,
     load_manifest_unless_stopped, resolve_hint,
 };
+pub use lone_desk::LoneDesk;
 pub use options::{Limits, Manners, Options, Part, RATES, check_mirror, check_rates};
 pub use patch::{PARTIAL, Selected, cancel_download, ensure_room};
 pub use patchswarm_mirror::{Miss, Reason as MirrorReason, without_password};
@@ -102,7 +104,7 @@ pub use patchswarm_protocol::{ClockPolicy, Goal};
 pub use patchswarm_trust::{Manifest, PeerId, Ticket};
 pub use paths::is_url;
 pub use peer::Peer;
-pub use read_place::read_place;
+pub use read_place::{glance_at, read_place};
 pub use report::{Ending, Report, Status, Tell, serialize_path};
 pub use seeder_list::{read_seeder_list, seeder_list_location};
 pub use stall::Stall;

@@ -24,16 +24,34 @@ pub fn read_place(
     read_place_telling(beside, manifest, controls, &drop)
 }
 
+/// [`read_place`] with a single try, for a place that may well be down.
+pub fn glance_at(
+    beside: &Path,
+    manifest: &Manifest,
+    controls: &Controls,
+) -> Result<Reading, Error> {
+    read_in_tries(beside, manifest, (controls, &drop), 1)
+}
+
 pub(crate) fn read_place_telling(
     beside: &Path,
     manifest: &Manifest,
     controls: &Controls,
     tell: Tell,
 ) -> Result<Reading, Error> {
+    read_in_tries(beside, manifest, (controls, tell), FIRST_TRIES)
+}
+
+fn read_in_tries(
+    beside: &Path,
+    manifest: &Manifest,
+    (controls, tell): (&Controls, Tell),
+    tries: u32,
+) -> Result<Reading, Error> {
     let (answer, file) = match as_url(beside) {
         None => read_beside(beside, manifest)?,
         Some(url) => on_the_web(url, controls, tell, async |client, throttle| {
-            fetch(url, manifest, client, throttle, FIRST_TRIES).await
+            fetch(url, manifest, client, throttle, tries).await
         })?,
     };
     let reading = answer.read(manifest, &place_of(beside));

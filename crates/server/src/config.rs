@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_monitor::Endpoint;
 use patchswarm_protocol::Role;
-use patchswarm_runtime::{Loaded, Options, Part, Report, Trust};
+use patchswarm_runtime::{Limits, Loaded, Options, Part, Report, Trust};
 use patchswarm_trust::PatchId;
 
 /// Gives the options for one release's peer, from where its manifest came, that manifest, the peer's part and its
@@ -70,6 +70,10 @@ pub struct OriginConfig {
     pub trusts_disk: bool,
     /// A game's `patchswarm.toml`, through which it reads the ledger in the store itself.
     pub settings: Option<PathBuf>,
+    /// Where it listens while it has no release to serve. By default, on the port that the game's ledger gives it.
+    pub listen: Option<SocketAddr>,
+    /// Its limits meanwhile.
+    pub limits: Limits,
 }
 
 /// Something that has happened. A `patch` is absent if the server only ever has one.

@@ -66,6 +66,9 @@ pub fn amend(selection: &Selection, amendment: &Amendment) -> Result<Report, Err
         return Ok(Report { secrets, ..selected.report(announcement) });
     }
     let mut subject = Subject::open(selection, &[], false)?;
+    if amendment.origins_down {
+        subject.folders.read_the_mirrors(&subject.manifest)?;
+    }
     let mut others = Vec::new();
     let moves_all = selection.release.is_none() && !amendment.move_origins.is_empty();
     if let Some(channel) = subject.channel.as_ref().filter(|_| moves_all) {

@@ -37,6 +37,9 @@ pub fn unlock(selection: &Selection, options: &UnlockOptions) -> Result<Report, 
         return Ok(Report { has_ended_the_deadline, ..selected.report(announcement) });
     }
     let mut subject = Subject::open(selection, &[key_file], false)?;
+    if options.origins_down {
+        subject.folders.read_the_mirrors(&subject.manifest)?;
+    }
     let (act, home) = subject.act();
     let (has_ended_the_deadline, announcement) = unlock_in(home, &act, key_file, options)?;
     Ok(Report { has_ended_the_deadline, ..subject.report(Some("unlock"), announcement) })

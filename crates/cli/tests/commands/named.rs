@@ -120,6 +120,16 @@ impl Game {
         ))
     }
 
+    /// An origin that has no release reports nothing.
+    #[track_caller]
+    pub(crate) fn wait_for_the_origins_port(&self) {
+        let is_open = |_| {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            std::net::TcpStream::connect(("127.0.0.1", self.launch.port)).is_ok()
+        };
+        assert!((0..600).any(is_open), "the origin has opened no port");
+    }
+
     pub(crate) fn update(&self, channel: &str) -> Process {
         let (url, pin) = (&self.url, &self.pin);
         self.launch

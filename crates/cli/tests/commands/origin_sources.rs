@@ -248,3 +248,21 @@ fn count_requests(launch: &Launch, status: &str) -> usize {
         |line: &&str| [' ', '?'].iter().any(|end| line.contains(&format!("/{LIVE}{end}")));
     log.lines().filter(is_of_the_channel).filter(|it| it.contains(status)).count()
 }
+
+#[test]
+fn an_origin_whose_ledger_has_forked_and_lacks_its_channel_is_heard_by_the_next_push() {
+    let game = Game::in_a_folder();
+    game.push("1.0", "live");
+    let names = ["ledger", "live.channel", "objects.statement"];
+    let backup = names.map(|it| game.read(it));
+    let origin = game.origin(&["live"]);
+    game.succeed("amend 1.0 --deadline 2h");
+    drop(origin);
+    names.iter().zip(backup).for_each(|(name, bytes)| game.overwrite(name, &bytes));
+    game.push("2.0", "beta");
+
+    let _origin = game.start_origin(&["beta"]);
+    game.wait_for_the_origins_port();
+    assert_eq!(game.push("2.1", "beta")["state"], "live");
+    game.assert_gives("beta", "2.1");
+}

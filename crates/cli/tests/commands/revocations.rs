@@ -335,18 +335,15 @@ fn a_handover_ends_a_grant_and_leaves_its_live_release_until_that_key_is_revoked
 }
 
 #[test]
-#[should_panic(expected = "known issue: an origin with no release opens no port")]
 fn a_revocation_ends_once_the_origin_that_was_off_runs_with_its_new_key() {
     let game = game_with_a_grant();
     drop(game.origin(&["live"]));
     let line = format!("revoke {}", key_in(&game.launch, "keys/origin-0.key"));
     game.start(&line).expect_failure(7, "run this again");
-    let mut origin = game.start_origin(&["live"]);
-    let codes = [(); 3].map(|()| game.start(&line).end().0);
-    let (code, errors) = origin.kill().end();
-    assert_eq!(code, None, "the origin ended by itself: {errors}");
-    assert!(codes.iter().all(|it| matches!(it, Some(0 | 7))), "{codes:?}");
-    assert!(codes.contains(&Some(0)), "known issue: an origin with no release opens no port");
+    let _origin = game.start_origin(&["live"]);
+    game.wait_for_the_origins_port();
+    game.succeed(&line);
+    game.assert_gives("live", "1.0");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::Write;
 use std::path::Path;
 
-use crate::channels::{LIVE, add_release, pin, promote, replace, studio};
+use crate::channels::{LIVE, add_release, pin, promote, replace, studio, withdraw};
 use crate::following::{expect, id, origin};
 use crate::harness::{Launch, MIB, Process, free_port};
 use crate::http::Site;
@@ -140,7 +140,7 @@ fn a_restarted_origin_looks_for_withdrawals_where_the_channels_url_leads() {
     expect(&mut origin(&launch, &format!("{site}/{LIVE}"), ""), "started", &launch, 1);
     let mut second = origin(&launch, &format!("{site}/{LIVE}"), "");
     expect(&mut second, "started", &launch, 1);
-    launch.succeed("withdraw r1/public/release.manifest --publisher-key r1/publisher.key");
+    withdraw(&launch, 1);
     expect(&mut second, "withdrawn", &launch, 1);
 }
 

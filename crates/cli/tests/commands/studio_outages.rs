@@ -7,6 +7,7 @@ use crate::channels::add_release;
 use crate::following::id;
 use crate::harness::{Launch, PATIENCE, Process};
 use crate::promotions::{LIVE, copy_of, follower, promotion, promotion_on, releases};
+use crate::uploads::site;
 use crate::web::{reply, scripted};
 
 const FIRST: &str = "r1/public/release.manifest --publisher-key r1/publisher.key";
@@ -129,4 +130,36 @@ fn the_address_of_a_beta_that_cannot_be_read_is_not_added() {
     launch.fail(&line, 5, "--address-is-free");
     assert!(!launch.has("r1/origin-1.key"));
     launch.succeed(&format!("amend {FIRST} --add-origin localhost:3 --address-is-free"));
+}
+
+/// A sealed release whose mirror is written from another machine, and whose origin is down.
+fn changed_only_on_the_mirror(line: &str) -> Launch {
+    let launch = Launch::new(1000, "");
+    let mirrors =
+        format!("--mirror http://localhost:1/dead --mirror {}/far/r1/public", site(&launch));
+    add_release(&launch, 1, &format!("--open --sealed {mirrors}"));
+    launch.copy("r1", "far/r1");
+    launch.fail(&format!("{line} {}", FIRST.replace("r1/", "far/r1/")), 7, "no peer");
+    launch
+}
+
+#[test]
+fn with_the_origins_down_a_withdrawal_on_a_mirror_stops_an_amendment_and_an_unlock() {
+    let launch = changed_only_on_the_mirror("withdraw --reason crashes");
+    for line in ["amend --add-mirror http://localhost:2", "unlock --key r1/unlock.key"] {
+        launch.fail(&format!("{line} {FIRST} --origins-down"), 11, "crashes");
+    }
+}
+
+#[test]
+fn with_the_origins_down_an_amendment_builds_on_the_mirrors() {
+    let launch = changed_only_on_the_mirror("amend --origins-down --add-mirror http://localhost:2");
+    launch.fail(
+        &format!("amend {FIRST} --origins-down --add-mirror http://localhost:3"),
+        7,
+        "no peer",
+    );
+    let ledger = crate::promotions::ledger(&launch, "r1/public/release.manifest.statement");
+    let mirrors = &ledger.servers(id(&launch, 1).parse().unwrap()).unwrap().mirrors;
+    assert_eq!(mirrors[2..], [2, 3].map(|it| format!("http://localhost:{it}/objects")));
 }

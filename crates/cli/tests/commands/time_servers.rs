@@ -231,3 +231,25 @@ fn a_name_that_is_no_time_servers_or_comes_twice_is_refused_at_the_start() {
     launch.fail(&format!("{line} 127.0.0.1"), 2, "give nts://HOST");
     launch.fail(&format!("{line} ntp://127.0.0.1 --time-server ntp://127.0.0.1:123"), 2, "twice");
 }
+
+#[test]
+fn an_origin_whose_clock_is_ahead_does_not_warn_that_its_channel_has_expired() {
+    let (Some(launch), server) = (launch(), Server::new()) else { return };
+    let _server = server.start(&launch, false);
+    let game = Game::before_init(None);
+    game.succeed(&format!("{} --valid 1h", game.init_line()));
+    game.push("1.0", "live");
+    let mut command = game.command(&format!(
+        "origin --follow www/live.channel --store origin --key keys/origin-0.key --json --http 127.0.0.1:0 \
+         --listen 127.0.0.1:{} {}",
+        game.launch.port,
+        server.by_ntp()
+    ));
+    game.launch.preload(&mut command, &A_MINUTE_FAST.replace("+= 60", "+= 3 * 3600"));
+    let mut origin = Process::spawn(command);
+    let site = Site::of(&mut origin);
+    site.wait_until(|site| warns(site, "clock_doubted"));
+    (0..3).for_each(|_| _ = origin.expect("progress"));
+    assert!(!warns(&site, "channel_failed"));
+    assert_eq!(origin.count("channel_failed"), 0);
+}

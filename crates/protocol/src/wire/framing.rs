@@ -31,7 +31,7 @@ const BLOCK_TAG: u32 = 13;
 const PAGES_TAG: u32 = 18;
 
 /// Room for any message on the control lane.
-const CONTROL_FRAME_MAX: usize = 48 * 1024;
+pub const CONTROL_FRAME_MAX: usize = 48 * 1024;
 
 /// Room for the longest list of the largest entries, which are tag pages.
 const LIST_FRAME_MAX: usize = LIST_MAX * PAGE_MAX;
@@ -61,10 +61,12 @@ impl Lane {
     }
 }
 
+/// Begins each [`alpn`]. A message that a peer cannot read costs its sender the link, so any new one needs a new number.
+pub const PROTOCOL: &[u8] = b"patchswarm/5/";
+
 /// Names the protocol and the patch in the handshake, so that peers of another never link.
-/// A message that a peer cannot read costs its sender the link, so any new one needs a new number.
 pub fn alpn(manifest: &Manifest) -> Vec<u8> {
-    [b"patchswarm/5/".as_slice(), &manifest.id().0].concat()
+    [PROTOCOL, &manifest.id().0].concat()
 }
 
 /// A frame that no honest peer would send.

@@ -13,7 +13,7 @@ use patchswarm_trust::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use framing::{LEDGER_PART_LEN, LIST_MAX, Lane, Malformed, alpn};
+pub use framing::{CONTROL_FRAME_MAX, LEDGER_PART_LEN, LIST_MAX, Lane, Malformed, PROTOCOL, alpn};
 
 /// Peers without the generation that may pass an audit on.
 pub(crate) const AUDIT_HOPS: u8 = 8;

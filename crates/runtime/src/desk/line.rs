@@ -198,7 +198,7 @@ impl Link {
 }
 
 /// For calls to this one origin.
-pub(super) fn config(origin: &Origin, secret: [u8; 32]) -> Config {
+pub(crate) fn config(origin: &Origin, secret: [u8; 32]) -> Config {
     Config {
         secret,
         alpn: wire::PROTOCOL.into(),

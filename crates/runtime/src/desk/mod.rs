@@ -14,13 +14,14 @@ mod line;
 mod unserved;
 mod wire;
 
-use patchswarm_net::{Config, Network};
+use patchswarm_net::Network;
 
 pub use self::calls::{Answer, OriginCalls};
+pub(crate) use self::line::config;
 use crate::Keepers;
 
-/// From now on the port takes those calls, on the present runtime. `config` is that of any one patch.
-pub(crate) fn open(port: &Network, config: &Config, keepers: &Keepers) {
+/// From now on the port takes those calls, on the present runtime.
+pub(crate) fn open(port: &Network, keepers: &Keepers) {
     tokio::spawn(answers::open(port, keepers.clone()));
-    tokio::spawn(unserved::open(port, config, keepers.clone()));
+    tokio::spawn(unserved::open(port, keepers.clone()));
 }

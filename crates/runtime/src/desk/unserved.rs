@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use patchswarm_net::{self as net, Event, Events, Network};
-use patchswarm_protocol::wire::{Lane, Message};
+use patchswarm_protocol::wire::{self, Lane, Message};
 use patchswarm_trust::{Ledger, PatchId, Statement};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -44,13 +44,9 @@ struct Caller {
 }
 
 /// From now on the port takes those calls. They are answered while the result is polled.
-pub(super) fn open(
-    port: &Network,
-    config: &net::Config,
-    keepers: Keepers,
-) -> impl Future<Output = ()> + use<> {
-    let protocol = &config.alpn[..config.alpn.len() - size_of::<PatchId>()];
-    let (network, events) = port.join_for_others(protocol.into(), config.frame_max);
+pub(super) fn open(port: &Network, keepers: Keepers) -> impl Future<Output = ()> + use<> {
+    let frame_max = [wire::CONTROL_FRAME_MAX; 3];
+    let (network, events) = port.join_for_others(wire::PROTOCOL.into(), frame_max);
     let (callers, deadlines, saving) = Default::default();
     Desk { network, keepers, callers, deadlines, saving }.run(events)
 }

@@ -146,7 +146,10 @@ impl GameKeeper {
                 let mut before = std::mem::take(&mut state.sources);
                 let mut watch = |source| {
                     let at = before.iter().position(|it| it.source == source);
-                    at.map_or_else(|| Watched::new(source), |at| before.remove(at))
+                    at.map_or_else(
+                        || Watched::new(source, state.rules.memory()),
+                        |at| before.remove(at),
+                    )
                 };
                 state.sources = sources.into_iter().map(&mut watch).collect();
                 state.begin_again(state.rules.memory().clone());
@@ -167,6 +170,8 @@ impl GameKeeper {
             if !self.kept.is_origin {
                 state.cross_to_the_sources();
             }
+            let same = state.sources.iter_mut().filter(|it| it.source.name == name);
+            same.for_each(|it| it.note_held(state.rules.memory()));
         });
     }
 
@@ -213,7 +218,7 @@ impl GameKeeper {
         };
         KeeperStatus {
             doubt: (!state.rules.is_sure()).then(doubt),
-            gone_back: names(Watched::has_gone_back),
+            gone_back: names(|it, _| it.has_gone_back()),
             forked: names(Watched::has_forked),
             unsaved: state.save_error.clone(),
         }

@@ -44,6 +44,8 @@ pub(super) struct Watched {
     pub(super) round: u64,
     /// The latest ledger that the source has ever given.
     best: Option<Ledger>,
+    /// What the server held before the last read began, and once that had ended. The next read began after that.
+    held: [Option<Ledger>; 2],
 }
 
 impl SourceRead {
@@ -57,8 +59,8 @@ impl SourceRead {
 }
 
 impl Watched {
-    pub(super) fn new(source: Source) -> Self {
-        Self { source, last: None, round: 0, best: None }
+    pub(super) fn new(source: Source, memory: &Memory) -> Self {
+        Self { source, last: None, round: 0, best: None, held: [None, memory.ledger().cloned()] }
     }
 
     pub(super) fn note(&mut self, round: u64, read: SourceRead) {
@@ -68,6 +70,11 @@ impl Watched {
             self.best = Some(ledger.clone());
         }
         (self.round, self.last) = (round, Some(read));
+    }
+
+    /// To be called once the memory has taken a read.
+    pub(super) fn note_held(&mut self, memory: &Memory) {
+        self.held = [self.held[1].take(), memory.ledger().cloned()];
     }
 
     pub(super) fn ledger(&self) -> Option<&Ledger> {
@@ -92,10 +99,11 @@ impl Watched {
         matches!(relation, Some(Relation::Forked | Relation::Foreign))
     }
 
-    /// Any other source than the store may merely not have been sent the latest change.
-    pub(super) fn has_gone_back(&self, memory: &Memory) -> bool {
+    /// Any other source than the store may merely not have been sent the latest change. And the store may have got
+    /// that just after it was read, since the studio hands each change to the origins at once.
+    pub(super) fn has_gone_back(&self) -> bool {
         let expected = match self.source.kind {
-            SourceKind::Store => memory.ledger(),
+            SourceKind::Store => self.held[0].as_ref(),
             SourceKind::Channel | SourceKind::Copy => self.best.as_ref(),
         };
         match (&self.last, expected) {

@@ -128,6 +128,22 @@ fn a_source_that_goes_back_or_forks_is_named_and_undoes_nothing() {
 }
 
 #[test]
+fn a_store_has_not_gone_back_if_a_change_has_overtaken_its_read() {
+    let rig = Rig::new();
+    let (keeper, first) = (rig.keeper("state"), rig.withdraw(None, 1));
+    keeper.set_sources(vec![Source { name: SITE.into(), kind: SourceKind::Store }]);
+    let read_first = || keeper.source_read(SITE, 0, &SourceRead::Fresh(first.clone()));
+    read_first();
+    keeper.offer(&rig.withdraw(Some(&first), 2), true);
+    assert!(keeper.status().gone_back.is_empty());
+    // This read may have begun before the change, but the next has not.
+    read_first();
+    assert!(keeper.status().gone_back.is_empty());
+    read_first();
+    assert_eq!(keeper.status().gone_back, [SITE]);
+}
+
+#[test]
 fn a_seeder_crosses_a_fork_once_all_its_sources_have() {
     let rig = Rig::new();
     let setup = KeeperSetup { state: rig.folder.path().into(), spare: None, origin: None };

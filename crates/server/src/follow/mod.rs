@@ -17,13 +17,13 @@ use std::time::{Duration, Instant};
 
 use patchswarm_protocol::wire::Contact;
 use patchswarm_runtime::{
-    ChannelCopy, Controls, GameKeeper, SourceKind, file_name_of, files, retire_state,
+    ChannelCopy, Controls, GameKeeper, LoneDesk, SourceKind, file_name_of, files, retire_state,
 };
 use patchswarm_trust::{ChannelState, PatchId};
 
 use self::port::Port;
 use self::store::Store;
-use crate::server::{self, Catalog, Folders, Server, Serving};
+use crate::server::{self, Catalog, Folders, Server, Serving, sleep};
 use crate::state::INNER;
 use crate::{Config, Error, Event, lock};
 
@@ -31,6 +31,9 @@ type RuntimeError = patchswarm_runtime::Error;
 
 /// Between tries at deleting.
 const DELETE_EVERY: Duration = Duration::from_secs(1);
+
+/// Most origins have a release by then, which opens the port for good.
+const DESK_AFTER: Duration = Duration::from_millis(500);
 
 /// How long a release waits for the file that says where its manifest lies.
 const HINT_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -114,8 +117,11 @@ pub(crate) fn run(
         for place in 0..locations.len() {
             server.spawn(scope, move || follower.watch(place));
             if server.key.is_some() {
-                server.spawn(scope, move || follower.watch_live_manifest(place));
+                server.spawn(scope, move || follower.watch_manifests(place));
             }
+        }
+        if server.key.is_some() {
+            server.spawn(scope, || follower.keep_the_desk_open());
         }
         server.supervise(scope, follower);
     });
@@ -151,6 +157,26 @@ impl Follower<'_> {
             {
                 self.hold(place, Channel { copy, keeper });
             }
+        }
+    }
+
+    /// The studio must reach an origin that has no release to serve. It may be waiting for that origin's receipt
+    /// before it signs one, or have to fold in the origin's ledger.
+    fn keep_the_desk_open(&self) {
+        let Server { key, config, keepers, controls, .. } = self.server;
+        let Some((key, origin)) = key.as_ref().zip(config.origin.as_ref()) else { return };
+        let open = || {
+            let held = keepers.all().into_iter().filter_map(|it| it.memory().ledger().cloned());
+            let shown = self.channels().into_values().map(|it| it.copy.ledger().clone());
+            let own = held
+                .chain(shown)
+                .find_map(|ledger| ledger.keys().running_origins().find(|it| it.key == key.id()))?;
+            Some(LoneDesk::open((key, &own), origin.listen, origin.limits, keepers))
+        };
+        sleep(DESK_AFTER, controls);
+        while !controls.is_stopped() {
+            lock(&self.port).staff(open);
+            sleep(DESK_AFTER, controls);
         }
     }
 

@@ -6,13 +6,15 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
-use patchswarm_runtime::{Error, Host};
+use patchswarm_runtime::{Error, Host, LoneDesk};
 use patchswarm_trust::{Manifest, PatchId};
 
 #[derive(Default)]
 pub(super) struct Port {
     /// With the release that opened it.
     host: Option<(Host, Manifest)>,
+    /// Holds the port of an origin for as long as no release does.
+    desk: Option<LoneDesk>,
     users: Vec<(Weak<Host>, Manifest)>,
     /// Those that could not open it.
     failed: BTreeSet<PatchId>,
@@ -25,6 +27,7 @@ impl Port {
         self.admit(manifest)?;
         self.host
             .take_if(|(_, opener)| self.users.is_empty() && Host::admit(opener, manifest).is_err());
+        self.desk = None;
         let (host, _) = match &mut self.host {
             Some(open) => open,
             none => none.insert((Host::lasting(manifest.clone())?, manifest.clone())),
@@ -32,6 +35,13 @@ impl Port {
         let held = Arc::new(host.clone());
         self.users.push((Arc::downgrade(&held), manifest.clone()));
         Ok(held)
+    }
+
+    /// Opens it for the studio's calls, unless it is open. A release would report a port that cannot be opened.
+    pub(super) fn staff(&mut self, open: impl FnOnce() -> Option<Result<LoneDesk, Error>>) {
+        if self.host.is_none() && self.desk.is_none() {
+            self.desk = open().and_then(Result::ok);
+        }
     }
 
     /// Fails if the port is used by a release with other origins than this one.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use patchswarm_monitor::ChannelStatus;
 use patchswarm_runtime::{
-    ChannelCopy, Error, Sighting, SourceRead, WatchedFile, file_name_of, is_url, unix_ms,
+    ChannelCopy, Error, Sighting, SourceRead, WatchedFile, file_name_of, glance_at, is_url,
 };
 use patchswarm_trust::{Ledger, Relation};
 
@@ -64,11 +64,12 @@ impl Follower<'_> {
         });
     }
 
-    /// Loads it as a player does. One that cannot has no origin's address, and so reports no failure.
-    pub(super) fn watch_live_manifest(&self, place: usize) {
+    /// Loads the live release as a player does. One that cannot has no origin's address, and so reports no failure.
+    pub(super) fn watch_manifests(&self, place: usize) {
         let controls = &self.server.controls;
         while !controls.is_stopped() {
             let (channel, mut pause) = (self.channels().remove(&place), MANIFESTS_RETRY);
+            channel.iter().for_each(|it| self.look_behind_the_redirect(it));
             let live = channel.as_ref().and_then(|it| it.state()?.live);
             // Until we have the release, fetching it shows what is wrong.
             if let Some((by, live)) = channel.zip(live.filter(|&it| self.store.is_whole(it))) {
@@ -86,6 +87,21 @@ impl Follower<'_> {
                 }
             }
             sleep(pause, controls);
+        }
+    }
+
+    /// A peer looks for a withdrawal beside its manifest. But one that started from the store's files, before the
+    /// channel was read, does not know where the channel's URL leads.
+    fn look_behind_the_redirect(&self, channel: &Channel) {
+        let state = channel.state().filter(|_| channel.copy.found_at.is_some());
+        let (by, memory) = (channel.under_the_ledger(), channel.keeper.memory());
+        for patch in state.iter().flat_map(|it| it.served()) {
+            let kept = self.store.manifest(patch).map(|it| it.with_memory(&memory));
+            if let Some(kept) = kept.filter(|it| it.withdrawal().is_none())
+                && let Ok(found) = glance_at(&by.place_of(patch), &kept, &self.server.controls)
+            {
+                channel.keeper.keep_withdrawal_of(&kept.amended_by_any(&found.statements));
+            }
         }
     }
 }
@@ -126,7 +142,10 @@ impl Watcher<'_> {
             Relation::Forked => Some(FORKED),
             Relation::Foreign => Some(STOPPED),
             Relation::Earlier if held.is_some_and(|it| is_out_of_date(&copy, &it)) => Some(OLDER),
-            _ => copy.ledger().has_expired(&copy.name, unix_ms()).then_some("it has expired"),
+            _ => {
+                let has_expired = |now_ms| copy.ledger().has_expired(&copy.name, now_ms);
+                server.monitor.now_ms().is_some_and(has_expired).then_some("it has expired")
+            }
         };
         let unloadable = lock(&follower.unloadable).get(&place).cloned();
         let unloadable = unloadable.filter(|it| copy.live().is_ok_and(|live| live == it.0));

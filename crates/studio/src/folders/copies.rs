@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, FileContext, Readers};
-use patchswarm_runtime::{Controls, read_place, statement_location};
+use patchswarm_runtime::{Controls, glance_at, read_place, statement_location};
 use patchswarm_trust::{ChannelFile, Game, Ledger, Manifest, PatchId};
 use patchswarm_update::Release;
 
@@ -123,6 +123,19 @@ impl LedgerCopy {
         let (kind, bytes) =
             read().map_err(|error: Error| Fault { error: error.into(), release: Some(patch) })?;
         Ok(Self { path, kind, bytes })
+    }
+
+    /// What one of a release's mirrors holds beside the objects. `None` if that is down.
+    pub(super) fn on_a_mirror(manifest: &Manifest, mirror: &str) -> Option<Self> {
+        let found = glance_at(mirror.as_ref(), manifest, &Controls::default());
+        let found =
+            found.inspect_err(|error| tracing::warn!("going on without a mirror: {error}")).ok()?;
+        let release = Located {
+            manifest: manifest.amended_by_any(&found.statements),
+            location: mirror.into(),
+        };
+        let path = statement_location(&release.location);
+        Some(Self { path, kind: Kind::Statement { release, ledger: found.ledger }, bytes: None })
     }
 
     /// A manifest's statement, of which nothing could be read.

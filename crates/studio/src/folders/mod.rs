@@ -35,6 +35,8 @@ pub(crate) struct Folders {
     game: Game,
     /// This game's copies. Those that the command line names come first.
     copies: Vec<Found>,
+    /// See [`Self::read_the_mirrors`].
+    mirrored: Vec<LedgerCopy>,
     /// Why some copies in noted folders could not be read.
     unread: Vec<Error>,
     /// Whether `copies` are still as [`Home::read`] must give them.
@@ -99,6 +101,7 @@ impl Folders {
             list,
             wanted,
             copies: Vec::new(),
+            mirrored: Vec::new(),
             unread: Vec::new(),
             is_fresh: false,
             handed_over: None,
@@ -113,6 +116,18 @@ impl Folders {
     /// Makes these releases subjects of the command too.
     pub(crate) fn add_releases(&mut self, releases: &[Located]) -> Result<(), Error> {
         self.wanted.releases.extend_from_slice(releases);
+        self.scan()
+    }
+
+    /// Adds the copies on a release's mirrors, for a command that may hear no origin. Another machine's withdrawal
+    /// or amendment may lie only there.
+    pub(crate) fn read_the_mirrors(&mut self, release: &Manifest) -> Result<(), Error> {
+        self.mirrored = std::thread::scope(|scope| {
+            let read = |url| scope.spawn(move || LedgerCopy::on_a_mirror(release, url));
+            let reads =
+                Vec::from_iter(release.terms().mirrors.iter().map(String::as_str).map(read));
+            reads.into_iter().filter_map(|it| it.join().expect("a read does not panic")).collect()
+        });
         self.scan()
     }
 
@@ -148,6 +163,7 @@ impl Folders {
             }
         }
         self.game = self.choose_game(&found);
+        found.extend(self.mirrored.iter().map(|it| Found::new(it.clone(), Role::Noted)));
         found.retain(|it| it.copy.is_of(&self.game));
         (self.copies, self.unread, self.is_fresh) = (found, unread, true);
         Ok(())

@@ -27,9 +27,8 @@ use crate::placing::version_of;
 use crate::subject::ensure_owns;
 use crate::{Error, roster};
 
-/// An origin whose key has been replaced has nothing to serve before the second step, and so cannot answer.
-const HELD_BACK_ADVICE: &str = "; players get no update until then, so if an origin stays off, or was off when \
-                                its own key was revoked, add --origins-down";
+const HELD_BACK_ADVICE: &str =
+    "; players get no update until then, so if an origin stays off, add --origins-down";
 
 /// A thief may have entered any number of releases. None that names the key is confirmed, withdrawn or not.
 const WITHDRAWALS_MAX: usize = 5000;
