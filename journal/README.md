@@ -126,6 +126,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Guarding a release, and opening what users stored](guarding-a-release.md)
 - [One state for an install](one-state-for-an-install.md)
 - [The ledger: its format, and what the model changed](the-ledger.md)
+- [Whose release is signed again](whose-release-is-signed-again.md): `revoke --keep`, and what a handover ends
 - [Random histories of a game's life](a-games-life.md)
 - [The studio's commands on the ledger](the-studios-folders.md)
 - [Ledgers in the swarm](ledgers-in-the-swarm.md)

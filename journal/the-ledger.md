@@ -64,7 +64,7 @@ The model leaves out expiry, rollouts, pruning, a withdrawal that travels alone,
 
 ## Revoking
 
-`revoke` withdraws first, and signs the live releases again only once the origins have that. Its withdrawals have a fixed reason, by which a later run knows what is left to do. Any other withdrawal replaces such a one, also in a fold, and `withdraw` takes in
+`revoke` withdraws first, and signs the live releases again only once the origins have that. Its withdrawals have a fixed reason, by which a later run knows what is left to do. Any other withdrawal replaces such a one, also in a fold, and `withdraw` takes in [Whose release is signed again](whose-release-is-signed-again.md) has since changed which releases those are.
 a build's later ids. Without both, a build that was withdrawn for a fault during a revocation came back. A reissue keeps the salt, so a sealed release keeps its key, and running twice gives one id. A granted key cannot seal, since the seal's key follows from the signer's.
 
 ## The signer's clock

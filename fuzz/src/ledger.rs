@@ -42,7 +42,15 @@ static LEDGERS: LazyLock<[Ledger; 2]> = LazyLock::new(|| {
     let first = draft.sign(&identity(OWNER), 1).unwrap();
     let mut draft = Draft::after(&first, ChangeId([2; 16]));
     let (version, signer, ways_back) = ("1".into(), id(OWNER), Vec::new());
-    let entry = ReleaseEntry { version, number: 1, signer, added_ms: 1, left_ms: None, ways_back };
+    let entry = ReleaseEntry {
+        version,
+        number: 1,
+        signer,
+        added_ms: 1,
+        left_ms: None,
+        ways_back,
+        predecessors: Vec::new(),
+    };
     draft.set_release(patch, entry);
     let (origins, mirrors) = (vec!["a:1".into(); 2], vec!["https://cdn/objects".into()]);
     draft.set_servers(patch, Servers { origins, mirrors, ..Servers::default() });

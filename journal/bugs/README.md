@@ -68,7 +68,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Jitter is taken for a full line](jitter-is-taken-for-a-full-line.md) | new | partly mended |
 | S3 | [Playing mode held a mirror to 4 Mbit/s](playing-mode-holds-a-mirror-to-4-mbit.md) | new | partly mended |
 | S3 | [Slow senders' own queues pass for the downlink's](slow-senders-queues-pass-for-the-downlinks.md) | new | open |
-| S3 | [The game's own release is called a stranger's](a-revoked-keys-release-is-called-a-strangers.md) | new | open |
 | S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | partly mended |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
 | S3 | [`get` refuses a saved output under an expired channel](get-refuses-a-saved-output-under-an-expired-channel.md) | new | open |
@@ -105,6 +104,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A folder of only the changed files deletes the rest of the game](a-folder-of-changed-files-deletes-the-rest.md) | B64 | mended |
 | S1 | [A folder that the player made let a withdrawn release into an untouched game](a-folder-of-saves-let-a-withdrawn-release-in.md) | new | mended |
 | S1 | [A following origin with an old state folder says yes](a-following-origin-with-an-old-state-folder-says-yes.md) | new | mended |
+| S1 | [A fork brings back a withdrawn build under a new id](a-fork-brings-back-a-withdrawn-build-under-a-new-id.md) | new | mended |
 | S1 | [A full disk hides a withdrawal after a restart](a-full-disk-hides-a-withdrawal-after-a-restart.md) | new | mended |
 | S1 | [A game that had been restored from a backup lost a pak while it was called ready](a-restored-game-was-rewritten-while-called-ready.md) | new | mended |
 | S1 | [A handover during an update is forgotten](a-handover-during-an-update-is-forgotten.md) | new | mended |
@@ -976,6 +976,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The fetch of a manifest ignored the limits](a-manifests-fetch-ignored-the-limits.md) | new | mended |
 | S3 | [The fuzz target for text failed on one of its own seeds](the-text-fuzzer-failed-on-a-seed.md) | A8 | mended |
 | S3 | [The fuzz targets did not build](the-fuzz-targets-did-not-build.md) | new | mended |
+| S3 | [The game's own release is called a stranger's](a-revoked-keys-release-is-called-a-strangers.md) | new | mended |
 | S3 | [The heads of a mirror's answers did not count against `--down-mbit`](the-heads-of-answers-were-not-counted.md) | new | mended |
 | S3 | [The help, and errors about a malformed URL, still showed its password](passwords-in-refused-urls-were-printed.md) | new | mended |
 | S3 | [The judge of histories and the lab's checker let too much pass](the-judges-let-too-much-pass.md) | new | mended |

@@ -90,8 +90,8 @@ pub use keeper::{
     SourceKind, SourceRead,
 };
 pub use location::{
-    ChannelCopy, Loaded, Loader, Trust, file_name_of, load_manifest, load_manifest_as_published,
-    load_manifest_unless_stopped, resolve_hint,
+    ChannelCopy, Loaded, Loader, Trust, check_pin, file_name_of, load_manifest,
+    load_manifest_as_published, load_manifest_unless_stopped, resolve_hint,
 };
 pub use lone_desk::LoneDesk;
 pub use options::{Limits, Manners, Options, Part, RATES, check_mirror, check_rates};

@@ -154,6 +154,21 @@ pub fn load_manifest_as_published(
     loader.check_pin(&loaded.manifest).map(|()| loaded.manifest)
 }
 
+/// Fails unless the pinned key or game, if there is one, speaks for this manifest.
+///
+/// A granted key's release no longer passes once the ledger has dropped it. The error then says why it was dropped.
+pub fn check_pin(manifest: &Manifest, pin: Option<PeerId>) -> Result<(), Error> {
+    let Some(pinned) = pin.filter(|it| !manifest.matches_pin(*it)) else { return Ok(()) };
+    let (patch, signer) = (manifest.id(), manifest.publisher());
+    let ledger = manifest.ledger().filter(|it| it.game().is_pinned_by(pinned));
+    let is_stopped = ledger.and(manifest.memory()).is_some_and(|it| it.is_stopped(signer));
+    Err(match ledger.and_then(|it| it.withdrawal(patch)?.reason_for(patch)) {
+        Some(reason) => Error::Withdrawn(reason.into()),
+        None if is_stopped => Error::StoppedKey(signer),
+        None => Error::WrongPublisher { signer, pinned },
+    })
+}
+
 /// The last name in a path, or in a URL's path.
 pub fn file_name_of(location: &Path) -> String {
     match as_url(location).map(WebUrl::parse) {
@@ -341,10 +356,7 @@ impl<'a> Loader<'a> {
     }
 
     fn check_pin(&self, manifest: &Manifest) -> Result<(), Error> {
-        match self.trust.pin().filter(|pin| !manifest.matches_pin(*pin)) {
-            Some(pinned) => Err(Error::WrongPublisher { signer: manifest.publisher(), pinned }),
-            None => Ok(()),
-        }
+        check_pin(manifest, self.trust.pin())
     }
 
     fn amended(&self, location: &Path, loaded: &Loaded) -> Result<Manifest, Error> {

@@ -226,10 +226,7 @@ fn clear_without_a_peer(
 /// What can be refused before anything is written.
 fn ensure_usable(options: &Options) -> Result<(), Error> {
     options.check()?;
-    let manifest = &options.manifest;
-    if let Some(pinned) = options.publisher.filter(|&pinned| !manifest.matches_pin(pinned)) {
-        return Err(Error::WrongPublisher { signer: manifest.publisher(), pinned });
-    }
+    crate::check_pin(&options.manifest, options.publisher)?;
     if let Part::Player { output, .. } = &options.part
         && platform::is_reserved(output)
     {

@@ -26,6 +26,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 added_ms: number,
                 left_ms: Some(number),
                 ways_back: Vec::new(),
+                predecessors: Vec::new(),
             };
             draft.set_release(PatchId(rand::random()), entry);
         }

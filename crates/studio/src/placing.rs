@@ -39,6 +39,7 @@ pub(crate) fn enter(draft: &mut Draft, release: &Release, now_ms: u64) {
             added_ms: now_ms,
             left_ms: None,
             ways_back: Vec::new(),
+            predecessors: Vec::new(),
         };
         draft.set_release(manifest.id(), entry);
     }

@@ -1,8 +1,7 @@
 //! `withdraw`: stopping a release for good.
 
 use patchswarm_runtime::{Code, exchange_statements};
-use patchswarm_trust::{Draft, Statement};
-use patchswarm_update::Release;
+use patchswarm_trust::Statement;
 
 use crate::change::Home;
 use crate::named::{NamedError, Selected, withdraw_at_the_origins};
@@ -44,7 +43,8 @@ pub(crate) fn withdraw_in(
     let withdrawal = Statement::withdrawal(patch, act.signer, reason)?;
     let changed = act.change(home, |draft, _| {
         draft.withdraw(patch, withdrawal.clone());
-        withdraw_its_reissues(draft, act, reason)
+        // `revoke` may then have signed the build again, for other origins.
+        Ok(roster::names_a_revoked_key(draft, act.manifest))
     });
     // A withdrawal needs no store in order to act, so the origins get it by itself.
     let changed = changed.map_err(|error| match error {
@@ -64,17 +64,4 @@ pub(crate) fn withdraw_in(
     announcement.fail(unconfirmed.filter(|_| is_reissued));
     announcement.fail(announcement.lack_of_receipts(&origins));
     Ok(announcement)
-}
-
-/// `revoke` may have signed the same build again under other ids. Returns whether it has stopped this release.
-fn withdraw_its_reissues(draft: &mut Draft, act: &Act, reason: &str) -> Result<bool, Error> {
-    let is_stopped = roster::names_a_revoked_key(draft, act.manifest);
-    let release = Release::maybe_sealed(act.manifest.clone(), None).ok().filter(|_| is_stopped);
-    let Some(index) = release.as_ref().map(Release::index) else { return Ok(is_stopped) };
-    let same =
-        draft.releases().filter(|(_, it)| it.number == index.number && it.version == index.version);
-    for patch in Vec::from_iter(same.map(|(patch, _)| patch)) {
-        draft.withdraw(patch, Statement::withdrawal(patch, act.signer, reason)?);
-    }
-    Ok(true)
 }

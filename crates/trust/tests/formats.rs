@@ -302,8 +302,15 @@ fn ledger() -> Ledger {
     draft.import_channel("c", channel);
     let (version, signer) = ("v".into(), PeerId([18; 32]));
     let ways_back = vec![WayBack { from: PatchId([20; 32]), manifest: PatchId([21; 32]) }];
-    let entry =
-        ReleaseEntry { version, number: 17, signer, added_ms: 19, left_ms: None, ways_back };
+    let entry = ReleaseEntry {
+        version,
+        number: 17,
+        signer,
+        added_ms: 19,
+        left_ms: None,
+        ways_back,
+        predecessors: vec![PatchId([30; 32])],
+    };
     draft.set_release(patch, entry);
     let (origins, former_origins) = (vec!["b:2".into()], vec![(0, "a:1".into())]);
     draft.set_servers(patch, Servers { origins, former_origins, ..Servers::default() });
@@ -339,7 +346,7 @@ fn ledger_and_channel_files() {
         &[1], patch, b"\x01\x02no", &sign(&[b"patchswarm statement\n", patch, b"\x01\x02no"]),
         b"\x01\x01c", set_by, &[1], patch, &[1], &[8; 32], &[9, 1], &[10; 32], &[0, 11, 12, 29, 1, 13],
         &[1], &[14; 8], &[1], &[15; 24], &[16],
-        &[1], patch, set_by, b"\x01v", &[17], &[18; 32], &[19, 0, 1], &[20; 32], &[21; 32],
+        &[1], patch, set_by, b"\x01v", &[17], &[18; 32], &[19, 0, 1], &[20; 32], &[21; 32], &[1], &[30; 32],
         &[1], patch, set_by, b"\x01\x03b:2\0\x01\0\x03a:1\0\0",
         &[1], patch, set_by, &[1, 22, 23],
         &[1], patch, set_by, &[24; 32], &[25],

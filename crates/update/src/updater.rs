@@ -398,9 +398,7 @@ fn finish_first(kept: Options, pace: &Pace) -> Result<(), Error> {
 /// Refuses what is not the release of the game that the caller has named.
 pub(crate) fn check_meant(options: &Options) -> Result<(), Error> {
     let manifest = crate::release::with_its_game(&options.peer.manifest);
-    if let Some(pinned) = options.peer.publisher.filter(|&pinned| !manifest.matches_pin(pinned)) {
-        return Err(runtime::Error::WrongPublisher { signer: manifest.publisher(), pinned }.into());
-    }
+    runtime::check_pin(&manifest, options.peer.publisher)?;
     let offered = manifest.game().filter(|_| manifest.index().is_some()).ok_or(Error::NotARelease);
     // An index that cannot be read names no game, and says why.
     let offered =

@@ -89,7 +89,15 @@ impl Publisher {
         for number in (0..OLDER_RELEASES).filter(|_| plan.seed.is_multiple_of(3)) {
             let (version, signer) = (number.to_string(), key.id());
             let (number, added_ms, left_ms, ways_back) = (number.into(), 0, None, Vec::new());
-            let entry = ReleaseEntry { version, number, signer, added_ms, left_ms, ways_back };
+            let entry = ReleaseEntry {
+                version,
+                number,
+                signer,
+                added_ms,
+                left_ms,
+                ways_back,
+                predecessors: Vec::new(),
+            };
             first.set_release(PatchId(rng.random()), entry);
         }
         let mut last = first.sign(key, RELEASE_MS as u64).expect("the owner signs");

@@ -392,7 +392,6 @@ fn an_install_on_the_lost_side_of_a_fork_takes_a_granted_keys_release() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the game's own release is called a stranger's")]
 fn a_revoked_keys_release_that_a_restored_store_has_promoted_is_called_withdrawn() {
     let game = game_with_a_grant();
     let origin = game.origin(&["live"]);
@@ -405,10 +404,26 @@ fn a_revoked_keys_release_that_a_restored_store_has_promoted_is_called_withdrawn
     game.succeed("promote 1.1 --to beta");
     let _origin = game.origin(&["live"]);
     game.succeed("repair");
-    let (code, errors) = game.update("beta").end();
-    assert!(
-        !errors.contains("pinned"),
-        "known issue: the game's own release is called a stranger's"
+    game.update("beta").expect_failure(11, "replaced a key");
+}
+
+#[test]
+fn a_withdrawn_build_that_a_restored_store_has_had_signed_again_is_withdrawn_again() {
+    let game = game_with_a_grant();
+    let line = format!("revoke {}", key_in(&game.launch, "keys/admission.key"));
+    game.start(&line).expect_failure(7, "run this again");
+    let restored = Vec::from_iter(
+        ["ledger", "live.channel", "objects.statement"].map(|it| (it, game.read(it))),
     );
-    assert_eq!(code, Some(11), "{errors}");
+    let (origin, old) = (game.origin(&["live"]), live_patch(&game, "live"));
+    game.succeed("withdraw 1.0 --reason faulty");
+    drop(origin);
+    restored.iter().for_each(|(name, bytes)| game.overwrite(name, bytes));
+    let beside = format!("www/releases/{old:.16}/release.manifest.statement");
+    std::fs::remove_file(game.launch.path(&beside)).unwrap();
+    game.start(&format!("{line} --origins-down")).expect_failure(7, "run this again");
+    assert_ne!(live_patch(&game, "live"), old);
+    let _origin = game.origin(&["live"]);
+    game.succeed("repair");
+    game.update("live").expect_failure(11, "faulty");
 }

@@ -60,9 +60,8 @@ impl Kept {
 
     /// Whether the release is withdrawn only for a key that it names, and is an owner's or has been named as good.
     pub(super) fn may_sign_again(&self, draft: &Draft, manifest: &Manifest) -> bool {
-        draft.awaits_reissue(manifest.id())
+        draft.may_sign_again(manifest.id(), manifest.publisher(), self.0.contains(&manifest.id()))
             && roster::names_a_revoked_key(draft, manifest)
-            && (draft.game().has_owner(manifest.publisher()) || self.0.contains(&manifest.id()))
     }
 }
 
@@ -222,6 +221,7 @@ pub(super) fn sign_again(
     // A game ticket must reach the same releases as before.
     let added_ms = draft.release(old.id()).map_or(u64::MAX, |it| it.added_ms).min(unix_ms());
     placing::enter(draft, &release, added_ms);
+    draft.note_reissue(old.id(), release.manifest().id());
     if let Some(unlocking) = draft.unlock(old.id()) {
         draft.set_unlock(release.manifest().id(), unlocking);
     }

@@ -186,6 +186,7 @@ impl Draft {
         } else if !self.signers().any(|key| key == signer.id()) {
             return Err(LedgerError::NoRight);
         }
+        self.withdraw_successors(signer);
         self.note_departures(now_ms);
         let Self { game, change, history, keys, withdrawals, entries, .. } = self;
         let still_serves = |it: &SignedKeys| {
@@ -202,6 +203,20 @@ impl Draft {
         let body =
             Body { game, keys, change, history, withdrawals, entries, signer: key, signed_ms };
         Ledger::sign(body, signer)
+    }
+
+    /// A build that is withdrawn for good is so under its later ids too, even one that a fork has brought.
+    fn withdraw_successors(&mut self, signer: &Identity) {
+        let final_reason = |old: &PatchId| {
+            self.withdrawal(*old)?.reason_for(*old).filter(|it| *it != Self::REISSUE_REASON)
+        };
+        let withdrawals = self.releases().filter_map(|(patch, entry)| {
+            let reason = entry.predecessors.iter().find_map(final_reason)?;
+            Some((patch, Statement::withdrawal(patch, signer, reason).ok()?))
+        });
+        for (patch, withdrawal) in Vec::from_iter(withdrawals) {
+            self.withdraw(patch, withdrawal);
+        }
     }
 
     /// Keeps [`ReleaseEntry::left_ms`] true.
@@ -314,6 +329,12 @@ impl Draft {
         self.withdrawal(patch).and_then(|it| it.reason_for(patch)) == Some(Self::REISSUE_REASON)
     }
 
+    /// Whether the owner may sign again the build whose manifest has this `publisher`. A granted key's may be a
+    /// thief's, unless the studio says that it `is_good`.
+    pub fn may_sign_again(&self, patch: PatchId, publisher: PeerId, is_good: bool) -> bool {
+        self.awaits_reissue(patch) && (is_good || self.game.has_owner(publisher))
+    }
+
     /// Lists a withdrawal that an origin has shown, if one of the [`signers`](Self::signers) has made
     /// it. Returns whether the release is now withdrawn.
     pub fn take_withdrawal(&mut self, patch: PatchId, withdrawal: &Statement) -> bool {
@@ -361,6 +382,16 @@ impl Draft {
     /// Keeps a release. One that a granted or a retired key has signed counts only while it is kept.
     pub fn set_release(&mut self, patch: PatchId, entry: ReleaseEntry) {
         self.entries.releases.set(patch, entry, self.change);
+    }
+
+    /// Notes that the kept release `new` has the build of `old`, signed again.
+    pub fn note_reissue(&mut self, old: PatchId, new: PatchId) {
+        let mut predecessors =
+            self.release(old).map_or_else(Vec::new, |it| it.predecessors.clone());
+        predecessors.push(old);
+        if let Some(entry) = self.release(new).cloned() {
+            self.set_release(new, ReleaseEntry { predecessors, ..entry });
+        }
     }
 
     /// Forgets a release and its amendments. Its withdrawal stays.

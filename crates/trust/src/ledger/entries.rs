@@ -68,6 +68,8 @@ pub struct ReleaseEntry {
     pub left_ms: Option<u64>,
     /// The deltas that lead back to it from later releases.
     pub ways_back: Vec<WayBack>,
+    /// The ids that its build had before revocations signed it again.
+    pub predecessors: Vec<PatchId>,
 }
 
 /// A delta back. It is listed under the release that it leads to, and so outlasts the later one.

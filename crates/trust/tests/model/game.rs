@@ -18,6 +18,8 @@ pub(crate) const FORGED: u8 = 5;
 const HEALING: u8 = 6;
 /// Only a stopped key withdraws this release.
 const JUNK: u8 = 8;
+/// A build that is signed again has its release's number plus this.
+const AGAIN: u8 = 9;
 
 pub(crate) type LedgerNo = u16;
 pub(crate) type KeeperNo = u32;
@@ -29,6 +31,12 @@ pub(crate) enum Command {
     Withdraw,
     /// Of the granted key.
     Revoke,
+    /// The first step of revoking a key that every release so far names, such as the admission key.
+    RevokeCommonKey,
+    /// The second step of either revocation.
+    Reissue,
+    /// The same, as if the studio had named every release as good.
+    ReissueAll,
     HandOver,
     AddOrigin,
     Repair,
@@ -82,6 +90,11 @@ fn origin(index: usize) -> RosterOrigin {
     RosterOrigin { key: key(10 + index as u8).id(), address: Some(format!("origin{index}:1")) }
 }
 
+/// The release whose build this one has.
+pub(crate) fn build_of(release: u8) -> u8 {
+    release % AGAIN
+}
+
 impl Thief {
     fn key(self) -> Identity {
         match self {
@@ -99,7 +112,7 @@ impl Rules {
             let terms = Terms { game: Some(game.clone()), ..Terms::example(key(10).id()) };
             Manifest::sign_objects(&[Object::of(b"x")], &[number], [0; 16], 64, terms, &signer)
         };
-        let releases = (0..=JUNK).map(|number| release(number).unwrap()).collect();
+        let releases = (0..=AGAIN + FORGED).map(|number| release(number).unwrap()).collect();
         let (ledgers, ledger_numbers, keepers, keeper_numbers) = Default::default();
         let (signed, taken, standing) = Default::default();
         Self {
@@ -166,6 +179,7 @@ impl Rules {
             added_ms: 0,
             left_ms: None,
             ways_back: Vec::new(),
+            predecessors: Vec::new(),
         };
         draft.set_release(manifest.id(), entry);
         ChannelState { live: Some(manifest.id()), ..ChannelState::default() }
@@ -179,6 +193,41 @@ impl Rules {
     fn withdraw(&self, draft: &mut Draft, release: u8, signer: &Identity) {
         let patch = self.releases[usize::from(release)].id();
         draft.withdraw(patch, Statement::withdrawal(patch, signer, "").unwrap());
+    }
+
+    fn withdraw_provisionally(
+        draft: &mut Draft,
+        is_meant: fn(&ReleaseEntry) -> bool,
+        signer: &Identity,
+    ) {
+        for patch in Vec::from_iter(draft.releases().filter(|it| is_meant(it.1)).map(|it| it.0)) {
+            draft.withdraw(
+                patch,
+                Statement::withdrawal(patch, signer, Draft::REISSUE_REASON).unwrap(),
+            );
+        }
+    }
+
+    /// Signs each channel's build again if it may be, or else steps back to the first release if that stands.
+    fn reissue(&self, draft: &mut Draft, is_all_good: bool) {
+        for channel in CHANNELS {
+            let live = draft.channel(channel).and_then(|it| it.live);
+            let Some(old) = live.filter(|it| draft.awaits_reissue(*it)) else { continue };
+            let number = self.number_of(old);
+            if number < AGAIN
+                && draft.may_sign_again(
+                    old,
+                    self.releases[usize::from(number)].publisher(),
+                    is_all_good,
+                )
+            {
+                self.promote(draft, channel, number + AGAIN);
+                draft.note_reissue(old, self.releases[usize::from(number + AGAIN)].id());
+                draft.remove_release(old);
+            } else if draft.withdrawal(self.releases[usize::from(FIRST)].id()).is_none() {
+                self.promote(draft, channel, FIRST);
+            }
+        }
     }
 
     /// What the command writes. `None` if it has no right to.
@@ -212,7 +261,13 @@ impl Rules {
                 self.promote(&mut draft, CHANNELS[usize::from(channel)], *number);
             }
             Command::Withdraw => self.withdraw(&mut draft, FIRST, &signer),
-            Command::Revoke => draft.revoke(key(3).id()),
+            Command::Revoke => {
+                draft.revoke(key(3).id());
+                Self::withdraw_provisionally(&mut draft, |it| it.signer == key(3).id(), &signer);
+            }
+            Command::RevokeCommonKey => Self::withdraw_provisionally(&mut draft, |_| true, &signer),
+            Command::Reissue => self.reissue(&mut draft, false),
+            Command::ReissueAll => self.reissue(&mut draft, true),
             Command::HandOver => {
                 draft = Draft::merging(Copies { stored: &own, held: &[], ..copies }, change);
                 draft.hand_over(&first, second.id()).ok()?;
@@ -286,6 +341,13 @@ impl Rules {
 
     pub(crate) fn live(&self, ledger: LedgerNo, channel: usize) -> Option<u8> {
         self.ledger(ledger).channel(CHANNELS[channel])?.live.map(|it| self.number_of(it))
+    }
+
+    /// The builds of the `releases`, with a bit for each. One that is signed again counts if the ledger keeps it.
+    pub(crate) fn builds_of(&self, releases: u16, ledger: Option<LedgerNo>) -> u16 {
+        let kept = ledger.into_iter().flat_map(|it| self.ledger(it).releases());
+        let kept = kept.fold(0, |all, (patch, _)| all | 1 << self.number_of(patch));
+        releases & ((1 << AGAIN) - 1) | (releases & kept) >> AGAIN
     }
 
     pub(crate) fn keeps_the_forged_release(&self, ledger: LedgerNo) -> bool {

@@ -11,7 +11,9 @@
 mod game;
 mod world;
 
-use game::Command::{self, AddOrigin, HandOver, Import, Promote, Repair, Revoke, Withdraw};
+use game::Command::{
+    self, AddOrigin, HandOver, Import, Promote, Reissue, Repair, Revoke, RevokeCommonKey, Withdraw,
+};
 use game::Thief;
 use world::{Rule, Scene};
 
@@ -32,6 +34,11 @@ const NO_ORIGINS: Scene = Scene {
     ..scene(0, &[Withdraw, LIVE, LIVE, Revoke])
 };
 const ADDED_AT_A_FORK: Scene = Scene { restores: 1, ..scene(1, &[AddOrigin, Withdraw, Repair]) };
+const THIEF: Option<Thief> = Some(Thief::OfTheGrantedKey);
+const STEP_BACK: Scene =
+    Scene { starts: 1, restores: 1, thief: THIEF, ..scene(1, &[Revoke, Reissue]) };
+const TWO_REVOCATIONS: Scene =
+    Scene { thief: THIEF, ..scene(1, &[RevokeCommonKey, Reissue, Revoke]) };
 
 macro_rules! holds {
     ($($name:ident: $scene:expr;)*) => {$(
@@ -57,6 +64,19 @@ holds! {
     a_stolen_granted_key_and_restores: Scene {
         starts: 1, restores: 1, thief: Some(Thief::OfTheGrantedKey), ..scene(2, &[Revoke])
     };
+    a_step_back_from_a_thiefs_release: STEP_BACK;
+    a_thiefs_release_and_two_revocations: TWO_REVOCATIONS;
+    a_reissue_and_a_withdrawal:
+        Scene { starts: 1, restores: 1, ..scene(1, &[RevokeCommonKey, Reissue, Withdraw]) };
+    a_reissue_and_a_withdrawal_by_hand:
+        Scene { is_by_hand: true, ..scene(1, &[RevokeCommonKey, Reissue, Withdraw]) };
+    a_reissue_and_a_withdrawal_are_folded:
+        Scene { restores: 1, ..scene(1, &[RevokeCommonKey, Reissue, Withdraw, Repair]) };
+    a_reissue_and_a_promotion:
+        Scene { starts: 1, restores: 1, ..scene(1, &[RevokeCommonKey, Reissue, LIVE]) };
+    a_handover_ends_a_stolen_grant:
+        Scene { starts: 1, restores: 1, thief: THIEF, ..scene(1, &[HandOver, Revoke]) };
+    a_handover_voids_an_ended_grants_withdrawal: Scene { starts: 1, thief: THIEF, ..scene(1, &[HandOver]) };
     two_channels: Scene { starts: 1, restores: 1, ..scene(1, &[LIVE, BETA, LIVE]) };
     two_channels_by_hand: Scene { is_by_hand: true, ..scene(1, &[LIVE, BETA, Withdraw]) };
     a_handover: Scene { starts: 1, restores: 1, ..scene(1, &[HandOver, LIVE, Withdraw]) };
@@ -91,5 +111,7 @@ breaks! {
     breaks_if_commands_fold_nothing: Fold in TWO_PROMOTIONS;
     breaks_if_a_spare_origin_confirms: OnlyListedOrigins in ADDED_AT_A_FORK;
     breaks_if_an_origin_starts_before_it_is_added: AdditionFirst in ADDED_AT_A_FORK;
+    breaks_if_a_revocation_signs_every_release_again: OwnersBuildsOnly in STEP_BACK;
+    breaks_if_another_revocation_does: OwnersBuildsOnly in TWO_REVOCATIONS;
     breaks_if_disk_and_source_both_lose_a_change: OneCopySurvives in BY_HAND;
 }

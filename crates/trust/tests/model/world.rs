@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 
 use crate::game::{
-    CHANNELS, Command, Event, FIRST, FORGED, KeeperNo, LedgerNo, Rules, Signing, Thief,
+    CHANNELS, Command, Event, FIRST, FORGED, KeeperNo, LedgerNo, Rules, Signing, Thief, build_of,
 };
 
 #[derive(Clone, Copy)]
@@ -40,6 +40,8 @@ pub(crate) enum Rule {
     OnlyListedOrigins,
     /// An added origin is started only once the others have given receipts for its addition.
     AdditionFirst,
+    /// A revocation signs no release of a granted key again.
+    OwnersBuildsOnly,
     /// An origin's disk and its source do not both lose a change for which it gave a receipt.
     OneCopySurvives,
 }
@@ -51,7 +53,7 @@ pub(crate) struct Visited {
     pub(crate) after_a_confirmation: usize,
 }
 
-/// For each channel, and then for bare manifests: a bit for each release that must not be confirmed.
+/// For each channel, and then for bare manifests: a bit for each build that must not be confirmed.
 type Banned = [u16; CHANNELS.len() + 1];
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -210,6 +212,8 @@ impl Model {
     fn job_steps(&mut self, world: &World, index: usize) {
         let command = self.scene.commands[index];
         match world.jobs[index] {
+            // A revocation's second step is listed right after its first.
+            Job::Waiting if command == Command::Reissue && world.jobs[index - 1] != Job::Ended => {}
             Job::Waiting => {
                 let bans = self.bans_of(command, world);
                 let copies = world.past.iter().copied().map(Some).chain([self.first_copy(world)]);
@@ -264,7 +268,9 @@ impl Model {
                 let channel = usize::from(channel);
                 let live = world.past.iter().filter_map(|it| self.rules.live(*it, channel));
                 // Until its key is stopped, a thief may make its release live again.
-                live.filter(|it| *it != FORGED).for_each(|it| bans[channel] |= 1 << it);
+                live.map(build_of)
+                    .filter(|it| *it != FORGED)
+                    .for_each(|it| bans[channel] |= 1 << it);
             }
             Command::Import(serial) => {
                 let is_older = |it: &Command| matches!(it, Command::Import(it) if *it < serial);
@@ -273,13 +279,17 @@ impl Model {
             }
             Command::Withdraw => bans.fill(1 << FIRST),
             Command::Revoke | Command::HandOver => bans.fill(1 << FORGED),
-            Command::AddOrigin | Command::Repair => {}
+            Command::AddOrigin | Command::Repair | Command::RevokeCommonKey => {}
+            Command::Reissue | Command::ReissueAll => {}
         }
         bans
     }
 
     fn write_steps(&mut self, world: &World, index: usize, base: Option<LedgerNo>, bans: Banned) {
-        let command = self.scene.commands[index];
+        let command = match self.scene.commands[index] {
+            Command::Reissue if !self.has(Rule::OwnersBuildsOnly) => Command::ReissueAll,
+            command => command,
+        };
         for reached in 0..1_u8 << world.origins.len() {
             let origins = world.origins.iter().enumerate();
             let heard = origins.filter(|(at, _)| reached >> at & 1 == 1 && self.has(Rule::Fold));
@@ -402,10 +412,10 @@ impl Model {
     ) -> Option<String> {
         let on_a_channel = (0..CHANNELS.len()).find_map(|channel| {
             let live = self.rules.live(ledger?, channel)?;
-            let is_wrong = (standing & world.banned[channel]) >> live & 1 == 1;
+            let is_wrong = standing >> live & world.banned[channel] >> build_of(live) & 1 == 1;
             is_wrong.then(|| format!("release {live} on {}", CHANNELS[channel]))
         });
-        let bare = standing & world.banned[CHANNELS.len()];
+        let bare = self.rules.builds_of(standing, ledger) & world.banned[CHANNELS.len()];
         on_a_channel.or((bare != 0).then(|| format!("the manifest of {}", bare.trailing_zeros())))
     }
 }

@@ -5,6 +5,7 @@
 
 use std::path::Path;
 
+use patchswarm_runtime::{Error::WrongPublisher, check_pin};
 use patchswarm_trust::{Game, Manifest, PeerId};
 
 use super::Job;
@@ -74,10 +75,9 @@ impl Job<'_> {
             Err(Error::PinDamaged(_)) if is_named => None,
             pin => pin?,
         };
-        let manifest = self.release.manifest();
-        match self.pin.filter(|&pinned| !is_named && !manifest.matches_pin(pinned)) {
-            Some(pinned) => Err(Error::OtherPublisher { signer: manifest.publisher(), pinned }),
-            None => Ok(()),
+        match check_pin(self.release.manifest(), self.pin.filter(|_| !is_named)) {
+            Err(WrongPublisher { signer, pinned }) => Err(Error::OtherPublisher { signer, pinned }),
+            checked => Ok(checked?),
         }
     }
 
