@@ -19,7 +19,10 @@ def write_scenario(scenario, path):
     """The inverse of tomllib, for the little TOML that a scenario uses."""
 
     def pairs(table):
-        return [f"{key} = {json.dumps(value)}" for key, value in table.items()]
+        return [f"{key} = {text(value)}" for key, value in table.items()]
+
+    def text(value):
+        return f"{{ {', '.join(pairs(value))} }}" if isinstance(value, dict) else json.dumps(value)
 
     tables = [key for key in ("group", "link", "fault") if key in scenario]
     lines = pairs({key: value for key, value in scenario.items() if key not in tables})

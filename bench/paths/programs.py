@@ -10,8 +10,8 @@ ORIGIN = 0
 TCP_BUFFER = 64 << 20
 TCP_SERVER = """
 import socket, sys
-patch, control = sys.argv[1:]
-listener = socket.create_server(("", 8000))
+patch, control, port = sys.argv[1:]
+listener = socket.create_server(("", int(port)))
 listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, control.encode())
 print(flush=True)
 client, _ = listener.accept()
@@ -38,14 +38,14 @@ def scenario(paths, patch_mib, origin_mbit=2000):
     return launch | {"key_interval_s": 5.0, "max_skew_s": 0.5, "group": groups, "link": links}
 
 
-def start_tcp(links, player, control, limit_s):
+def start_tcp(links, player, control, limit_s, port=8000):
     """Starts a download of the patch. Returns curl, and the file that it writes."""
     links.spawn(ORIGIN, ["sysctl", "-qw", f"net.ipv4.tcp_wmem=4096 16384 {TCP_BUFFER}"]).wait()
     links.spawn(player, ["sysctl", "-qw", f"net.ipv4.tcp_rmem=4096 131072 {TCP_BUFFER}"]).wait()
-    argv = [sys.executable, "-c", TCP_SERVER, links.patch, control]
+    argv = [sys.executable, "-c", TCP_SERVER, links.patch, control, str(port)]
     if not links.spawn(ORIGIN, argv, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL).stdout.readline():
         raise RuntimeError(f"this kernel has no TCP congestion control named {control}")
-    output, url = links.folder / "by-tcp", f"http://{links.peers[ORIGIN]['public']}:8000/"
+    output, url = links.folder / f"by-tcp-{port}", f"http://{links.peers[ORIGIN]['public']}:{port}/"
     argv = ["curl", "-s", "--noproxy", "*", "-m", str(limit_s), "-o", output, "-w", "%{time_total}", url]
     return links.spawn(player, argv, stdout=subprocess.PIPE), output
 
