@@ -212,6 +212,12 @@ impl Channel {
         self.inboxes.iter_mut().for_each(Inbox::close);
     }
 
+    /// The system would not send a packet of this length.
+    pub(crate) fn on_too_large(&mut self, len: usize, now: Instant) {
+        self.flight.on_too_large(len, now);
+        self.ping();
+    }
+
     /// Asks the other end to acknowledge at once what has been sent.
     pub fn ping(&mut self) {
         self.owes_ping = true;
@@ -287,8 +293,9 @@ impl Channel {
         self.heard_at = now;
         self.flight.traffic.received_bytes += (len + PACKET_HEADERS) as u64;
         let is_newest = number >= self.arrivals.end();
-        self.flight.traffic.missed_packets += u64::from(number.saturating_sub(self.arrivals.end()));
         self.arrivals.add(number, ack_delay, now);
+        let missed = &mut self.flight.traffic.missed_packets;
+        *missed = self.arrivals.missing().max(*missed);
         if ack_delay.is_some() && !has_bulk {
             self.arrivals.never_hold();
         }
@@ -317,7 +324,7 @@ impl Channel {
     /// Looks for slow faults. Call it about once a second.
     pub fn inspect(&mut self, now: Instant) -> Result<(), Misuse> {
         self.owes_ping |= now - self.sent_at > SILENCE_MAX;
-        self.flight.shrink();
+        self.flight.shrink(now);
         for lane in Lane::ALL {
             let is_ready = self.is_ready(lane);
             if self.outboxes[lane as usize].has_stalled(is_ready, now) {

@@ -318,6 +318,11 @@ impl Pacer {
         self.links.get(&link).map(|state| state.route.path())
     }
 
+    /// The system would not send a packet of this length. The answer to a ping shows what is lost.
+    pub(crate) fn on_too_large(&mut self, link: u64, len: usize) {
+        self.change(link, |state| state.channel.on_too_large(len, Instant::now()));
+    }
+
     /// Shows every neighbour where we are now.
     pub(crate) fn ping_all(&mut self) {
         for link in self.links() {

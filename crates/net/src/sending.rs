@@ -16,6 +16,7 @@ use tokio::{
 use crate::{
     lines::{Line, Lines},
     pacer::{Outgoing, Task},
+    socket::TooLarge,
     transport::Transport,
 };
 
@@ -67,7 +68,11 @@ impl Sender {
         loop {
             let mut next = self.lines.pacer(self.line).pump(task, Instant::now(), &mut self.out);
             while !self.out.is_empty() {
-                self.out.iter().for_each(|it| send(&self.transport, it, &mut self.buffer));
+                for it in &self.out {
+                    if let Some(TooLarge(len)) = send(&self.transport, it, &mut self.buffer) {
+                        self.lines.pacer(self.line).on_too_large(it.link, len);
+                    }
+                }
                 let links = Vec::from_iter(self.out.drain(..).map(|it| it.link));
                 let was_wanted = self.lines.pacer(self.line).on_sent(&links, &mut self.out);
                 next = next.filter(|_| !was_wanted);
@@ -84,7 +89,12 @@ impl Sender {
     }
 }
 
-pub(crate) fn send(transport: &Transport, outgoing: &Outgoing, buffer: &mut Vec<u8>) {
+pub(crate) fn send(
+    transport: &Transport,
+    outgoing: &Outgoing,
+    buffer: &mut Vec<u8>,
+) -> Option<TooLarge> {
     outgoing.batch.seal_into(buffer);
-    transport.send_all(&outgoing.path, buffer, outgoing.batch.packet_len());
+    let Outgoing { path, batch, .. } = outgoing;
+    buffer.chunks(batch.run_len()).find_map(|run| transport.send_all(path, run, batch.packet_len()))
 }

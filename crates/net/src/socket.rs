@@ -48,6 +48,9 @@ pub(crate) struct Sockets {
     reading: Arc<Reading>,
 }
 
+/// The system would not send a datagram of this length.
+pub(crate) struct TooLarge(pub(crate) usize);
+
 /// An address that we hold, whichever socket is bound to it.
 struct Slot {
     bound: SocketAddr,
@@ -103,7 +106,7 @@ impl Sockets {
 
     /// Sends datagrams that are all `each_len` long, but for the last. It never waits, since one full
     /// path must not hold up the others. What cannot be sent is lost.
-    pub(crate) fn send(&self, path: &Path, datagrams: &[u8], each_len: usize) -> Option<()> {
+    pub(crate) fn send(&self, path: &Path, datagrams: &[u8], each_len: usize) -> Option<TooLarge> {
         let (slot, remote, local) = match *path {
             Path::Udp { remote, local } => {
                 let is_alike =
@@ -118,15 +121,15 @@ impl Sockets {
         let remote = if slot.bound.is_ipv4() { path.udp_address()? } else { remote };
         let socket = lock(&slot.socket).upgrade()?;
         for batch in datagrams.chunks(socket.batch_max.load(Relaxed).saturating_mul(each_len)) {
-            let sent = socket.send(remote, local, batch, each_len);
+            let Err(error) = socket.send(remote, local, batch, each_len) else { continue };
             // Apple's systems say so of a socket that they took away during a suspend.
-            if sent.is_err_and(|it| {
-                matches!(it.kind(), ErrorKind::BrokenPipe | ErrorKind::NotConnected)
-            }) {
+            if matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::NotConnected) {
                 slot.is_broken.notify_one();
+            } else if noq_udp::is_msg_size_err(&error) {
+                return Some(TooLarge(each_len.min(batch.len())));
             }
         }
-        Some(())
+        None
     }
 
     /// Not every system revives a socket when its address comes back. So a socket whose address this
@@ -229,7 +232,9 @@ impl Socket {
                 })
             }
             // We may have lost that address. The other end follows us to the new one.
-            Err(_) if local.is_some() => send(None, batch),
+            Err(_) if local.is_some() => self.send(remote, None, batch, each_len),
+            // Older kernels say only of a lone datagram that it is too large.
+            Err(_) if batch.len() > each_len => send(None, &batch[..each_len]),
             outcome => outcome,
         }
     }

@@ -11,7 +11,7 @@ use crate::{
     inlet::Inlet,
     path::{Key, Path, Source},
     relay::{Clients, Server},
-    socket::Sockets,
+    socket::{Sockets, TooLarge},
 };
 
 /// How many of the system's free UDP ports are tried for one that is free on TCP too.
@@ -53,15 +53,23 @@ impl Transport {
 
     /// Sends datagrams that are all `each_len` long, but for the last. It never waits. What cannot be
     /// sent is lost.
-    pub(crate) fn send_all(&self, path: &Path, datagrams: &[u8], each_len: usize) {
+    pub(crate) fn send_all(
+        &self,
+        path: &Path,
+        datagrams: &[u8],
+        each_len: usize,
+    ) -> Option<TooLarge> {
         match *path {
             _ if datagrams.is_empty() => None,
-            Path::Udp { .. } | Path::Scanned { .. } => self.sockets.send(path, datagrams, each_len),
+            Path::Udp { .. } | Path::Scanned { .. } => {
+                return self.sockets.send(path, datagrams, each_len);
+            }
             Path::Tunnel(_) | Path::Relayed { .. } => self.clients.send(path, datagrams, each_len),
             Path::Visitor { number, .. } => {
                 self.server.as_ref().and_then(|it| it.send(number, datagrams, each_len))
             }
         };
+        None
     }
 
     /// See [`Server::on_turned_away`].

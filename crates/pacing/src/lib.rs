@@ -33,7 +33,7 @@ pub use baseline::Baseline;
 pub use bucket::Bucket;
 pub use downlink::{Cap, Downlink};
 pub use handshakes::{CALLER_REMEMBERED, Claim, HandshakePrice, HandshakeRoom, Reading};
-pub use packet_size::PacketSize;
+pub use packet_size::{PacketSize, Shape};
 pub use piled_calls::PiledCalls;
 pub use reordering::Reordering;
 pub use scheduler::{Lane, Scheduler, Sent};

@@ -1,26 +1,46 @@
-//! Finds how large a path's packets may be.
+//! Finds how large a path's packets may be, as in RFC 8899, and whether they may go in batches.
 //!
-//! Searching upwards would cost every link several full packets, so a link starts at Ethernet's
-//! size. It falls to the smallest if only small packets get through, and then climbs by probes.
+//! A link starts at the size that its handshake has shown to pass, and only probes try more. The
+//! first tries the most, so a clean path has that after one round trip. A path can shrink, and some
+//! overlays drop what the system sends as one batch. A wrong suspicion of either costs only a probe,
+//! so a few losses are enough for one.
 
 /// UDP payloads: what the handshake has shown to pass, then what common tunnels, IPv6 over
 /// PPPoE, IPv6, PPPoE and Ethernet allow.
 const SIZES: [usize; 8] = [1200, 1332, 1372, 1392, 1432, 1452, 1464, 1472];
-/// Large packets must be lost in so many round trips, with none delivered between.
+/// A kind of packet is given up once so many are lost that were sent after the last which arrived.
 const STRIKES_MAX: u8 = 3;
-/// The pause after a first lost probe. It doubles up to the most.
+/// Seconds until what has failed is first tried again. The pause doubles up to the most.
 const PROBE_PAUSE: (f64, f64) = (0.5, 60.0);
+
+/// What a path may hold against a packet.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Shape {
+    /// Its UDP payload.
+    pub len: usize,
+    /// Whether it follows another in a batch.
+    pub is_batched: bool,
+}
 
 /// The size of one path's packets.
 #[derive(Debug)]
 pub struct PacketSize {
-    /// Positions in [`SIZES`]: the present one, and the highest for this kind of path.
+    /// Positions in [`SIZES`]: the present one, the lowest that is thought not to pass, and the
+    /// highest for this kind of path.
     step: usize,
+    too_large: usize,
     top: usize,
+    may_batch: bool,
+    large: Trial,
+    batches: Trial,
+}
+
+/// The evidence on one kind of packet.
+#[derive(Debug)]
+struct Trial {
+    /// Losses of packets that were sent up to this time say nothing.
+    settled_at: f64,
     strikes: u8,
-    /// The length of the packet that was the last strike, and when it was found lost.
-    struck_len: usize,
-    struck_at: f64,
     /// Absent while a probe is in flight.
     probe_at: Option<f64>,
     pause: f64,
@@ -28,17 +48,10 @@ pub struct PacketSize {
 
 impl PacketSize {
     /// For a kind of path that carries UDP payloads of at `most` this length.
-    pub fn new(most: usize, now: f64) -> Self {
+    pub fn new(most: usize) -> Self {
         let top = SIZES.iter().rposition(|&size| size <= most).unwrap_or(0);
-        Self {
-            step: top,
-            top,
-            strikes: 0,
-            struck_len: 0,
-            struck_at: now,
-            probe_at: Some(now),
-            pause: PROBE_PAUSE.0,
-        }
+        let [large, batches] = [(); 2].map(|()| Trial::new());
+        Self { step: 0, too_large: top + 1, top, may_batch: true, large, batches }
     }
 
     /// The UDP payload of a full packet.
@@ -46,35 +59,146 @@ impl PacketSize {
         SIZES[self.step]
     }
 
-    /// A packet of this length has arrived.
-    pub fn on_acknowledged(&mut self, len: usize) {
-        if len >= self.struck_len {
-            self.strikes = 0;
+    /// Whether the system may be given several packets as one.
+    pub fn may_batch(&self) -> bool {
+        self.may_batch
+    }
+
+    /// A packet that was `sent` then has arrived.
+    pub fn on_delivered(&mut self, packet: Shape, sent: f64) {
+        if packet.len >= self.get() {
+            self.large.settle(sent);
+        }
+        if packet.is_batched {
+            self.batches.settle(sent);
         }
     }
 
     /// A later packet has got through, and this one has not.
-    pub fn on_lost(&mut self, len: usize, sent_at: f64, now: f64) {
-        if len > SIZES[0] && len <= self.get() && sent_at >= self.struck_at {
-            (self.strikes, self.struck_len, self.struck_at) = (self.strikes + 1, len, now);
-            if self.strikes >= STRIKES_MAX {
-                (self.step, self.strikes, self.pause) = (0, 0, PROBE_PAUSE.0);
-            }
+    pub fn on_lost(&mut self, packet: Shape, sent: f64, now: f64) {
+        if (SIZES[0] + 1..=self.get()).contains(&packet.len) && self.large.strike(sent) {
+            (self.step, self.too_large) = (0, self.top + 1);
+            self.large.reopen(now);
+        }
+        if packet.is_batched && self.may_batch && self.batches.strike(sent) {
+            self.may_batch = false;
+            self.batches.reopen(now);
         }
     }
 
-    /// The size to try, if it is time.
-    pub fn take_probe(&mut self, now: f64) -> Option<usize> {
-        self.probe_at.take_if(|at| self.step < self.top && *at <= now)?;
-        Some(SIZES[self.step + 1])
+    /// The system would not send a packet of this length.
+    pub fn on_too_large(&mut self, len: usize, now: f64) {
+        if (SIZES[0] + 1..=self.get()).contains(&len) {
+            (self.step, self.too_large) = (0, SIZES.partition_point(|&size| size < len));
+            self.large.reopen(now);
+        }
+    }
+
+    /// The packet to try, if it is time. One that is batched needs another of its length before it.
+    pub fn take_probe(&mut self, now: f64) -> Option<Shape> {
+        if !self.may_batch && self.batches.take_probe(now) {
+            return Some(Shape { len: SIZES[0], is_batched: true });
+        }
+        let step = match self.too_large {
+            it if it > self.top => self.top,
+            it => self.step.midpoint(it).max(self.step + 1),
+        };
+        (self.step < self.top && self.large.take_probe(now))
+            .then(|| Shape { len: SIZES[step], is_batched: false })
     }
 
     /// A probe has arrived, or is lost.
-    pub fn on_probed(&mut self, len: usize, has_passed: bool, now: f64) {
-        if has_passed && self.step < self.top && SIZES[self.step + 1] == len {
-            self.step += 1;
+    pub fn on_probed(&mut self, probe: Shape, has_passed: bool, now: f64) {
+        if probe.is_batched {
+            self.may_batch = has_passed;
+            return self.batches.on_probed(!has_passed, now);
         }
-        self.probe_at = Some(if has_passed { now } else { now + self.pause });
-        self.pause = if has_passed { PROBE_PAUSE.0 } else { PROBE_PAUSE.1.min(self.pause * 2.0) };
+        let step = SIZES.partition_point(|&size| size < probe.len);
+        if !has_passed {
+            self.too_large = self.too_large.min(step);
+        } else if step > self.step {
+            // If it had failed before, that was by chance, or the path has widened.
+            self.too_large = if step < self.too_large { self.too_large } else { self.top + 1 };
+            self.step = step;
+        }
+        self.large.on_probed(self.too_large <= self.step + 1, now);
+    }
+}
+
+impl Trial {
+    fn new() -> Self {
+        Self { settled_at: f64::MIN, strikes: 0, probe_at: Some(f64::MIN), pause: PROBE_PAUSE.0 }
+    }
+
+    fn settle(&mut self, at: f64) {
+        if at > self.settled_at {
+            (self.settled_at, self.strikes) = (at, 0);
+        }
+    }
+
+    /// Returns whether that was the last.
+    fn strike(&mut self, sent: f64) -> bool {
+        self.strikes += u8::from(sent > self.settled_at);
+        self.strikes >= STRIKES_MAX
+    }
+
+    fn reopen(&mut self, now: f64) {
+        let probe_at = self.probe_at.and(Some(now));
+        *self = Self { settled_at: now, probe_at, ..Self::new() };
+    }
+
+    fn take_probe(&mut self, now: f64) -> bool {
+        self.probe_at.take_if(|at| *at <= now).is_some()
+    }
+
+    fn on_probed(&mut self, is_search_over: bool, now: f64) {
+        self.settle(now);
+        self.probe_at = Some(if is_search_over { now + self.pause } else { now });
+        if is_search_over {
+            self.pause = PROBE_PAUSE.1.min(self.pause * 2.0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Probes for as long as any is due, and returns how many that took.
+    fn search(size: &mut PacketSize, passes: usize, now: f64) -> usize {
+        let mut probes = 0;
+        while let Some(probe) = size.take_probe(now) {
+            size.on_probed(probe, probe.len <= passes, now);
+            probes += 1;
+        }
+        probes
+    }
+
+    #[test]
+    fn a_clean_path_takes_one_probe_and_any_other_at_most_four() {
+        for passes in 1200..=1472 {
+            let mut size = PacketSize::new(1472);
+            let probes = search(&mut size, passes, 0.0);
+            assert!(probes <= if passes == 1472 { 1 } else { 4 }, "{passes}: {probes}");
+            assert_eq!(Some(size.get()), SIZES.into_iter().rfind(|&it| it <= passes));
+            let later: usize = (1..=600).map(|now| search(&mut size, passes, now.into())).sum();
+            assert!(later <= 16, "{later} probes in ten minutes");
+        }
+    }
+
+    #[test]
+    fn probes_that_were_lost_by_chance_are_made_up_for() {
+        let mut size = PacketSize::new(1472);
+        search(&mut size, 0, 0.0);
+        assert_eq!((search(&mut size, 1472, PROBE_PAUSE.0), size.get()), (2, 1472));
+    }
+
+    #[test]
+    fn losses_among_packets_that_arrive_change_nothing() {
+        let (mut size, full) = (PacketSize::new(1472), Shape { len: 1472, is_batched: true });
+        search(&mut size, 1472, 0.0);
+        size.on_delivered(full, 2.0);
+        (0..100).for_each(|_| size.on_lost(full, 1.0, 3.0));
+        assert_eq!((size.get(), size.may_batch()), (1472, true));
     }
 }

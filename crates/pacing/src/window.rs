@@ -32,6 +32,8 @@ pub struct Window {
     size: f64,
     /// Packets sent before this say nothing about the window since.
     cut_at: f64,
+    /// The latest cut for loss, while it may yet prove wrong.
+    undo: Option<Undo>,
     baseline: Baseline,
     queue: f64,
     /// Since when the queue has been full, and the round trip when we sent less to test it.
@@ -39,11 +41,22 @@ pub struct Window {
     loss: Loss,
 }
 
+/// The window as it was before a cut, and the evidence for that cut.
+#[derive(Clone, Copy, Debug)]
+struct Undo {
+    size: f64,
+    cut_at: f64,
+    /// Packets sent before the cut that were given up, and those of them that have come after all.
+    lost: f64,
+    found: f64,
+}
+
 impl Default for Window {
     fn default() -> Self {
         Self {
             size: INITIAL,
             cut_at: f64::MIN,
+            undo: None,
             baseline: Baseline::default(),
             queue: 0.0,
             full: None,
@@ -81,6 +94,7 @@ impl Window {
             _ if !has_lasted => Some((since, tested_at)),
             None => {
                 (self.size, self.cut_at) = ((in_flight as f64 * CUT).clamp(MIN, self.size), now);
+                self.undo = None;
                 Some((now, Some(round_trip)))
             }
             Some(before) => {
@@ -97,21 +111,38 @@ impl Window {
         let packets = bytes as f64 / PACKET;
         self.loss.record(now, packets, packets);
         let borne = if self.queue > QUEUE_FULL / 2.0 { LOSS_BEHIND_QUEUE } else { 0.0 };
-        if self.loss.overflow() > borne {
+        if sent <= self.cut_at {
+            self.undo.iter_mut().for_each(|undo| undo.lost += packets);
+        } else if self.loss.overflow() > borne {
+            let undo =
+                Undo { size: self.size, cut_at: self.cut_at, lost: self.loss.lost(), found: 0.0 };
             self.overflowed(now, sent);
+            self.undo = Some(undo);
+        }
+    }
+
+    /// These `bytes`, which were `sent` then and taken for lost, have arrived. A cut that rests
+    /// mostly on such packets is undone.
+    pub fn found(&mut self, sent: f64, bytes: usize) {
+        let packets = bytes as f64 / PACKET;
+        self.loss.retract(packets);
+        let Some(undo) = self.undo.as_mut().filter(|_| sent <= self.cut_at) else { return };
+        undo.found += packets;
+        if let Some(undo) = self.undo.take_if(|undo| undo.found > undo.lost / 2.0) {
+            (self.size, self.cut_at) = (self.size.max(undo.size), undo.cut_at);
         }
     }
 
     /// A packet that was `sent` then met a full queue.
     pub fn overflowed(&mut self, now: f64, sent: f64) {
         if sent > self.cut_at {
-            (self.size, self.cut_at) = ((self.size * CUT).max(MIN), now);
+            (self.size, self.cut_at, self.undo) = ((self.size * CUT).max(MIN), now, None);
         }
     }
 
     /// Nothing has got through for several round trips, so the path may be a new one.
     pub fn collapse(&mut self) {
-        self.size = MIN;
+        (self.size, self.undo) = (MIN, None);
     }
 }
 
@@ -149,6 +180,17 @@ mod tests {
             window.acknowledged(now, now.clamp(0.03, 0.6), window.size() / 60, window.size());
         }
         assert!(window.size > 10.0 * INITIAL);
+    }
+
+    #[test]
+    fn a_cut_is_undone_only_if_most_of_its_packets_turn_up() {
+        let (mut window, packet) = (Window::default(), PACKET as usize);
+        window.lost(1.0, 0.9, 10 * packet);
+        window.lost(1.01, 0.91, 10 * packet);
+        window.found(0.9, 9 * packet);
+        assert_eq!(window.size, CUT * INITIAL);
+        window.found(0.91, 2 * packet);
+        assert_eq!(window.size, INITIAL);
     }
 
     #[test]

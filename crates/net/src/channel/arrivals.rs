@@ -1,6 +1,9 @@
 //! Which packets have arrived: this stops replays, and is what we acknowledge.
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use super::ranges::Ranges;
 use crate::wire::Ack;
@@ -9,12 +12,17 @@ use crate::wire::Ack;
 pub(super) const ACK_DELAY: Duration = Duration::from_millis(50);
 /// Or for so many packets. A slow uplink must acknowledge a downlink eight times as fast.
 const PACKETS_PER_ACK: u32 = 20;
+/// Or this long after a packet out of order, on a path that has reordered within the second figure.
+/// Such packets are then too common to get an acknowledgement each.
+const DISORDER_DELAY: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(10));
 /// Each packet is named in this many acknowledgements, in case some are lost.
 const REPEATS: usize = 4;
 /// The most ranges in one: 10 ms of 500 Mbit/s, four times over, with 7% lost.
 const RANGES_PER_ACK: usize = 128;
 /// Gaps that are kept. A packet that falls in an older one is taken for a replay.
 const GAPS_MAX: usize = 2 * RANGES_PER_ACK;
+/// Late packets that wait to be named. The sender repeats any more.
+const LATE_MAX: usize = 4 * RANGES_PER_ACK;
 
 #[derive(Debug, Default)]
 pub(super) struct Arrivals {
@@ -24,6 +32,10 @@ pub(super) struct Arrivals {
     exact_from: u32,
     /// Where the latest acknowledgements ended, the oldest first.
     told: [u32; REPEATS],
+    /// Packets that have come late, in order, each with the acknowledgements that have named it.
+    late: Vec<(u32, usize)>,
+    late_at: Option<Instant>,
+    count: u32,
     /// Packets that wait to be acknowledged, and when that is due.
     owed: Option<(u32, Instant)>,
     latest_at: Option<Instant>,
@@ -49,11 +61,21 @@ impl Arrivals {
         self.seen.as_slice().last().map_or(0, |range| range.end)
     }
 
+    /// How many numbers below the highest have not come.
+    pub(super) fn missing(&self) -> u64 {
+        (self.end() - self.count).into()
+    }
+
     /// Records a packet. `delay` is how long its acknowledgement may wait, if it needs one.
     /// One that may wait longer than is usual is never urgent.
     pub(super) fn add(&mut self, number: u32, delay: Option<Duration>, now: Instant) {
         let is_in_order = number == self.end();
+        if number < self.end() && delay.is_some() && self.late.len() < LATE_MAX {
+            self.late.insert(self.late.partition_point(|it| it.0 < number), (number, 0));
+            self.late_at = Some(now);
+        }
         self.seen.insert(number..number + 1);
+        self.count += 1;
         if let ranges @ [_, second, ..] = self.seen.as_slice()
             && ranges.len() > GAPS_MAX
         {
@@ -62,9 +84,16 @@ impl Arrivals {
         }
         let Some(delay) = delay else { return };
         let (count, due) = self.owed.unwrap_or((0, now + delay));
-        // The sender should hear of a loss at once.
-        let is_urgent = delay <= ACK_DELAY && (!is_in_order || count + 1 >= PACKETS_PER_ACK);
-        self.owed = Some((count + 1, due.min(if is_urgent { now } else { now + delay })));
+        let reorders = || self.late_at.is_some_and(|at| now - at < DISORDER_DELAY.1);
+        let delay = match delay {
+            _ if delay > ACK_DELAY => delay,
+            _ if count + 1 >= PACKETS_PER_ACK => Duration::ZERO,
+            _ if is_in_order => delay,
+            _ if reorders() => delay.min(DISORDER_DELAY.0),
+            // The sender should hear of a loss at once.
+            _ => Duration::ZERO,
+        };
+        self.owed = Some((count + 1, due.min(now + delay)));
         self.latest_at = Some(now);
     }
 
@@ -96,10 +125,21 @@ impl Arrivals {
         self.told.rotate_left(1);
         self.told[REPEATS - 1] = end;
         let lowest = self.exact_from.max(end.saturating_sub(u16::MAX.into()));
-        let newest = self.seen.as_slice().iter().rev().take(RANGES_PER_ACK);
-        let ranges = newest
-            .take_while(|range| range.end == end || range.end > since.max(lowest))
-            .map(|range| range.start.max(lowest)..range.end);
-        Some(Ack { delay: now - self.latest_at?, ranges: ranges.collect() })
+        let oldest = self.late.first().map_or(since, |it| it.0.min(since)).max(lowest);
+        let has_late = |range: &Range<u32>| {
+            let next = self.late.get(self.late.partition_point(|it| it.0 < range.start));
+            next.is_some_and(|it| it.0 < range.end)
+        };
+        let ranges = (self.seen.as_slice().iter().rev())
+            .take_while(|range| range.end == end || range.end > oldest)
+            .filter(|range| range.end == end || range.end > since || has_late(range))
+            .take(RANGES_PER_ACK)
+            .map(|range| range.start.max(lowest)..range.end)
+            .collect();
+        self.late.retain_mut(|(_, named)| {
+            *named += 1;
+            *named < REPEATS
+        });
+        Some(Ack { delay: now - self.latest_at?, ranges })
     }
 }

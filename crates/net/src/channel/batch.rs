@@ -3,6 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::{BufMut, Bytes};
+use patchswarm_pacing::Shape;
 
 use super::keys::Key;
 use crate::wire::{PACKET_HEADER, PACKET_HEADERS, Piece, TAG_LEN};
@@ -25,6 +26,8 @@ pub struct Batch {
     sources: Vec<Bytes>,
     gaps_len: usize,
     packet_len: usize,
+    /// Whether the system may be given them all as one.
+    is_joined: bool,
     /// Where the packet that is being written starts.
     start: usize,
 }
@@ -38,9 +41,9 @@ struct Gap {
 }
 
 impl Batch {
-    pub(super) fn new(key: Arc<Key>, packet_len: usize) -> Self {
+    pub(super) fn new(key: Arc<Key>, packet_len: usize, is_joined: bool) -> Self {
         let (bytes, gaps, sources, gaps_len, start) = Default::default();
-        Self { key, bytes, gaps, sources, gaps_len, packet_len, start }
+        Self { key, bytes, gaps, sources, gaps_len, packet_len, is_joined, start }
     }
 
     fn len(&self) -> usize {
@@ -50,6 +53,11 @@ impl Batch {
     /// The length of every packet but the last.
     pub fn packet_len(&self) -> usize {
         self.packet_len
+    }
+
+    /// The most that may be given to the system as one.
+    pub(crate) fn run_len(&self) -> usize {
+        self.packet_len * if self.is_joined { BATCH_MAX } else { 1 }
     }
 
     /// How many more packets it can take.
@@ -123,13 +131,13 @@ impl Batch {
         self.packet_len - TAG_LEN - (self.len() - self.start)
     }
 
-    /// Returns the packet's length. One without parts is taken back.
-    pub(super) fn end_packet(&mut self) -> usize {
+    /// One without parts is taken back, and has no length.
+    pub(super) fn end_packet(&mut self) -> Shape {
         match self.len() - self.start {
             PACKET_HEADER => self.bytes.truncate(self.start - self.gaps_len),
             _ => self.bytes.extend_from_slice(&[0; TAG_LEN]),
         }
-        self.len() - self.start
+        Shape { len: self.len() - self.start, is_batched: self.is_joined && self.start > 0 }
     }
 }
 

@@ -1,11 +1,12 @@
-//! Packets that are sent and not yet acknowledged. It finds losses as RFC 9002 does.
+//! Packets that are sent and not yet acknowledged. It finds losses as RFC 9002 does, and learns
+//! from those that prove to be only late.
 
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
-use patchswarm_pacing::{Lane, PacketSize, Reordering, Window};
+use patchswarm_pacing::{Lane, PacketSize, Reordering, Shape, Window};
 
 use super::{arrivals::ACK_DELAY, outbox::Span};
 use crate::wire::{Ack, PACKET_HEADERS};
@@ -18,6 +19,8 @@ const PROBE_GAP_MAX: Duration = Duration::from_secs(2);
 const PROBES_BEFORE_COLLAPSE: u32 = 3;
 /// Records that an idle link keeps room for.
 const IDLE_CAPACITY: usize = 128;
+/// Packets that are remembered after they have been given up. The first that turn up teach enough.
+const GIVEN_UP_MAX: usize = 512;
 
 /// What must be sent again if its packet is lost.
 #[derive(Clone, Copy, Debug)]
@@ -25,7 +28,7 @@ pub(super) enum Load {
     Nothing,
     Piece(Span),
     Credit,
-    /// The packet tries a larger size. Its loss says nothing of queues.
+    /// The packet tries a larger size, or a batch. Its loss says nothing of queues.
     Probe,
 }
 
@@ -36,7 +39,16 @@ struct Record {
     sent_at: Instant,
     /// The packet's length in its last record, and 0 in the others.
     len: u16,
+    is_batched: bool,
     load: Load,
+}
+
+/// A packet that was taken for lost.
+#[derive(Debug)]
+struct GivenUp {
+    number: u32,
+    len: u16,
+    sent_at: Instant,
 }
 
 /// Running totals. Bytes are those on the link, with all headers.
@@ -46,7 +58,7 @@ pub struct Traffic {
     pub sent_bytes: u64,
     /// Of every genuine packet.
     pub received_bytes: u64,
-    /// The other end's packets that were passed over, of which a few may yet have come.
+    /// The other end's packets that have not come, at their most so far. Those that come late make up for later ones.
     pub missed_packets: u64,
     /// Packets that had to be acknowledged.
     pub sent_packets: u64,
@@ -61,6 +73,7 @@ pub struct Traffic {
 #[derive(Debug)]
 pub(super) struct Flight {
     records: VecDeque<Record>,
+    given_up: VecDeque<GivenUp>,
     bytes: usize,
     window: Window,
     pub(super) size: PacketSize,
@@ -80,10 +93,10 @@ pub(super) struct Flight {
 impl Flight {
     pub(super) fn new(round_trip: Duration, packet_max: usize, now: Instant) -> Self {
         let (records, bytes, window, traffic, acked_end, probes) = Default::default();
-        let (size, latest, deviation) =
-            (PacketSize::new(packet_max, 0.0), round_trip, round_trip / 2);
+        let (size, latest, deviation) = (PacketSize::new(packet_max), round_trip, round_trip / 2);
         Self {
             records,
+            given_up: VecDeque::new(),
             bytes,
             window,
             size,
@@ -109,21 +122,25 @@ impl Flight {
         self.bytes + self.size.get() >= self.window.size()
     }
 
-    /// The size to try, if it is time.
-    pub(super) fn take_probe(&mut self, now: Instant) -> Option<usize> {
+    pub(super) fn on_too_large(&mut self, len: usize, now: Instant) {
+        self.size.on_too_large(len, self.seconds(now));
+    }
+
+    /// The packet to try, if it is time.
+    pub(super) fn take_probe(&mut self, now: Instant) -> Option<Shape> {
         self.size.take_probe(self.seconds(now))
     }
 
     #[inline]
     pub(super) fn add(&mut self, number: u32, load: Load, now: Instant) {
-        self.records.push_back(Record { number, sent_at: now, len: 0, load });
+        self.records.push_back(Record { number, sent_at: now, len: 0, is_batched: false, load });
     }
 
     /// The packet is complete. It is in flight if anything was added for it.
-    pub(super) fn end_packet(&mut self, number: u32, len: usize) {
+    pub(super) fn end_packet(&mut self, number: u32, Shape { len, is_batched }: Shape) {
         self.traffic.sent_bytes += (len + PACKET_HEADERS) as u64;
         if let Some(record) = self.records.back_mut().filter(|record| record.number == number) {
-            record.len = len as u16;
+            (record.len, record.is_batched) = (len as u16, is_batched);
             self.bytes += len;
             self.traffic.sent_packets += 1;
         }
@@ -134,6 +151,7 @@ impl Flight {
         let end = ack.ranges.first().map_or(0, |range| range.end);
         let mut ranges = ack.ranges.iter().rev().peekable();
         let (mut kept, mut bytes, mut newest) = (Vec::new(), 0, None);
+        let mut oldest_late = self.find_given_up(ack);
         while self.records.front().is_some_and(|record| record.number < end)
             && let Some(record) = self.records.pop_front()
         {
@@ -142,7 +160,11 @@ impl Flight {
                 kept.push(record);
                 continue;
             }
-            (bytes, newest) = (bytes + usize::from(record.len), Some(record.sent_at));
+            bytes += usize::from(record.len);
+            match record.number < self.acked_end {
+                true => _ = oldest_late.get_or_insert(record.sent_at),
+                false => newest = Some(record.sent_at),
+            }
             self.retire(&record, true, now);
             settle(record.load, true);
         }
@@ -150,6 +172,12 @@ impl Flight {
         self.acked_end = self.acked_end.max(end);
         if let Some(sent_at) = newest {
             self.measure((now - sent_at).checked_sub(ack.delay).unwrap_or(now - sent_at));
+        }
+        if let Some(sent_at) = oldest_late {
+            let age = (now - sent_at).as_secs_f64();
+            self.reordering.on_late(self.seconds(now), age, self.longer_round_trip());
+        }
+        if bytes > 0 {
             self.window.acknowledged(
                 self.seconds(now),
                 self.latest.as_secs_f64(),
@@ -158,10 +186,7 @@ impl Flight {
             );
         }
         let has_lost = self.find_losses(now, |load| settle(load, false));
-        if newest.is_some()
-            && std::mem::take(&mut self.probes) >= PROBES_BEFORE_COLLAPSE
-            && has_lost
-        {
+        if bytes > 0 && std::mem::take(&mut self.probes) >= PROBES_BEFORE_COLLAPSE && has_lost {
             self.window.collapse();
         }
     }
@@ -194,10 +219,32 @@ impl Flight {
         true
     }
 
-    pub(super) fn shrink(&mut self) {
+    pub(super) fn shrink(&mut self, now: Instant) {
+        self.forget_given_up(now);
+        self.given_up.shrink_to_fit();
         if self.records.is_empty() {
             self.records.shrink_to(IDLE_CAPACITY);
         }
+    }
+
+    /// Takes back the losses that an acknowledgement belies. Returns when the oldest was sent.
+    fn find_given_up(&mut self, ack: &Ack) -> Option<Instant> {
+        let mut oldest = None;
+        for range in &ack.ranges {
+            let [from, to] = [range.start, range.end]
+                .map(|bound| self.given_up.partition_point(|it| it.number < bound));
+            for GivenUp { len, sent_at, .. } in self.given_up.drain(from..to).rev() {
+                self.window.found((sent_at - self.epoch).as_secs_f64(), len.into());
+                oldest = Some(sent_at);
+            }
+        }
+        oldest
+    }
+
+    fn forget_given_up(&mut self, now: Instant) {
+        let horizon = Duration::from_secs_f64(Reordering::horizon(self.longer_round_trip()));
+        let stale = self.given_up.partition_point(|it| now - it.sent_at > horizon);
+        self.given_up.drain(..stale.max(self.given_up.len().saturating_sub(GIVEN_UP_MAX)));
     }
 
     fn find_losses(&mut self, now: Instant, mut resend: impl FnMut(Load)) -> bool {
@@ -208,27 +255,35 @@ impl Flight {
                 || oldest.sent_at + self.reordering_time() <= now)
             && let Some(record) = self.records.pop_front()
         {
-            if !matches!(record.load, Load::Probe) {
-                (bytes, newest) = (bytes + usize::from(record.len), Some(record.sent_at));
+            if let Record { number, sent_at, len: len @ 1.., load, .. } = record
+                && !matches!(load, Load::Probe)
+            {
+                (bytes, newest) = (bytes + usize::from(len), Some(sent_at));
+                self.given_up.push_back(GivenUp { number, len, sent_at });
             }
             self.retire(&record, false, now);
             resend(record.load);
         }
-        newest.inspect(|&at| self.window.lost(self.seconds(now), self.seconds(at), bytes)).is_some()
+        let Some(sent_at) = newest else { return false };
+        self.window.lost(self.seconds(now), self.seconds(sent_at), bytes);
+        self.reordering.on_lost(self.seconds(now));
+        self.forget_given_up(now);
+        true
     }
 
     fn retire(&mut self, record: &Record, is_delivered: bool, now: Instant) {
         let (len, on_link) = (record.len.into(), u64::from(record.len) + PACKET_HEADERS as u64);
         self.bytes -= len;
+        let packet = Shape { len, is_batched: record.is_batched };
         match record.load {
             _ if len == 0 => {}
-            Load::Probe => self.size.on_probed(len, is_delivered, self.seconds(now)),
+            Load::Probe => self.size.on_probed(packet, is_delivered, self.seconds(now)),
             _ if is_delivered => {
-                self.size.on_acknowledged(len);
+                self.size.on_delivered(packet, self.seconds(record.sent_at));
                 self.traffic.delivered_bytes += on_link;
             }
             _ => {
-                self.size.on_lost(len, self.seconds(record.sent_at), self.seconds(now));
+                self.size.on_lost(packet, self.seconds(record.sent_at), self.seconds(now));
                 self.traffic.lost_bytes += on_link;
                 self.traffic.lost_packets += 1;
             }
@@ -242,8 +297,11 @@ impl Flight {
     }
 
     fn reordering_time(&self) -> Duration {
-        let round_trip = self.latest.max(self.round_trip).as_secs_f64();
-        GRANULARITY.max(Duration::from_secs_f64(self.reordering.patience(round_trip)))
+        GRANULARITY.max(Duration::from_secs_f64(self.reordering.patience(self.longer_round_trip())))
+    }
+
+    fn longer_round_trip(&self) -> f64 {
+        self.latest.max(self.round_trip).as_secs_f64()
     }
 
     fn seconds(&self, time: Instant) -> f64 {

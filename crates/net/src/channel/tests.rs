@@ -20,6 +20,9 @@ struct Pair {
     /// The chance that a packet is lost, and likewise repeated or held up.
     trouble: f64,
     packet_max: usize,
+    drops_batches: bool,
+    /// The chance that a packet is late, and by how many steps.
+    late: (f64, u32),
 }
 
 impl Pair {
@@ -28,7 +31,17 @@ impl Pair {
         let path = PathFacts { round_trip: 2 * ONE_WAY, packet_max: DATAGRAM_MAX };
         let ends = [true, false].map(|it| Channel::new(&secret, it, [FRAME_MAX; 3], path, now));
         let ((got, packets), rng) = (Default::default(), StdRng::seed_from_u64(seed));
-        Self { ends, got, packets, now, rng, trouble, packet_max: DATAGRAM_MAX }
+        Self {
+            ends,
+            got,
+            packets,
+            now,
+            rng,
+            trouble,
+            packet_max: DATAGRAM_MAX,
+            drops_batches: false,
+            late: (0.0, 0),
+        }
     }
 
     fn push(&mut self, from: usize, lane: Lane, len: usize) -> Bytes {
@@ -50,6 +63,8 @@ impl Pair {
         }
         batches.extend(end.write_due(now));
         assert!(end.deadline().is_none_or(|at| at > now), "the pump would spin");
+        let is_dropped = |it: &Batch| it.size_on_link().min(it.run_len()) > 1_514;
+        batches.retain(|it| !(self.drops_batches && is_dropped(it)));
         batches.into_iter().flat_map(packets).collect()
     }
 
@@ -74,12 +89,25 @@ impl Pair {
                 for chance in [1.0 - self.trouble, self.trouble] {
                     let held =
                         self.rng.random_bool(self.trouble) as u32 * self.rng.random_range(0..99);
+                    let is_late = self.late.0 > 0.0 && self.rng.random_bool(self.late.0);
+                    let held = held + u32::from(is_late) * self.late.1;
                     if packet.len() <= self.packet_max && self.rng.random_bool(chance) {
                         self.packets.push((now + ONE_WAY + STEP * held, 1 - from, packet.clone()));
                     }
                 }
             }
         }
+    }
+
+    /// How long 2 MB take.
+    fn time_blocks(&mut self) -> Duration {
+        let start = self.now;
+        (0..20).for_each(|_| drop(self.push(0, Lane::Bulk, FRAME_MAX)));
+        while !self.ends[0].is_delivered(Lane::Bulk) {
+            self.step();
+            assert!(self.now - start < Duration::from_secs(60), "the link is stuck");
+        }
+        self.now - start
     }
 
     fn finish(&mut self) {
@@ -125,6 +153,54 @@ fn a_narrow_path_is_found_and_so_is_its_widening() {
         (0..20).for_each(|_| drop(pair.push(0, Lane::Bulk, FRAME_MAX)));
         pair.finish();
         assert_eq!(pair.ends[0].batch().packet_len(), found);
+    }
+}
+
+#[test]
+fn a_narrow_path_loses_nothing_but_probes() {
+    let clean = Pair::new(0, 0.0).time_blocks();
+    for packet_max in [1_252, 1_392, 1_464] {
+        let mut pair = Pair { packet_max, ..Pair::new(0, 0.0) };
+        assert!(pair.time_blocks() <= clean + 2 * ONE_WAY, "{packet_max}");
+        assert_eq!(pair.ends[0].traffic().lost_packets, 0);
+    }
+}
+
+#[test]
+fn a_path_that_shrinks_or_drops_batches_costs_a_few_round_trips() {
+    let troubles: [fn(&mut Pair); 2] = [|it| it.packet_max = 1_392, |it| it.drops_batches = true];
+    for (trouble, found) in troubles.into_iter().zip([(1_392, true), (1_472, false)]) {
+        let shape = |pair: &Pair| {
+            let size = &pair.ends[0].flight.size;
+            (size.get(), size.may_batch())
+        };
+        let mut pair = Pair::new(0, 0.0);
+        let clean = pair.time_blocks();
+        trouble(&mut pair);
+        let time = pair.time_blocks();
+        assert!(time < clean + 12 * ONE_WAY, "{time:?} against {clean:?}");
+        assert_eq!(shape(&pair), found);
+
+        (pair.packet_max, pair.drops_batches) = (DATAGRAM_MAX, false);
+        pair.now += Duration::from_secs(10);
+        pair.time_blocks();
+        assert_eq!(shape(&pair), (DATAGRAM_MAX, true));
+    }
+}
+
+#[test]
+fn late_packets_are_soon_neither_sent_again_nor_missed() {
+    for late in [(0.2, 3), (0.05, 10), (0.5, 30)] {
+        let mut pair = Pair { late, ..Pair::new(0, 0.0) };
+        let mut count = || {
+            pair.time_blocks();
+            [pair.ends[0].traffic().lost_packets, pair.ends[1].traffic().missed_packets]
+        };
+        let [_, before, after] = [count(), count(), count()];
+        assert!(
+            after[0] - before[0] < 14 && after[1] - before[1] < 28,
+            "{late:?}: {before:?}, {after:?}"
+        );
     }
 }
 

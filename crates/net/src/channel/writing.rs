@@ -13,7 +13,7 @@ const CREDIT_ALONG: usize = 16;
 impl Channel {
     /// An empty batch.
     pub fn batch(&self) -> Batch {
-        Batch::new(self.sealing.clone(), self.flight.size.get())
+        Batch::new(self.sealing.clone(), self.flight.size.get(), self.flight.size.may_batch())
     }
 
     /// Whether the lane could use a turn.
@@ -89,19 +89,24 @@ impl Channel {
         Some(batch)
     }
 
-    /// A packet that tries a larger size, if it is time for one.
+    /// A packet that tries a larger size, or two that try a batch, if it is time for one.
     pub fn write_probe(&mut self, now: Instant) -> Option<Batch> {
-        let mut batch = Batch::new(self.sealing.clone(), self.flight.take_probe(now)?);
-        batch.begin_packet(self.next_number);
-        Part::Ping(batch.room_in_packet() - PART_HEADER).encode(&mut batch.bytes);
-        self.flight.add(self.next_number, Load::Probe, now);
-        self.end_packet(&mut batch, now);
+        let probe = self.flight.take_probe(now)?;
+        let mut batch = Batch::new(self.sealing.clone(), probe.len, probe.is_batched);
+        for left in (0..=u8::from(probe.is_batched)).rev() {
+            batch.begin_packet(self.next_number);
+            Part::Ping(batch.room_in_packet() - PART_HEADER).encode(&mut batch.bytes);
+            if left == 0 {
+                self.flight.add(self.next_number, Load::Probe, now);
+            }
+            self.end_packet(&mut batch, now);
+        }
         Some(batch)
     }
 
     /// A packet of exactly these parts, which is never sent again. `None` if they do not fit.
     pub fn write_raw(&mut self, parts: &[u8], now: Instant) -> Option<Batch> {
-        let mut batch = Batch::new(self.sealing.clone(), DATAGRAM_MAX);
+        let mut batch = Batch::new(self.sealing.clone(), DATAGRAM_MAX, false);
         batch.begin_packet(self.next_number);
         (parts.len() <= batch.room_in_packet()).then(|| {
             batch.bytes.extend_from_slice(parts);
@@ -148,13 +153,13 @@ impl Channel {
     }
 
     fn end_packet(&mut self, batch: &mut Batch, now: Instant) -> usize {
-        let len = batch.end_packet();
-        if len > 0 {
-            self.flight.end_packet(self.next_number, len);
+        let packet = batch.end_packet();
+        if packet.len > 0 {
+            self.flight.end_packet(self.next_number, packet);
             // A number is a nonce. `inspect` ends the link long before it could wrap.
             self.next_number = self.next_number.checked_add(1).expect("the key was used up");
             self.sent_at = now;
         }
-        len
+        packet.len
     }
 }

@@ -93,10 +93,11 @@ mod tests {
         let mut later = Vec::new();
         assert!(!pacer.on_sent(&[2], &mut later) && later.is_empty());
 
-        assert_eq!(pump(&mut pacer, &[(0, Lane::Control), (0, Lane::Bulk), (2, Lane::Bulk)]), [2]);
+        let sent = pump(&mut pacer, &[(0, Lane::Control), (0, Lane::Bulk), (2, Lane::Bulk)]);
+        assert_eq!(sent, [2, 2], "a first block brings a probe along");
         assert!(pacer.on_sent(&[0], &mut later), "its block has missed a turn");
         assert_eq!((later.len(), pump(&mut pacer, &[]).len()), (1, 0));
         assert!(pacer.on_sent(&[0], &mut Vec::new()));
-        assert_eq!(pump(&mut pacer, &[]), [0]);
+        assert_eq!(pump(&mut pacer, &[]), [0, 0]);
     }
 }

@@ -174,6 +174,7 @@ impl Pacer {
         let can_follow = |last: &mut Outgoing| {
             Arc::ptr_eq(&last.path, &path)
                 && last.batch.packet_len() == fresh.packet_len()
+                && last.batch.run_len() == fresh.run_len()
                 && last.batch.room() >= packets
         };
         let mut batch = out.pop_if(can_follow).map_or(fresh, |last| last.batch);

@@ -25,6 +25,16 @@ impl Loss {
             Self { sent: self.sent * kept + sent, lost: self.lost * kept + lost, counted_at: now };
     }
 
+    /// So many packets that were counted as lost have arrived.
+    pub(crate) fn retract(&mut self, packets: f64) {
+        self.lost = (self.lost - packets).max(0.0);
+    }
+
+    /// The packets that have lately been lost.
+    pub(crate) fn lost(&self) -> f64 {
+        self.lost
+    }
+
     /// The share that was lost, or zero if noise explains it.
     pub fn overflow(&self) -> f64 {
         let expected = NOISE_MAX * self.sent;

@@ -3,7 +3,7 @@
 //! Only chunks meet a size limit, a policer, a managed queue or lateness. The sender draws what its
 //! path does to them, and runs the product's own [`PacketSize`] and [`Reordering`] on the outcome.
 
-use patchswarm_pacing::{PacketSize, Reordering};
+use patchswarm_pacing::{PacketSize, Reordering, Shape};
 use patchswarm_protocol::LinkId;
 use patchswarm_scenario::{Line, Peer, Pie, Policer, Verdict};
 use rand::RngExt;
@@ -57,8 +57,8 @@ impl Gates {
 
 /// What the acknowledgements will tell a sender, a round trip later.
 pub(super) enum News {
-    /// A packet of this length has tried the path.
-    Probed(usize, bool),
+    /// A probe has tried the path.
+    Probed(Shape, bool),
     /// So many packets were `sent` then, and have come `late`.
     Late { packets: usize, sent: Nanos, late: Nanos },
 }
@@ -67,9 +67,16 @@ impl Link {
     /// `wire_len` of a chunk that was `sent` then did not arrive.
     pub(super) fn on_chunk_lost(&mut self, wire_len: usize, sent: Nanos, now: Nanos) {
         if let Some(Learnt { size, .. }) = self.learnt.as_deref_mut() {
-            size.on_lost(size.get().min(wire_len - AROUND_PAYLOAD), seconds(sent), seconds(now));
+            let packet = first_packet(size, wire_len);
+            for _ in 0..wire_len.div_ceil(PACKET_LEN) {
+                size.on_lost(packet, seconds(sent), seconds(now));
+            }
         }
     }
+}
+
+fn first_packet(size: &PacketSize, wire_len: usize) -> Shape {
+    Shape { len: size.get().min(wire_len - AROUND_PAYLOAD), is_batched: false }
 }
 
 impl Net {
@@ -86,21 +93,25 @@ impl Net {
             return (passed, late);
         }
         if lines.iter().any(|line| line.mtu.is_some() || line.late_percent > 0.0) {
-            let size = PacketSize::new(PACKET_LEN - AROUND_PAYLOAD, seconds(now));
+            let size = PacketSize::new(PACKET_LEN - AROUND_PAYLOAD);
             let fresh = || Box::new(Learnt { size, reordering: Reordering::default() });
             let Learnt { size, .. } = &mut **link.learnt.get_or_insert_with(fresh);
             let mtu = lines.iter().filter_map(|line| line.mtu).min().unwrap_or(PACKET_LEN);
             let fits = |len: usize| len + AROUND_PAYLOAD <= mtu + AROUND_IP;
-            match size.get().min(wire_len - AROUND_PAYLOAD) {
-                len if fits(len) => size.on_acknowledged(len),
-                _ => passed = 0,
+            let packet = first_packet(size, wire_len);
+            if fits(packet.len) {
+                size.on_delivered(packet, seconds(now));
+            } else {
+                passed = 0;
             }
-            if let Some(len) =
+            if let Some(probe) =
                 (wire_len >= PACKET_LEN).then(|| size.take_probe(seconds(now))).flatten()
             {
-                self.uplink.line.take(len + AROUND_PAYLOAD, now);
-                self.agenda
-                    .add(now + round_trip, Due::News(id, Box::new(News::Probed(len, fits(len)))));
+                self.uplink.line.take(probe.len + AROUND_PAYLOAD, now);
+                self.agenda.add(
+                    now + round_trip,
+                    Due::News(id, Box::new(News::Probed(probe, fits(probe.len)))),
+                );
             }
         }
         if let Some(gates) = &mut self.uplink.gates {
@@ -121,21 +132,23 @@ impl Net {
         let Some(link) = self.links.get_mut(&id) else { return };
         let Some(Learnt { size, reordering }) = link.learnt.as_deref_mut() else { return };
         match news {
-            News::Probed(len, has_passed) => size.on_probed(len, has_passed, seconds(now)),
+            News::Probed(probe, has_passed) => size.on_probed(probe, has_passed, seconds(now)),
             News::Late { packets, sent, late } => {
                 let (round_trip, late) =
                     (seconds(link.round_trip.0.max(now - sent)), seconds(late));
                 let overtaken_by =
                     (link.in_flight as f64 / PACKET_LEN as f64 * late / round_trip) as u32;
-                if reordering.rules_out(overtaken_by)
-                    || (overtaken_by > 0 && round_trip + late > reordering.patience(round_trip))
-                {
+                if overtaken_by == 0 {
+                    return;
+                }
+                let is_given_up = reordering.rules_out(overtaken_by)
+                    || round_trip + late > reordering.patience(round_trip);
+                reordering.on_late(seconds(now), round_trip + late, round_trip);
+                if is_given_up {
                     // They are sent again, for nothing.
-                    link.window.lost(
-                        seconds(now),
-                        seconds(sent),
-                        packets * (PACKET_LEN - HEADERS_LEN),
-                    );
+                    let bytes = packets * (PACKET_LEN - HEADERS_LEN);
+                    link.window.lost(seconds(now), seconds(sent), bytes);
+                    link.window.found(seconds(sent), bytes);
                     self.signal(id, Signal::Empty, packets * PACKET_LEN, now);
                 }
             }
