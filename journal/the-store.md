@@ -65,7 +65,42 @@ The aim was that no command is more than twice as slow with 5,000 releases as wi
 - **Knowing a copy by its last 256 bytes gained no time that shows here.** It spares each command 785 KB for each channel, which only a real line would feel. We could not add a delay, since the machine had no `netem`.
 - **Building the trees in one pass** removed insertions that were about 15% of `list`'s processor time by `perf`. That is lost in the noise too. The rest is page faults, copying and hashing.
 
-What is left is 15 to 70 ms. Only a smaller ledger would remove it, by pruning or by a history that is not listed whole.
+What was left was 15 to 70 ms.
+
+### A second try, with the player's commands
+
+`perf` and `strace` showed the same work being done again:
+
+| cause | change |
+| --- | --- |
+| An update read and hashed its profile, which holds the ledger, 20 times. | It reads the first 32 bytes, and keeps the profile while that hash stays. |
+| It parsed the ledger in its peer's state up to seven times. Only the last ledger that had been checked was remembered, and only while somebody held it. | Eight are remembered, and the last two from our own disk are held. |
+| Each parse built two trees, and each draft copied them. | The history and the tables are sorted lists. The history is read in one piece, and a draft shares a table until it changes that. |
+| serde wrote a memory's ledger a byte at a time, and a channel's file was copied three times. | One piece, and one copy. |
+| `amend` took 5,000 page faults. | Short commands reuse freed blocks, as peers did. |
+
+These are medians of nine, in milliseconds, for five releases and then for 5,000. The four runs of `bench/store/run.py history` shared four cores, on a machine with a load of 60, and each ran once. Single times vary by a third.
+
+| command | bucket, before | after | folder, before | after |
+| --- | --- | --- | --- | --- |
+| `list` | 10, 22 | 11, 21 | 6, 17 | 7, 14 |
+| `promote` | 44, 95 | 52, 81 | 23, 60 | 23, 57 |
+| `amend` | 45, 94 | 46, 88 | 22, 57 | 21, 49 |
+| `renew` | 24, 54 | 27, 56 | 21, 45 | 19, 35 |
+| `repair` | 35, 63 | 42, 57 | 21, 41 | 17, 35 |
+| `unlock` | 53, 98 | 47, 83 | 27, 62 | 29, 49 |
+| `withdraw` | 51, 93 | 45, 84 | 30, 62 | 26, 53 |
+| `update`, with nothing new | 44, 83 | 39, 68 | 17, 48 | 17, 35 |
+| `status` | 35, 66 | 37, 58 | 11, 38 | 9, 21 |
+| `verify` | 35, 60 | 35, 51 | 7, 28 | 6, 18 |
+| the worst ratio | 2.25 | 2.09 | 3.96 | 3.22 |
+
+**The aim is still missed.** The changes were not timed one by one. In a simpler loop of 22 runs, a build without the two held ledgers gave 18.5, 46 for `update` in a folder, so those may have gained 10 ms there.
+We had guessed that the trees were most of the cost, but the studio's commands gained only about 10 ms, which is near the noise.
+
+`verify` still meets up to four different ledgers: the profile's, its peer's, the channel's, and the one beside the manifest. Each costs 2 to 3 ms to read, hash and parse, against 6 ms for the whole command.
+A change still writes the ledger five times to the store and three times to each origin's disk, and each of those is hashed. Hashing one should take only about 0.3 ms, so reading the releases in place, with no parse, should bring the player's commands near the aim.
+The studio's need a smaller ledger.
 
 ## What went wrong
 

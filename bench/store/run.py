@@ -6,7 +6,7 @@
 
 `hotfix` changes one line of a game and ships it from an empty runner: by `push`, and by copying the bucket down,
 `release --base`, `promote --copy` and copying it up. The bytes are all that crossed the loopback interface.
-`history` times each command with 5 and with 5,000 releases in the ledger, in turns, with an origin running.
+`history` times each command of the studio and of a player with 5 and with 5,000 releases in the ledger, in turns, with an origin running.
 Needs minio, rclone, curl, unshare and ip. The files go to TMPDIR.
 """
 
@@ -136,6 +136,7 @@ def history(top: Path, program: Path, lengthen: Path, in_folder: bool) -> None:
         (folder / "build/version").write_text(version)
         return f"push build --to beta --version {version} {options}"
 
+    player: dict[Path, str] = {}
     commands: dict[str, Callable[[Path, int], str]] = {
         "list": lambda _, __: "list --json",
         "push": lambda folder, turn: push(folder, f"2.{turn}"),
@@ -146,12 +147,18 @@ def history(top: Path, program: Path, lengthen: Path, in_folder: bool) -> None:
         "push --sealed": lambda folder, turn: push(folder, f"3.{turn}", "--sealed --base 1.4"),
         "unlock": lambda _, turn: f"unlock 3.{turn}",
         "withdraw": lambda _, turn: f"withdraw 3.{turn}",
+        "update, to the promoted release": lambda folder, _: f"update {player[folder]}",
+        "update, with nothing new": lambda folder, _: f"update {player[folder]}",
+        "status": lambda folder, _: f"status {player[folder]}",
+        "verify": lambda folder, _: f"verify {player[folder]}",
     }
     times: dict[tuple[str, int], list[float]] = {}
     with ExitStack() as servers:
         for count, port in [(5, 7400), (5000, 7410)]:
             folder = top / str(count)
             follow = init(folder, program, str(count), port, in_folder)
+            words = follow.split()
+            player[folder] = f"{words[1]} --install game --publisher {words[4]}"
             run(folder, f"{lengthen} {count - 5}")
             (folder / "build").mkdir()
             (folder / "build/pak").write_bytes(random.Random(1).randbytes(1 << 20))

@@ -100,6 +100,10 @@ impl Cli {
             Command::Promote(args) => Voice::with_json(args.json),
             _ => Voice::default(),
         };
+        // Packing a build goes through buffers of many megabytes, which the allocator's own rule suits.
+        if !matches!(self.command, Command::Release(_) | Command::Push(_) | Command::Publish(_)) {
+            patchswarm_runtime::reuse_freed_blocks();
+        }
         let result = match self.command {
             Command::Init(args) => named::init(&args),
             Command::Push(args) => named::push(args),

@@ -67,7 +67,6 @@ fn show(event: Event, args: &PeerArgs, voice: Voice) {
 
 /// Makes the choices that the library leaves to a program, since they hold for its whole process.
 pub(crate) fn tune_process(role: Role) {
-    patchswarm_runtime::reuse_freed_blocks();
     patchswarm_runtime::allow_a_child();
     match role {
         Role::Player => patchswarm_runtime::share_one_heap(),

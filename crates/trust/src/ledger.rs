@@ -14,17 +14,18 @@ mod channel_file;
 mod draft;
 mod entries;
 mod error;
+mod history;
 mod keeper;
 mod keys;
 mod memory;
 mod signed;
+mod table;
 
 pub use self::channel_file::{ChannelFile, Followed, Hint};
 pub use self::draft::{Copies, Draft};
-pub use self::entries::{
-    ChangeId, ChannelState, Imported, OpenPush, ReleaseEntry, Servers, WayBack,
-};
+pub use self::entries::{ChannelState, Imported, OpenPush, ReleaseEntry, Servers, WayBack};
 pub use self::error::{LISTED_MAX, LedgerError};
+pub use self::history::ChangeId;
 pub use self::keeper::{Keeper, NoReceipt};
 pub use self::keys::{Amnesty, GrantedKey, KeyRole, Keys, NamedStore, RosterOrigin};
 pub use self::memory::Memory;

@@ -342,7 +342,7 @@ fn ledger_and_channel_files() {
     #[rustfmt::skip]
     let body = [
         &game_bytes[..], &keys, &sign(&[b"patchswarm ledger keys\n", &game_bytes, &keys]),
-        &[27; 16], &[1], set_by,
+        &[27; 16], &[16], set_by,
         &[1], patch, b"\x01\x02no", &sign(&[b"patchswarm statement\n", patch, b"\x01\x02no"]),
         b"\x01\x01c", set_by, &[1], patch, &[1], &[8; 32], &[9, 1], &[10; 32], &[0, 11, 12, 29, 1, 13],
         &[1], &[14; 8], &[1], &[15; 24], &[16],

@@ -83,9 +83,9 @@ impl ChannelFile {
     /// The file's bytes. Fails if the hints are out of range.
     pub fn to_bytes(&self) -> Result<Vec<u8>, LedgerError> {
         check_hints(&self.hints)?;
-        let ledger = self.ledger.to_bytes();
-        let head = postcard::to_extend(&ledger.len(), FILE_LABEL.to_vec()).expect("plain data");
-        Ok(postcard::to_extend(&self.hints, [head, ledger].concat()).expect("plain data"))
+        let head =
+            postcard::to_extend(&self.ledger.head().len, FILE_LABEL.to_vec()).expect("plain data");
+        Ok(postcard::to_extend(&self.hints, self.ledger.after(&head)).expect("plain data"))
     }
 }
 

@@ -3,12 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::entries::{
-    Branches, ChangeId, ChannelState, Entries, OpenPush, ReleaseEntry, Servers, Side,
-};
+use super::entries::{ChannelState, Entries, OpenPush, ReleaseEntry, Servers};
 use super::error::LedgerError;
+use super::history::{ChangeId, History};
 use super::keys::{KeyRole, Keys};
 use super::signed::{Body, Ledger, SignedKeys};
+use super::table::{Branches, Side};
 use crate::{Deadline, Game, Identity, PatchId, PeerId, Statement, Unlocking};
 
 /// What a command has found of a game's ledger.
@@ -29,7 +29,7 @@ pub struct Copies<'a> {
 pub struct Draft {
     game: Game,
     change: ChangeId,
-    history: BTreeSet<ChangeId>,
+    history: History,
     keys: Keys,
     /// The owner's signature on the keys as they were found. It serves for as long as they stay so.
     found_keys: Option<SignedKeys>,
@@ -53,7 +53,7 @@ impl Draft {
         Self {
             game,
             change,
-            history: BTreeSet::new(),
+            history: History::default(),
             keys: Keys::default(),
             found_keys: None,
             keys_version: 0,
@@ -163,12 +163,7 @@ impl Draft {
     /// Takes all that [`Ledger::follows`] asks for.
     fn follow(&mut self, ledger: &Ledger) {
         let theirs = ledger.body();
-        if self.history.is_empty() {
-            self.history.clone_from(&theirs.history);
-        } else if !self.history.is_superset(&theirs.history) {
-            self.history.extend(&theirs.history);
-        }
-        self.history.insert(theirs.change);
+        self.history.add(&theirs.history, theirs.change);
         self.keys.add_the_stops_of(&theirs.keys.keys);
         self.keys_version = self.keys_version.max(theirs.keys.version);
         for (patch, withdrawal) in &theirs.withdrawals {

@@ -1,19 +1,14 @@
 //! The facts in a ledger. Each names the change that set it, so that two branches can be folded.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
+use std::collections::BTreeSet;
 
-use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use super::error::{LISTED_MAX, LedgerError, check_count, check_name, check_text};
+use super::history::ChangeId;
+use super::table::{Branches, Table};
 use crate::domain::Derive;
 use crate::{Deadline, MIRRORS_MAX, ORIGINS_MAX, PatchId, PeerId, TermsError, Unlocking};
-
-/// Names one command's change. It is drawn before the change is made, so that a command can tell
-/// from a ledger's history whether its swap has landed.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ChangeId(pub [u8; 16]);
 
 /// Which releases one channel names.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,54 +112,6 @@ pub(super) struct Entries {
     pub(super) pushes: Table<ChangeId, OpenPush>,
 }
 
-/// Entries of one kind, each with the change that set it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(bound(deserialize = "K: Deserialize<'de>, V: Deserialize<'de>"))]
-pub(super) struct Table<K: Ord, V>(
-    #[serde(deserialize_with = "in_bulk::<_, (K, (ChangeId, V)), _>")] BTreeMap<K, (ChangeId, V)>,
-);
-
-/// Two branches that are being folded into one.
-pub(super) struct Branches<'a> {
-    /// The changes that our branch has seen.
-    pub(super) ours: &'a BTreeSet<ChangeId>,
-    /// Whether the other branch has seen a change.
-    pub(super) they_have_seen: &'a dyn Fn(ChangeId) -> bool,
-    /// Whether the other branch was signed later. That decides only where nothing else can.
-    pub(super) are_they_later: bool,
-    /// The change that does the folding.
-    pub(super) change: ChangeId,
-}
-
-/// Whose form of an entry stands.
-pub(super) enum Side {
-    Ours,
-    Theirs,
-    /// Each branch has changed the entry, unknown to the other.
-    Conflict,
-}
-
-impl ChangeId {
-    /// Draws a new id.
-    pub fn random(rng: &mut impl CryptoRng) -> Self {
-        let mut bytes = [0; 16];
-        rng.fill_bytes(&mut bytes);
-        Self(bytes)
-    }
-}
-
-impl fmt::Display for ChangeId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&hex::encode(self.0))
-    }
-}
-
-impl fmt::Debug for ChangeId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "ChangeId({self})")
-    }
-}
-
 impl ChannelState {
     /// The releases that players may install: the live one, and that of a rollout.
     pub fn named(&self) -> impl Iterator<Item = PatchId> {
@@ -235,13 +182,6 @@ impl ChannelState {
     }
 }
 
-/// Reads a set or a map as a list of its items, and builds the tree in one pass. serde would search it for each item.
-pub(super) fn in_bulk<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>, C: FromIterator<T>>(
-    input: D,
-) -> Result<C, D::Error> {
-    Ok(Vec::<T>::deserialize(input)?.into_iter().collect())
-}
-
 fn distinct(patches: impl Iterator<Item = PatchId>) -> Vec<PatchId> {
     let mut seen = BTreeSet::new();
     patches.filter(|patch| seen.insert(*patch)).take(LISTED_MAX).collect()
@@ -290,74 +230,5 @@ impl Entries {
         self.releases.iter().try_for_each(|(_, release)| check_text(&release.version))?;
         self.pushes.iter().try_for_each(|(_, push)| check_text(&push.version))?;
         self.servers.iter().try_for_each(|(_, servers)| servers.check())
-    }
-}
-
-impl Branches<'_> {
-    /// `ours` and `theirs` are the changes that set the two forms of an entry.
-    pub(super) fn side(&self, ours: ChangeId, theirs: ChangeId) -> Side {
-        match (self.ours.contains(&theirs), (self.they_have_seen)(ours)) {
-            _ if ours == theirs => Side::Ours,
-            (true, false) => Side::Ours,
-            (false, true) => Side::Theirs,
-            _ => Side::Conflict,
-        }
-    }
-
-    fn later<V: Clone>(&self, ours: &V, theirs: &V) -> V {
-        if self.are_they_later { theirs } else { ours }.clone()
-    }
-}
-
-impl<K: Ord, V> Default for Table<K, V> {
-    fn default() -> Self {
-        Self(BTreeMap::new())
-    }
-}
-
-impl<K: Ord + Clone, V: Clone> Table<K, V> {
-    pub(super) fn get<Q: Ord + ?Sized>(&self, key: &Q) -> Option<&V>
-    where
-        K: std::borrow::Borrow<Q>,
-    {
-        self.0.get(key).map(|(_, value)| value)
-    }
-
-    pub(super) fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        self.0.iter().map(|(key, (_, value))| (key, value))
-    }
-
-    /// The entries that were set by a change which is not among the `seen` ones.
-    pub(super) fn unseen(&self, seen: &BTreeSet<ChangeId>) -> impl Iterator<Item = (&K, &V)> {
-        let unseen = self.0.iter().filter(|(_, (set_by, _))| !seen.contains(set_by));
-        unseen.map(|(key, (_, value))| (key, value))
-    }
-
-    pub(super) fn set(&mut self, key: K, value: V, change: ChangeId) {
-        self.0.insert(key, (change, value));
-    }
-
-    pub(super) fn remove(&mut self, key: &K) {
-        self.0.remove(key);
-    }
-
-    /// An entry that one branch lacks was removed there if that branch has seen its change, so
-    /// removals need no tombstones.
-    fn fold(&mut self, theirs: &Self, branches: &Branches, reconcile: impl Fn(&V, &V) -> V) {
-        let is_removed =
-            |key: &K, set_by| !theirs.0.contains_key(key) && (branches.they_have_seen)(set_by);
-        self.0.retain(|key, (set_by, _)| !is_removed(key, *set_by));
-        for (key, their_entry @ (set_by, value)) in &theirs.0 {
-            let folded = match self.0.get(key) {
-                None if branches.ours.contains(set_by) => continue,
-                None => their_entry.clone(),
-                Some((our_change, ours)) => match branches.side(*our_change, *set_by) {
-                    Side::Ours => continue,
-                    Side::Theirs => their_entry.clone(),
-                    Side::Conflict => (branches.change, reconcile(ours, value)),
-                },
-            };
-            self.0.insert(key.clone(), folded);
-        }
     }
 }

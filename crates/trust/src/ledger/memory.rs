@@ -1,7 +1,9 @@
 //! What a peer or an install keeps of a game. It only goes forward, and forgets no stop.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Mutex, PoisonError};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::error::LedgerError;
@@ -199,8 +201,10 @@ impl Memory {
 
     /// The memory as a file, with a hash by which damage shows.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let ledger = self.ledger().map(Ledger::to_bytes);
-        let forks = Vec::from_iter(self.forks.iter().map(Ledger::to_bytes));
+        // serde would write a `Vec` a byte at a time.
+        let file = |it: &Ledger| Bytes::from(it.to_bytes());
+        let (ledger, forks) =
+            (self.ledger().map(file), Vec::from_iter(self.forks.iter().map(file)));
         let body = postcard::to_stdvec(&(&self.stops, ledger, forks)).expect("plain data");
         [FILE_LABEL, &Digest::of(&body).0, &body].concat()
     }
@@ -220,7 +224,18 @@ impl Memory {
             return Err(LedgerError::Malformed);
         };
         let ledger = ledger.map(Ledger::from_bytes).transpose()?;
+        ledger.iter().for_each(hold_on_to);
         let forks = forks.into_iter().map(Ledger::from_bytes).collect::<Result<_, _>>()?;
         Ok(Self { stops, ledger, forks })
+    }
+}
+
+/// An update reads its install's memory and its peer's again and again. Their ledgers are not checked again for as
+/// long as they are held. Only our own disk's are held here, so no stranger decides what that costs.
+fn hold_on_to(ledger: &Ledger) {
+    static HELD: Mutex<[Option<Ledger>; 2]> = Mutex::new([None, None]);
+    let mut held = HELD.lock().unwrap_or_else(PoisonError::into_inner);
+    if held[0].as_ref() != Some(ledger) {
+        *held = [Some(ledger.clone()), held[0].take()];
     }
 }

@@ -1,13 +1,14 @@
 //! A ledger's bytes and signatures, and the order of two ledgers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use serde::{Deserialize, Serialize};
 
-use super::entries::{ChangeId, ChannelState, Entries, OpenPush, ReleaseEntry, Servers};
+use super::entries::{ChannelState, Entries, OpenPush, ReleaseEntry, Servers};
 use super::error::LedgerError;
+use super::history::{ChangeId, History};
 use super::keys::{KeyRole, Keys};
 use crate::domain::{Derive, GamePart, Message};
 use crate::{Deadline, Digest, Game, Identity, PatchId, PeerId, Signature, Statement, Unlocking};
@@ -15,6 +16,9 @@ use crate::{Deadline, Digest, Game, Identity, PatchId, PeerId, Signature, Statem
 /// The first bytes of a ledger's file, and those that every version of it will have.
 const FILE_LABEL: &[u8] = b"patchswarm ledger 1\n";
 const ANY_VERSION: &[u8] = b"patchswarm ledger ";
+
+/// See [`recent`]. A player meets its own ledger, the channel's, and those beside the manifest and the objects.
+const RECENT_MAX: usize = 8;
 
 /// A ledger whose signatures and limits have been checked. Cheap to clone.
 ///
@@ -72,8 +76,7 @@ pub(super) struct Body {
     pub(super) game: Game,
     pub(super) keys: SignedKeys,
     pub(super) change: ChangeId,
-    #[serde(deserialize_with = "super::entries::in_bulk::<_, ChangeId, _>")]
-    pub(super) history: BTreeSet<ChangeId>,
+    pub(super) history: History,
     pub(super) withdrawals: BTreeMap<PatchId, Statement>,
     pub(super) entries: Entries,
     pub(super) signer: PeerId,
@@ -95,14 +98,18 @@ struct Renewal {
     signature: Signature,
 }
 
+/// The ledgers that were last checked. A command meets a few ledgers in many files, and 5,000 releases take a
+/// millisecond or two to read, so the very bytes of one that is still held are not checked again.
+fn recent() -> MutexGuard<'static, Vec<Weak<Checked>>> {
+    static RECENT: Mutex<Vec<Weak<Checked>>> = Mutex::new(Vec::new());
+    RECENT.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 impl Checked {
-    /// `file` begins with the label. A command meets one ledger in many files, and 5,000 releases take
-    /// some milliseconds to read, so the very bytes that were last checked are not checked again.
+    /// `file` begins with the label.
     fn at_the_start_of(file: &[u8]) -> Result<Arc<Self>, LedgerError> {
-        static LAST: Mutex<Weak<Checked>> = Mutex::new(Weak::new());
-        let last = || LAST.lock().unwrap_or_else(PoisonError::into_inner);
-        let held = last().upgrade();
-        if let Some(held) = held.filter(|held| file.starts_with(&held.bytes)) {
+        let held = Vec::from_iter(recent().iter().filter_map(Weak::upgrade));
+        if let Some(held) = held.into_iter().find(|held| file.starts_with(&held.bytes)) {
             return Ok(held);
         }
         let rest = &file[FILE_LABEL.len()..];
@@ -116,7 +123,10 @@ impl Checked {
         body.check()?;
         let bytes = file[..file.len() - after_signature.len()].to_vec();
         let checked = Arc::new(Self { body, hash, bytes });
-        *last() = Arc::downgrade(&checked);
+        let mut recent = recent();
+        recent.retain(|it| it.strong_count() > 0);
+        recent.insert(0, Arc::downgrade(&checked));
+        recent.truncate(RECENT_MAX);
         Ok(checked)
     }
 }
@@ -171,7 +181,15 @@ impl Ledger {
 
     /// The ledger as a file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_extend(&self.renewal, self.checked.bytes.clone()).expect("plain data")
+        self.after(&[])
+    }
+
+    /// `head`, and then that file, with room for a short tail. A ledger may have megabytes, so they are copied once.
+    pub(super) fn after(&self, head: &[u8]) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(head.len() + self.checked.bytes.len() + 4096);
+        bytes.extend_from_slice(head);
+        bytes.extend_from_slice(&self.checked.bytes);
+        postcard::to_extend(&self.renewal, bytes).expect("plain data")
     }
 
     /// At most `len` bytes of that file, from `offset` on.

@@ -78,22 +78,31 @@ impl Disk {
     where
         T: DeserializeOwned,
     {
+        Ok(self.read_twice_with_hash(names, format)?.map(|(note, _)| note))
+    }
+
+    /// Also gives the hash with which the file begins.
+    pub(super) fn read_twice_with_hash<T: DeserializeOwned>(
+        &self,
+        names: [&str; 2],
+        format: u8,
+    ) -> Result<Note<(T, Digest)>, Error> {
         let mut found = Note::Absent;
         for name in names {
             // Asked before and after, since a reader without the lock may see the note come or go.
             if !is_present(&self.own(name))? {
                 continue;
             }
-            let body = match self.body_of(name) {
-                Err(Error::NoteUnreadable(_)) => None,
-                body => body?,
+            let bytes = match self.bytes_of(name, u64::MAX) {
+                Err(Error::NoteUnreadable(_)) => Vec::new(),
+                bytes => bytes?,
             };
-            match body.as_deref().and_then(<[u8]>::split_first) {
-                Some((&other, _)) if other != format => {
+            match if_intact(&bytes) {
+                Some((_, &[other, ..])) if other != format => {
                     return Err(Error::NewerInstall(self.root().into()));
                 }
-                Some((_, rest)) if let Ok(note) = postcard::from_bytes(rest) => {
-                    return Ok(Note::Present(note));
+                Some((hash, [_, rest @ ..])) if let Ok(note) = postcard::from_bytes(rest) => {
+                    return Ok(Note::Present((note, hash)));
                 }
                 _ if is_present(&self.own(name))? => found = Note::Unknown,
                 _ => {}
@@ -124,22 +133,35 @@ impl Disk {
 
     /// What follows a note's hash, if it matches.
     pub(super) fn body_of(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
-        let mut bytes = self.bytes_of(name)?;
-        let is_intact =
-            bytes.split_first_chunk().is_some_and(|(hash, body)| Digest::of(body).0 == *hash);
+        let mut bytes = self.bytes_of(name, u64::MAX)?;
+        let is_intact = if_intact(&bytes).is_some();
         bytes.drain(..bytes.len().min(size_of::<Digest>()));
         Ok(is_intact.then_some(bytes))
     }
 
-    fn bytes_of(&self, note: &str) -> Result<Vec<u8>, Error> {
+    /// Whether a note begins with this hash, and so was written with those contents.
+    pub(super) fn has_hash(&self, name: &str, hash: Digest) -> bool {
+        self.bytes_of(name, hash.0.len() as u64).is_ok_and(|it| it == hash.0)
+    }
+
+    fn bytes_of(&self, note: &str, len_max: u64) -> Result<Vec<u8>, Error> {
         let path = self.own(note);
         let read = || {
             let mut bytes = Vec::new();
-            reading::open(&path)?.map(|mut file| file.read_to_end(&mut bytes)).transpose()?;
+            if let Some(file) = reading::open(&path)? {
+                bytes.try_reserve_exact(file.metadata()?.len().min(len_max) as usize).ok();
+                file.take(len_max).read_to_end(&mut bytes)?;
+            }
             Ok(bytes)
         };
         reading::unless_damaged(read).to("read", &path)?.ok_or(Error::NoteUnreadable(path))
     }
+}
+
+/// A note's hash and its body, if they agree.
+fn if_intact(note: &[u8]) -> Option<(Digest, &[u8])> {
+    let (hash, body) = note.split_first_chunk()?;
+    (Digest::of(body).0 == *hash).then_some((Digest(*hash), body))
 }
 
 pub(super) fn note_len(note: &impl Serialize) -> u64 {

@@ -1,5 +1,7 @@
 //! Reading and replacing the two copies of the [profile](super::profile).
 
+use std::sync::PoisonError;
+
 use super::disk::Disk;
 use super::migrate;
 use super::notes::{Note, note_len};
@@ -13,7 +15,14 @@ const FORMAT: u8 = 1;
 impl Profile {
     /// Fails if both copies are damaged. They may have held anything, so no default may stand in.
     pub(crate) fn read(disk: &Disk) -> Result<Self, Error> {
-        let read = || disk.read_twice(COPIES, FORMAT);
+        let last = &mut *disk.last_profile.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((profile, _)) = last.as_ref().filter(|it| disk.has_hash(COPIES[0], it.1)) {
+            return Ok(profile.clone());
+        }
+        let mut read = || {
+            let note = disk.read_twice_with_hash(COPIES, FORMAT)?;
+            Ok::<_, Error>(note.map(|it| last.insert(it).0.clone()))
+        };
         match read()? {
             Note::Present(profile) => Ok(profile),
             Note::Unknown => Err(Error::NoteDamaged(disk.own(COPIES[0]))),
