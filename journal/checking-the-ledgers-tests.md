@@ -35,7 +35,7 @@ a right clock that is refused now breaks 5f, whatever the origin's clock did.
 
 For 4a, a flooded downlink closes a path in both directions, so a flooded witness excuses its neighbours. That is the generous reading of the words.
 
-For 5e it excuses more than the words, in three ways. All are now in [its list](../lab/checker/README.md#where-the-checker-asks-for-less).
+For 5e it excused more than the words, in three ways. All have [since been removed](clocks-by-true-time.md#the-checkers-three-excuses).
 
 - An origin knows the time only while *most* of its servers are true. The words say *a* true server.
 - An origin's own doubt is not due because another origin knows the time.

@@ -97,10 +97,50 @@ One history of the independent check, with 108 processes, 38 steps, 26 sleeps an
 
 **Size.** Without their tests, the rules on clocks went from 1,270 lines to 789, and the client for time servers adds 265. The specification went from 2,669 words to 1,502. Twelve known issues ended.
 
+## The last late refusals
+
+Each of the four had a cause that a rule could mend. The table has the runs that break 5e, of four salts each, with each change added to those before it.
+
+| change | 96000938 | 96000992 | 96002348 | 96005408 |
+| --- | --- | --- | --- | --- |
+| The simulator's handshakes wait for room side by side, as real ones do. A newcomer's had waited behind those of returning attackers, which have no claim. | 1 | 2 | 2 | 4 |
+| An isolated peer asks a caller for contacts at once. The one that knew the way out had called it, and was asked 2.3 s later. | 0 | 2 | 4 | 0 |
+| **Seals also go to the parent that last outran the others.** | 0 | 0 | 0 | 0 |
+| A peer says at once that it has lost its route (dropped) | 0 | 0 | 0 | 0 |
+| Up to six more parents while stamps fail, instead of that (dropped) | 0 | 0 | 0 | 0 |
+
+We had blamed departed bridges for the loops. The cause was a liar that claims a distance of 1, and seals through its own children. They then claim 4, which makes their true parent, at 6, no nearer than they are, so their children's seals go only to the liar.
+A loop cannot outrun the way that it ends in, so the race shows the true parent. In `kestrel-100` the two changes took the score from 1.276 to 1.288 to between 1.281 and 1.286, and the overhead from 3.6 to 3.9% to between 3.7 and 4.0% (three seeds).
+
+## The checker's three excuses
+
+[A review](checking-the-ledgers-tests.md#the-additions-to-4a-4c-and-5e) found that the checker excused more than the addition to 5e does. All three are gone.
+
+| excuse | what the protocol then needed |
+| --- | --- |
+| Most servers had to be true, and not one. | An answer that the origin's own clocks second. [One case is undecidable](bugs/a-lone-true-time-server-is-not-believed.md), and counts as a failure. |
+| An origin's doubt was not due because another origin knew the time. | An origin whose queries fail sends the others a seal. It does not quote them, or one stolen key would speak through every origin. |
+| The round trip was the plan's largest. | Nothing that we saw. It is now that of the peer's quickest path. |
+
+## How often an origin asks
+
+Releases share their requests, so a server gets at most 50 in an interval however many releases there are. Idle releases ask at the same moments of the wall clock, which makes two to four requests in an interval.
+
+We tried fewer. Downloads hardly mind:
+
+| queries in an interval | score of `kestrel-100`, three seeds | overhead |
+| --- | --- | --- |
+| **50** | 1.286, 1.281, 1.285 | 3.7 to 4.0% |
+| 20 | 1.274, 1.289, 1.280 | 3.9 to 4.0% |
+| 10 | 1.281, 1.278, 1.279 | 3.9% |
+| 4 | 1.291, 1.288, 1.283 | 4.0 to 4.2% |
+
+But a seal's wait is part of its round trip, so a clock that is ahead by `S` and that wait is served, and 5e excuses only the path's round trip. At ten queries that is half a second more, as much as `S` itself.
+A stamp could take the wait off its upper bound, by the monotonic clock. That changes the stamp's meaning and needs a batch for each age of seal, and it would still leave two queries a second, where a public server expects one in a minute. We did not build it.
+
 ## What is left
 
-- **A way to an origin can still be found late,** [as before](bugs/a-wrong-clock-finds-an-origin-late.md). That is the mesh's work, and no rule on clocks mends it.
-- **An origin asks each server up to ten times a second for each release,** which public servers will not bear. Releases in one process could share their queries.
+- **A way to an origin can still be found late,** [if a peer behind a NAT must call](bugs/a-wrong-clock-finds-an-origin-late.md) an address that it has given up or was never told. That is the mesh's work, and no rule on clocks mends it.
 - **The additions to 4a** are tested on launches that were written by hand. Only the simulator measures floods.
 - **Two pinned launches pass by the luck of salt 0,** and did before. `returning_attackers_do_not_swamp_a_slow_origin_with_evidence` passed its limit under 2 salts of 16 with the votes, and seed 77002227 broke a promise under 3 of 16.
   Both were red at one stage of this change, with no cause in it that we could find.

@@ -1,6 +1,6 @@
 # A wrong clock is refused late when its way to an origin is found late
 
-Found as K17. Severity S3. Open.
+Found as K17. Severity S3. Partly mended.
 
 **Found by.** The independent review of what the documents admitted.
 
@@ -13,16 +13,16 @@ all of that time.
 In 502298 the peer knew nobody that it could call. In 7501041 the origin's line was so full that a round trip took 0.86 s.
 [Expulsions have the same trouble](a-path-was-found-late.md), with twice the time.
 
-**Fix.** None yet. We looked for evidence that needs no path, and found none that liars cannot forge. We tried letting an isolated peer that knows few others dial up to four times as fast, within an eighth of its uplink.
+**Fix.** [Three causes are mended](../clocks-by-true-time.md#the-last-late-refusals): seals keep to the parent that has proved quickest, an isolated peer asks those who call it for contacts too, and the simulator's handshakes no longer wait behind each other.
+
+Before that, we looked for evidence that needs no path, and found none that liars cannot forge. We tried letting an isolated peer that knows few others dial up to four times as fast, within an eighth of its uplink.
 Of 14 kept launches that were late, 2 then held and 2 got later. Of 13 fresh ones, 3 held. Any change reshuffles about as many, and a real newcomer does not know its uplink's speed, so it was dropped.
 
 Left to try: an isolated peer spends most of its dials on contacts behind NATs, which no introducer in its reach can put through, and could leave those out. A neighbour that gains a route could call its former callers back.
 
-Since origins quote time servers, this is the only way in which a simulated launch has broken a promise on clocks: [4 of 10,000](../clocks-by-true-time.md#results) did.
+**Test.** `a_wrong_clock_is_refused_in_time_though_its_way_is_crowded_or_lied_about` and the expected failure below, in `lab/sim/tests/clocks.rs`.
 
-**Test.** The expected failure below, in `lab/sim/tests/clocks.rs`.
+**Cost.** A seal sometimes has a third parent.
 
-**Cost.** None.
-
-**Still open.** A peer with a wrong clock that cannot call an origin itself, or only over a full line, can trade blocks for longer than a key interval before it is refused. No bad block passes for it.
+**Still open.** A peer with a wrong clock whose only way to an origin is a peer behind a NAT, which must call it, can trade blocks for longer than a key interval before it is refused. No bad block passes for it.
 The expected failure is `a_wrong_clock_is_refused_in_time_wherever_a_path_could_be_found`.

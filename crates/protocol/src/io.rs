@@ -176,6 +176,9 @@ pub enum Output {
     AskTime {
         /// Names the answers.
         query: u64,
+        /// The least time since the last request, which may have been another release's. Those that
+        /// wait meanwhile share the next.
+        pause: Duration,
         /// Later answers are of no use.
         patience: Duration,
     },

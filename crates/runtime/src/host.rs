@@ -1,9 +1,10 @@
 //! Several patches served by one process, on one port and under one pacer.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
 
 use patchswarm_net::{BindError, Config, Events, Network};
@@ -11,6 +12,7 @@ use patchswarm_trust::{Change, Manifest, PeerId, Statement};
 use tokio::runtime::Runtime;
 use tokio::sync::Mutex;
 
+use crate::time_servers::TimeServers;
 use crate::workers::cores;
 use crate::{Error, Keepers, desk};
 
@@ -39,6 +41,8 @@ struct Shared {
     /// How many peers have joined it, and may have left since.
     joined: AtomicUsize,
     banned_from_relay: Arc<RwLock<BTreeSet<PeerId>>>,
+    /// By the list of their names.
+    time_servers: std::sync::Mutex<BTreeMap<Vec<String>, TimeServers>>,
     /// The network's tasks must outlive whichever peer started them.
     runtime: Option<Runtime>,
 }
@@ -78,12 +82,23 @@ impl Host {
             network: Mutex::default(),
             joined: AtomicUsize::new(0),
             banned_from_relay: Arc::default(),
+            time_servers: Default::default(),
             runtime: Some(network_threads().map_err(Error::System)?),
         })))
     }
 
     pub(crate) fn runtime(&self) -> &Runtime {
         self.0.runtime.as_ref().expect("only a drop takes it")
+    }
+
+    /// An origin asks its time servers once for all its patches.
+    pub(crate) fn time_servers(&self, names: &[String]) -> Result<TimeServers, Error> {
+        let _outlives_the_peer = self.runtime().enter();
+        let mut started = self.0.time_servers.lock().unwrap_or_else(PoisonError::into_inner);
+        Ok(match started.entry(names.to_vec()) {
+            Entry::Occupied(entry) => entry.get().another(),
+            Entry::Vacant(entry) => entry.insert(TimeServers::start(names)?).another(),
+        })
     }
 
     /// There is one relay, so a culprit of any of the patches is kept from it.

@@ -13,7 +13,11 @@ impl TimeServers {
         check_time_servers(names).map(|()| Self)
     }
 
-    pub(crate) fn ask(&self, _: u64, _: Duration) {}
+    pub(crate) fn another(&self) -> Self {
+        Self
+    }
+
+    pub(crate) fn ask(&self, _: u64, _: Duration, _: Duration) {}
 
     pub(crate) async fn answer(&mut self) -> Option<Input> {
         None

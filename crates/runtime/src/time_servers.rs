@@ -15,8 +15,13 @@ impl TimeServers {
         Ok(Self(Client::start(parse(names)?)))
     }
 
-    pub(crate) fn ask(&self, query: u64, patience: Duration) {
-        self.0.ask(query, patience);
+    /// For another release's peer, which shares our requests.
+    pub(crate) fn another(&self) -> Self {
+        Self(self.0.another())
+    }
+
+    pub(crate) fn ask(&self, query: u64, pause: Duration, patience: Duration) {
+        self.0.ask(query, pause, patience);
     }
 
     /// Safe to cancel.

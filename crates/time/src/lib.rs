@@ -1,16 +1,17 @@
 //! Asks an origin's time servers, by NTS (RFC 8915) or plain NTP (RFC 5905). It never sets a clock.
 //!
 //! Each answer is the server's own transmit time, for a request that was sent after the query was made.
-//! The protocol weighs the answers against each other.
+//! Queries that wait together share one request. The protocol weighs the answers against each other.
 
 mod server;
 mod session;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 pub use server::{Server, ServerError};
 use session::Session;
@@ -22,11 +23,14 @@ const FAILURES_MAX: u32 = 4;
 const CONNECT_TIME: Duration = Duration::from_secs(5);
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
 
-/// The tasks that speak to the servers. They end when this is dropped.
+/// Queries that may wait for one server. Each client has one open at a time.
+const WAITING_MAX: usize = 1024;
+
+/// One user of the tasks that speak to the servers. They end when the last is dropped.
 pub struct Client {
-    queries: watch::Sender<Query>,
-    answers: mpsc::Receiver<Answer>,
-    _tasks: JoinSet<()>,
+    queries: Vec<mpsc::Sender<Query>>,
+    answers: (mpsc::Sender<Answer>, mpsc::Receiver<Answer>),
+    tasks: Arc<JoinSet<()>>,
 }
 
 /// What one server read.
@@ -40,18 +44,20 @@ pub struct Answer {
     pub unix_ms: u64,
 }
 
-#[derive(Clone, Copy, Default)]
 struct Query {
     number: u64,
-    patience: Duration,
+    pause: Duration,
+    given_up_at: Instant,
+    answers: mpsc::Sender<Answer>,
 }
 
 /// One server's task.
 struct Asker {
     server: Server,
     place: usize,
-    queries: watch::Receiver<Query>,
-    answers: mpsc::Sender<Answer>,
+    queries: mpsc::Receiver<Query>,
+    /// When the last request left.
+    asked_at: Option<Instant>,
     /// Whether the log's last word is that the server fails.
     is_failing: bool,
 }
@@ -59,23 +65,38 @@ struct Asker {
 impl Client {
     /// Begins to connect. It must be called on a tokio runtime.
     pub fn start(servers: Vec<Server>) -> Self {
-        let (queries, mut tasks) = (watch::Sender::default(), JoinSet::new());
-        let (sender, answers) = mpsc::channel(servers.len().max(1));
-        for (place, server) in servers.into_iter().enumerate() {
-            let (queries, answers) = (queries.subscribe(), sender.clone());
-            tasks.spawn(Asker { server, place, queries, answers, is_failing: false }.run());
+        let mut tasks = JoinSet::new();
+        let spawn = |(place, server)| {
+            let (sender, queries) = mpsc::channel(WAITING_MAX);
+            tasks.spawn(Asker { server, place, queries, asked_at: None, is_failing: false }.run());
+            sender
+        };
+        Self::of(servers.into_iter().enumerate().map(spawn).collect(), tasks.into())
+    }
+
+    /// A client with answers of its own, whose queries share their requests with this one's.
+    pub fn another(&self) -> Self {
+        Self::of(self.queries.clone(), self.tasks.clone())
+    }
+
+    fn of(queries: Vec<mpsc::Sender<Query>>, tasks: Arc<JoinSet<()>>) -> Self {
+        // Room for a late answer from each server, beside the one that counts.
+        Self { answers: mpsc::channel(2 * queries.len().max(1)), queries, tasks }
+    }
+
+    /// Has every server asked, no sooner than `pause` after its last request. An answer is awaited for
+    /// `patience` from now.
+    pub fn ask(&self, query: u64, pause: Duration, patience: Duration) {
+        let given_up_at = Instant::now() + patience;
+        for server in &self.queries {
+            let answers = self.answers.0.clone();
+            server.try_send(Query { number: query, pause, given_up_at, answers }).ok();
         }
-        Self { queries, answers, _tasks: tasks }
     }
 
-    /// Has every server asked, once it is done with the last query. An answer is awaited for `patience`.
-    pub fn ask(&self, query: u64, patience: Duration) {
-        self.queries.send_replace(Query { number: query, patience });
-    }
-
-    /// The next answer, or `None` if there are no servers. Safe to cancel.
+    /// The next answer. Safe to cancel.
     pub async fn answer(&mut self) -> Option<Answer> {
-        self.answers.recv().await
+        self.answers.1.recv().await
     }
 }
 
@@ -97,21 +118,82 @@ impl Asker {
     /// Returns the reason for the last failure.
     async fn ask_until_it_fails(&mut self, mut session: Session) -> String {
         let (mut failures, mut reason) = (0, String::new());
-        while failures < FAILURES_MAX && self.queries.changed().await.is_ok() {
-            let Query { number, patience } = *self.queries.borrow_and_update();
-            match timeout(patience, session.read()).await.unwrap_or(Err("no answer in time".into()))
+        while failures < FAILURES_MAX {
+            let queries = self.gather().await;
+            let Some(given_up_at) = queries.iter().map(|it| it.given_up_at).max() else { continue };
+            self.asked_at = Some(Instant::now());
+            match timeout_at(given_up_at, session.read())
+                .await
+                .unwrap_or(Err("no answer in time".into()))
             {
                 Ok(unix_ms) => {
                     failures = 0;
                     if std::mem::take(&mut self.is_failing) {
                         tracing::info!(server = %self.server, "a time server answers again");
                     }
-                    let answer = Answer { query: number, server: self.place, unix_ms };
-                    self.answers.send(answer).await.ok();
+                    for Query { number: query, answers, .. } in queries {
+                        answers.try_send(Answer { query, server: self.place, unix_ms }).ok();
+                    }
                 }
                 Err(why) => (failures, reason) = (failures + 1, why),
             }
         }
         reason
+    }
+
+    /// The queries for the next request, once that may leave.
+    async fn gather(&mut self) -> Vec<Query> {
+        let Some(first) = self.queries.recv().await else { return std::future::pending().await };
+        if let Some(asked_at) = self.asked_at {
+            sleep_until(asked_at + first.pause).await;
+        }
+        let others = std::iter::from_fn(|| self.queries.try_recv().ok());
+        [first].into_iter().chain(others).filter(|it| it.given_up_at > Instant::now()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::UdpSocket;
+
+    use super::*;
+
+    /// Seconds from 1900, NTP's epoch, to 1970.
+    const UNIX_EPOCH: u32 = 2_208_988_800;
+
+    /// A server on loopback, whose clock reads one second more at each request.
+    async fn counting_server() -> Server {
+        let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let name = format!("ntp://{}", socket.local_addr().unwrap());
+        tokio::spawn(async move {
+            for count in 1.. {
+                let mut packet = [0; 48];
+                let (_, client) = socket.recv_from(&mut packet).await.unwrap();
+                packet.copy_within(40..48, 24);
+                let time = (u64::from(UNIX_EPOCH + count) << 32).to_be_bytes();
+                packet[32..].copy_from_slice([time; 2].as_flattened());
+                packet[..2].copy_from_slice(&[0b00_100_100, 1]);
+                socket.send_to(&packet, client).await.unwrap();
+            }
+        });
+        name.parse().unwrap()
+    }
+
+    #[tokio::test]
+    async fn queries_that_wait_together_share_a_request_and_none_gets_an_earlier_reading() {
+        let first = Client::start(vec![counting_server().await]);
+        let mut clients = [(); 5].map(|()| first.another());
+        drop(first);
+        let (pause, began_at) = (Duration::from_millis(50), Instant::now());
+        for request in 1..=3 {
+            for (place, client) in (0..).zip(&clients) {
+                client.ask(10 * request + place, pause, Duration::from_secs(60));
+            }
+            for (place, client) in (0..).zip(&mut clients) {
+                let answer = client.answer().await.unwrap();
+                assert_eq!((answer.query, answer.unix_ms), (10 * request + place, 1000 * request));
+            }
+        }
+        assert!(began_at.elapsed() >= 2 * pause);
     }
 }

@@ -76,18 +76,30 @@ fn stressed(scenario: &Scenario) -> Report {
     simulate(scenario, Options::stressed(scenario.seed)).unwrap()
 }
 
+fn refuses_late(scenario: &Scenario, (salt, deadline_s): (u8, f64)) -> bool {
+    let scenario = Scenario { deadline_s, ..scenario.clone() };
+    let report = simulate(&scenario, Options::stressed(scenario.seed).salted(salt)).unwrap();
+    report.violations.iter().any(|it| it.promise == Promise::WrongClockIsRefused)
+}
+
+/// In turn: returning attackers kept an origin's handshakes waiting; liars drew the seals round in a loop,
+/// twice; and the only peer that knew the way out had called, and was not asked.
+#[test]
+fn a_wrong_clock_is_refused_in_time_though_its_way_is_crowded_or_lied_about() {
+    let launches = [(96_000_938, 7.0), (96_000_992, 21.0), (96_002_348, 72.0), (96_005_408, 16.0)];
+    launches.into_par_iter().for_each(|(seed, until_s)| {
+        let late = (0..4).filter(|&salt| refuses_late(&random::scenario(seed), (salt, until_s)));
+        assert_eq!(Vec::from_iter(late), [0; 0], "seed {seed}");
+    });
+}
+
 /// In each, a way to an origin could have been found, and the wrong clock's first link on it came late.
 #[test]
 #[should_panic(expected = "known issue: a wrong clock finds its way to an origin late")]
 fn a_wrong_clock_is_refused_in_time_wherever_a_path_could_be_found() {
-    let drawn = [502_298, 7_301_777, 7_303_382, 501_454, 90_007_360, 93_110_258];
-    let drawn = drawn.into_iter().chain([96_000_938, 96_000_992, 96_002_348, 96_005_408]);
-    for scenario in drawn.map(random::scenario).flat_map(random::both_ways) {
-        let is_late = some_salt(|salt| {
-            let report =
-                simulate(&scenario, Options::stressed(scenario.seed).salted(salt)).unwrap();
-            report.violations.iter().any(|it| it.promise == Promise::WrongClockIsRefused)
-        });
+    let drawn = [502_298, 97_005_094, 7_301_777, 7_303_382, 501_454, 90_007_360, 93_110_258];
+    for scenario in drawn.map(random::scenario).into_iter().flat_map(random::both_ways) {
+        let is_late = some_salt(|salt| refuses_late(&scenario, (salt, scenario.deadline_s)));
         assert!(!is_late, "known issue: a wrong clock finds its way to an origin late");
     }
 }
@@ -169,12 +181,15 @@ fn with_time_faults(faults: &str, correct_clocks: bool) -> Report {
 }
 
 #[test]
-fn one_server_that_is_down_or_false_and_one_origin_that_loses_all_delay_no_refusal() {
+fn servers_that_are_down_or_false_delay_no_refusal_while_an_origin_has_a_true_one() {
     for faults in [
         "{ at_s = 0, servers = [0] }",
         "{ at_s = 0, servers = [0], by_s = 9 }",
         "{ at_s = 3, servers = [1], by_s = -3600 }",
         "{ at_s = 3, servers = [0, 1, 2], group = 'east' }",
+        "{ at_s = 0, servers = [0, 1, 2], group = 'east' }",
+        "{ at_s = 3, servers = [0, 1] }",
+        "{ at_s = 3, for_s = 6, servers = [0] }, { at_s = 0, servers = [1], by_s = 9 }",
     ] {
         for (correct_clocks, saved) in [(false, 6), (true, 8)] {
             let report = with_time_faults(faults, correct_clocks);
@@ -189,11 +204,18 @@ fn blocks_flow_while_no_time_is_known_and_wrong_clocks_are_refused_once_it_is() 
     for (faults, refusals) in [
         ("{ at_s = 0, servers = [0, 1, 2] }", 0),
         ("{ at_s = 3, for_s = 6, servers = [0, 1, 2] }", 2),
-        ("{ at_s = 3, for_s = 6, servers = [0] }, { at_s = 0, servers = [1], by_s = 9 }", 2),
     ] {
         let report = with_time_faults(faults, false);
         assert!(report.held() && report.mac_gate_share > 0.5, "{faults}: {report}");
         let waited = report.clocks.no_true_time.iter().filter(|it| it.peer.starts_with("fast"));
         assert_eq!((report.clocks.refusals, waited.count()), (refusals, 2), "{faults}");
     }
+}
+
+/// The origins' own clocks are wrong, so they hear just what right ones would from a lone false server.
+#[test]
+#[should_panic(expected = "known issue: a lone true time server is not believed")]
+fn one_true_server_will_do_though_nothing_seconds_it() {
+    let report = with_time_faults("{ at_s = 0, servers = [0, 1] }", false);
+    assert!(report.held(), "known issue: a lone true time server is not believed");
 }

@@ -172,7 +172,7 @@ impl Seals {
 
     /// Sends the next batch to our parents. We last said that we were `said` from an origin.
     ///
-    /// Children's seals only ever go nearer. One that came back to us would start the next batch,
+    /// Children's seals only go nearer, or by the way that has proved quickest. One that came back to us would start the next batch,
     /// and so on for ever, and the stamps for them all would fill our uplink. Only a seal of our
     /// own tries the neighbours that are further off, when the nearer ones fail.
     pub(crate) fn send(
@@ -265,6 +265,7 @@ impl Seals {
         routes.supplied(cx, link, stamp.chain);
         self.unanswered = 0;
         if batch.answers.is_empty() {
+            routes.came_first(link, &batch.parents);
             let took = (cx.now - batch.sent_at).min(cx.interval * 2);
             self.round_trip = took.max(self.round_trip * 7 / 8 + took / 8);
         }

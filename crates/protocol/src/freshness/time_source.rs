@@ -6,8 +6,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use patchswarm_trust::Digest;
+use rand::RngExt;
+
 use crate::context::Context;
-use crate::{Event, Output, Time, TimeAnswer};
+use crate::wire::{Message, StampReply};
+use crate::{Event, LinkId, Output, Time, TimeAnswer};
 
 /// How far from the true time an honest server is taken to be, in milliseconds.
 pub const TIME_SERVER_ERROR_MS: u64 = 10;
@@ -21,12 +25,15 @@ const QUERIES_MAX: u32 = 50;
 /// The fewest, which keep an abstention's lower bound and the check of our own clock recent.
 const QUERIES_MIN: u32 = 2;
 
-/// A query waits for an interval divided by this, or for [`PATIENCE_MIN`].
+/// A query waits for its turn, and then for an interval divided by this, or for [`PATIENCE_MIN`].
 const PATIENCE_DIVISOR: u32 = 25;
 const PATIENCE_MIN: Duration = Duration::from_millis(100);
 
 /// The pause between queries doubles so many times while they fail.
 const BACKOFFS_MAX: u32 = 3;
+
+/// Two working clocks part by less than the time that passes, divided by this.
+const DRIFT_DIVISOR: u64 = 1000;
 
 /// The Unix times, in milliseconds, that a stamp states as its earliest and its latest.
 pub(crate) type StatedTime = [u64; 2];
@@ -37,9 +44,15 @@ pub(crate) struct TimeSource {
     pub(crate) servers: usize,
     /// The number of the last query, and when it left.
     last_query: Option<(u64, Time)>,
+    /// When the next is due, if no challenge comes.
+    idle_until: Time,
     /// The open query's answers, by server.
     answers: Option<BTreeMap<usize, u64>>,
-    /// Queries in a row on which no majority agreed.
+    /// What most servers last agreed on, or else the first answer that our wall clock seconded, and when.
+    agreed: Option<(StatedTime, Time)>,
+    /// Our last challenge to the other origins, and when it left.
+    challenge: Option<(Digest, Time)>,
+    /// Queries in a row that have told no time.
     failures: u32,
     /// A Unix time that has passed.
     passed_ms: u64,
@@ -71,9 +84,9 @@ impl TimeSource {
         let wait = if self.answers.is_some() {
             patience(cx)
         } else if has_challenges || self.failures > 0 {
-            cx.interval / QUERIES_MAX * (1 << self.failures.min(BACKOFFS_MAX))
+            pause(cx) * (1 << self.failures.min(BACKOFFS_MAX))
         } else {
-            cx.interval / QUERIES_MIN
+            self.idle_until - sent_at
         };
         Some(sent_at + wait)
     }
@@ -85,7 +98,11 @@ impl TimeSource {
         if is_due {
             let query = self.last_query.map_or(0, |(last, _)| last + 1);
             (self.last_query, self.answers) = (Some((query, cx.now)), Some(BTreeMap::new()));
-            cx.outputs.push_back(Output::AskTime { query, patience: patience(cx) });
+            // By the wall clock, so that all the idle releases of one server ask together.
+            let period_ms = ((cx.interval / QUERIES_MIN).as_millis() as u64).max(1);
+            self.idle_until = cx.now + Duration::from_millis(period_ms - cx.wall_ms % period_ms);
+            let (pause, patience) = (pause(cx), patience(cx));
+            cx.outputs.push_back(Output::AskTime { query, pause, patience });
         }
         is_due
     }
@@ -106,11 +123,18 @@ impl TimeSource {
         if agreed.is_none() && cx.now - sent_at < patience(cx) {
             return None;
         }
+        let told = agreed.or_else(|| self.seconded(cx, answers, took_ms));
         self.answers = None;
-        match agreed {
+        match told {
             Some([earliest_ms, latest_ms]) => {
                 (self.failures, self.failing_since, self.passed_ms) = (0, None, earliest_ms);
-                self.check_own_clock(cx, [earliest_ms, latest_ms.saturating_add(took_ms)]);
+                let latest_ms = latest_ms.saturating_add(took_ms);
+                // A lone server must not walk the time away.
+                if agreed.is_some() || self.agreed.is_none() {
+                    self.agreed = Some(([earliest_ms, latest_ms], cx.now));
+                }
+                self.check_own_clock(cx, [earliest_ms, latest_ms]);
+                self.better_time = self.is_doubted.then_some((latest_ms, cx.now));
             }
             None => {
                 self.failures = self.failures.saturating_add(1);
@@ -122,22 +146,73 @@ impl TimeSource {
         if std::mem::replace(&mut self.is_abstaining, is_abstaining) != is_abstaining {
             cx.report(Event::Abstaining { is_abstaining });
         }
-        Some(agreed.unwrap_or(self.without_asking(cx)))
+        Some(told.unwrap_or(self.without_asking(cx)))
+    }
+
+    /// With no majority, one answer will do if our own clocks second it: the monotonic one since the last
+    /// majority, or else the wall clock. The span holds both, so it is true unless both are false alike.
+    fn seconded(
+        &self,
+        cx: &Context,
+        answers: &BTreeMap<usize, u64>,
+        took_ms: u64,
+    ) -> Option<StatedTime> {
+        let [low, high] = self.agreed.map_or([cx.wall_ms; 2], |([earliest_ms, latest_ms], at)| {
+            let passed_ms = (cx.now - at).as_millis() as u64;
+            let drift_ms = passed_ms / DRIFT_DIVISOR;
+            [
+                earliest_ms.saturating_add(passed_ms - drift_ms),
+                latest_ms.saturating_add(passed_ms + drift_ms),
+            ]
+        });
+        let fitting =
+            low.saturating_sub(took_ms + AGREEMENT_MS)..=high.saturating_add(AGREEMENT_MS);
+        let fits = || answers.values().copied().filter(|it| fitting.contains(it));
+        let [earliest_ms, latest_ms] = with_error([fits().min()?, fits().max()?]);
+        Some([earliest_ms.min(low), latest_ms.max(high.saturating_sub(took_ms))])
+    }
+
+    /// While our servers fail, these other `origins` may still show our own clock wrong. We never quote them.
+    pub(crate) fn ask_origins(&mut self, cx: &mut Context, origins: Vec<LinkId>) {
+        let is_open = self.challenge.is_some_and(|(_, at)| cx.now - at < cx.interval / QUERIES_MIN);
+        if self.failures > 0 && !is_open && !origins.is_empty() {
+            let seal = Digest(cx.rng.freshness.random());
+            self.challenge = Some((seal, cx.now));
+            origins.into_iter().for_each(|link| cx.send(link, Message::Seal(seal)));
+        }
+    }
+
+    /// An origin has answered on its own link.
+    pub(crate) fn heard_origin(
+        &mut self,
+        cx: &mut Context,
+        StampReply { seal, stamp, .. }: &StampReply,
+    ) {
+        let is_awaited = |(ours, _): &(Digest, Time)| ours == seal && self.failures > 0;
+        if let Some((_, sent_at)) = self.challenge.filter(is_awaited).filter(|_| !stamp.abstains())
+        {
+            let took_ms = (cx.now - sent_at).as_millis() as u64;
+            let latest_ms = stamp.latest_ms.max(stamp.earliest_ms).saturating_add(took_ms);
+            self.check_own_clock(cx, [stamp.earliest_ms, latest_ms]);
+        }
     }
 
     /// No stamp rests on the origin's own clock, but its operator should know that it is wrong.
     fn check_own_clock(&mut self, cx: &mut Context, [earliest_ms, latest_ms]: StatedTime) {
         let error_ms = cx.wall_ms.wrapping_sub(cx.wall_ms.clamp(earliest_ms, latest_ms)) as i64;
         let is_doubted = error_ms.saturating_abs() > cx.skew_ms();
-        self.better_time = is_doubted.then_some((latest_ms, cx.now));
         if std::mem::replace(&mut self.is_doubted, is_doubted) != is_doubted {
             cx.report(if is_doubted { Event::Doubted { error_ms } } else { Event::Admitted });
         }
     }
 }
 
+fn pause(cx: &Context) -> Duration {
+    cx.interval / QUERIES_MAX
+}
+
 fn patience(cx: &Context) -> Duration {
-    (cx.interval / PATIENCE_DIVISOR).max(PATIENCE_MIN)
+    pause(cx) + (cx.interval / PATIENCE_DIVISOR).max(PATIENCE_MIN)
 }
 
 /// The narrowest span that holds the answers of more than half of the servers. One of those is honest
@@ -151,7 +226,9 @@ fn majority(
     times.sort_unstable();
     let spans = times.windows(servers / 2 + 1).map(|most| [most[0], most[most.len() - 1]]);
     let [first, last] = spans.min_by_key(|[first, last]| last - first)?;
-    (last - first <= width_max_ms).then(|| {
-        [first.saturating_sub(TIME_SERVER_ERROR_MS), last.saturating_add(TIME_SERVER_ERROR_MS)]
-    })
+    (last - first <= width_max_ms).then(|| with_error([first, last]))
+}
+
+fn with_error([first, last]: StatedTime) -> StatedTime {
+    [first.saturating_sub(TIME_SERVER_ERROR_MS), last.saturating_add(TIME_SERVER_ERROR_MS)]
 }

@@ -191,7 +191,8 @@ impl Mesh {
         if role != Role::Origin {
             cx.conduct.let_in(cx.now, peer);
         }
-        if dialled && role != Role::Origin && self.is_isolated(cx) {
+        if role != Role::Origin && self.is_isolated(cx) {
+            self.update(id, |link| link.may_introduce = true);
             cx.send(id, Message::GetPeers);
         } else if self.links[&id].is_local && cx.role == Role::Player {
             self.ask_for_near(cx, id);

@@ -253,6 +253,9 @@ impl Node {
 
     fn on_stamp(&mut self, link: LinkId, reply: &StampReply) {
         let Self { cx, routes, keyring, clock, .. } = self;
+        if self.authority.is_some() && routes.is_origin(link) {
+            return self.time_source.heard_origin(cx, reply);
+        }
         let Some(drawn_at) = self.seals.stamped(cx, link, reply, routes, keyring, clock) else {
             return;
         };

@@ -15,6 +15,7 @@ impl Node {
         if let Some(time) = self.time_source.conclude(&mut self.cx) {
             self.statements.set_better_time(self.time_source.better_time);
             self.answer_seals(Queue::Held, time);
+            self.time_source.ask_origins(&mut self.cx, self.routes.origins());
         }
         let is_due = self.seals_due_at().is_some_and(|due| due <= self.cx.now);
         let Some(authority) = &self.authority else {

@@ -200,17 +200,54 @@ fn one_false_server_of_three_never_moves_the_span_off_the_truth() {
 }
 
 #[test]
-fn an_origin_abstains_unless_most_of_its_servers_agree() {
+fn an_origin_abstains_unless_most_of_its_servers_agree_or_its_own_clocks_second_one() {
     for (count, servers, tells) in [
         (3, [None, Some(0), Some(0)], true),
-        (3, [Some(0), None, None], false),
-        (3, [Some(FAR_MS), None, Some(0)], false),
-        (3, [Some(FAR_MS), Some(-FAR_MS), Some(0)], false),
-        (2, [Some(0), None, None], false),
+        (3, [Some(0), None, None], true),
+        (3, [Some(FAR_MS), None, Some(0)], true),
+        (3, [Some(FAR_MS), Some(-FAR_MS), Some(0)], true),
+        (2, [Some(0), None, None], true),
+        (3, [Some(FAR_MS), None, None], false),
+        (3, [None, None, Some(-300)], false),
+        (3, [Some(FAR_MS), Some(-FAR_MS), None], false),
+        (2, [Some(FAR_MS), None, None], false),
         (1, [Some(0), None, None], true),
     ] {
-        assert_eq!(origin(count).stated(servers).is_some(), tells, "{count} {servers:?}");
+        let span = origin(count).stated(servers);
+        assert_eq!(span.is_some(), tells, "{count} {servers:?}");
+        assert!(span.is_none_or(|[earliest, latest]| earliest <= 0 && (0..=20).contains(&latest)));
     }
+}
+
+/// The wall clock has been stepped since the last majority, and a false server follows it.
+#[test]
+fn a_lone_server_is_held_to_the_last_majority_and_cannot_walk_the_time_away() {
+    let mut rig = origin(3);
+    rig.now.wall_ms += FAR_MS as u64;
+    assert_eq!(rig.stated([Some(0), None, None]), None);
+    let mut rig = origin(3);
+    for lie_ms in [-50, -100] {
+        let [earliest, latest] = rig.stated([Some(lie_ms), None, None]).unwrap();
+        assert!(earliest <= 0 && latest >= -130, "it was true when the query left: {latest}");
+    }
+    assert_eq!(rig.stated([Some(-300), None, None]), None);
+}
+
+#[test]
+fn an_origin_whose_servers_fail_learns_of_its_wrong_clock_from_another_and_still_abstains() {
+    let (mut rig, mut other) = (origin(3), origin(0));
+    assert!(rig.link(ORIGIN));
+    rig.serve_time_for(70, DOWN);
+    let seal = |it: &Message| matches!(it, Message::Seal(_)).then(|| it.clone());
+    other.now.wall_ms = rig.now.wall_ms + FAR_MS as u64;
+    other.say(ASKER, rig.take(ORIGIN, seal).pop().unwrap());
+    let stamp = |it: &Message| matches!(it, Message::Stamp(_)).then(|| it.clone());
+    let stamp = other.take(ASKER, stamp).pop().unwrap();
+    rig.say(ASKER, stamp.clone());
+    assert!(!rig.doubts(), "only an origin's own link counts");
+    rig.say(ORIGIN, stamp);
+    assert!(rig.doubts());
+    assert_eq!(rig.stated(DOWN), None);
 }
 
 #[test]

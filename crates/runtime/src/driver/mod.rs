@@ -167,7 +167,7 @@ impl Driver {
             links,
             keeper,
             clock,
-            time_servers: TimeServers::start(options.own_time_servers())?,
+            time_servers: time_service::time_servers(options)?,
             own_clock_is_synchronised: None,
             record,
             reports,

@@ -27,7 +27,9 @@ impl Driver {
                 Output::Recall(link) => self.links.recall(link),
                 Output::Close(link) => self.links.close(link),
                 Output::Shun(address) => self.links.shun(address),
-                Output::AskTime { query, patience } => self.time_servers.ask(query, patience),
+                Output::AskTime { query, pause, patience } => {
+                    self.time_servers.ask(query, pause, patience)
+                }
                 Output::Work(job) => self.jobs.push(job),
                 Output::KeepProof(conviction) => {
                     self.links.ban_from_relay(conviction.culprit());

@@ -3,7 +3,15 @@
 use patchswarm_protocol::{Input, Role};
 
 use super::Driver;
-use crate::{Options, Report};
+use crate::time_servers::TimeServers;
+use crate::{Error, Options, Report};
+
+pub(super) fn time_servers(options: &Options) -> Result<TimeServers, Error> {
+    match &options.host {
+        Some(host) => host.time_servers(options.own_time_servers()),
+        None => TimeServers::start(options.own_time_servers()),
+    }
+}
 
 impl Driver {
     pub(super) fn tell_of_clocks(&mut self, options: &Options) {

@@ -9,6 +9,7 @@ use patchswarm_protocol::TIME_SERVER_ERROR_MS;
 use patchswarm_scenario::{PeerIndex, Role, TIME_SERVER_ROUND_TRIP_US, TIME_SERVERS};
 
 use super::Swarm;
+use super::reach::Class;
 use crate::Promise;
 use crate::figures::{Clocks, Unrefused};
 use crate::spans::{DAWN, NEVER, Span, Spans, Time, seconds};
@@ -21,13 +22,8 @@ const DRIFT_DIVISOR: Time = 1000;
 pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> Clocks {
     let (plan, skew) = (swarm.plan, swarm.plan.max_skew_us as Time);
     let knows: BTreeMap<_, _> = plan.origins().map(|it| (it, knows_the_time(swarm, it))).collect();
-    let near_true_time = swarm.near_origin(|origin| knows[&origin].clone());
     let true_origins = swarm.findable.company(knows.clone().into_iter());
-    let origin_classes: Vec<_> = plan.origins().map(|origin| swarm.reach.class(origin)).collect();
-    // The slowest path in the plan, with a full queue each way.
-    let rtt_ms = plan.links.iter().map(|link| link.rtt_ms).fold(0.0, f64::max);
-    let hop = (rtt_ms * 1e3) as Time + 2 * plan.buffer_us as Time;
-    let to_servers = if plan.time_service { TIME_SERVER_ROUND_TRIP_US as Time } else { 0 };
+    let ways = Vec::from_iter((0..swarm.reach.classes()).map(|it| Ways::of(swarm, it, &knows)));
     let source_error = source_error(swarm);
 
     let mut clocks = Clocks::default();
@@ -37,19 +33,15 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> Clocks {
         if wrong.start() == NEVER && peer.conduct.refused_at.is_empty() {
             continue;
         }
-        let (class, own_time) = (swarm.reach.class(index), knows.get(&index));
-        let hops = own_time.map_or_else(|| swarm.reach.most_hops(class, &origin_classes), |_| 0);
-        let round_trip = hop * Time::from(hops) + to_servers;
         let case = Case {
             swarm,
             index,
             peer,
             errors,
             wrong,
-            measurable: skew + round_trip + source_error,
-            findable: own_time.cloned().unwrap_or_else(|| true_origins.linked(index)),
-            reachable: own_time.unwrap_or(&near_true_time[class]).and(&peer.life.running),
-            grace: swarm.key_interval() + round_trip,
+            tolerance: skew + source_error,
+            findable: true_origins.linked(index),
+            ways: ways[swarm.reach.class(index)].or_own(knows.get(&index)),
         };
         case.judge_wrong_clock(&case.shown(&knows), &mut clocks, out);
         case.judge_refusals(&mut clocks, out);
@@ -57,7 +49,45 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> Clocks {
     clocks
 }
 
-/// When an origin ran, and most of its time servers told it the truth or, with none, its clock was right.
+/// For each round trip, when the network allowed a path that quick to an origin that knew the time.
+#[derive(Clone)]
+struct Ways(BTreeMap<Time, Spans>);
+
+impl Ways {
+    fn of(swarm: &Swarm, class: Class, knows: &BTreeMap<PeerIndex, Spans>) -> Self {
+        let mut ways = BTreeMap::<Time, Vec<Span>>::new();
+        for (&origin, knows) in knows {
+            for (span, round_trip) in swarm.reach.paths(class, swarm.reach.class(origin)) {
+                ways.entry(round_trip).or_default().extend(knows.within(span));
+            }
+        }
+        Self(ways.into_iter().map(|(trip, spans)| (trip, Spans::from_iter(spans))).collect())
+    }
+
+    /// An origin needs no path while it `knows` the time itself.
+    fn or_own(&self, knows: Option<&Spans>) -> Self {
+        let mut ways = self.clone();
+        ways.0.extend(knows.map(|it| (0, it.or(self.0.get(&0).unwrap_or(it)))));
+        ways
+    }
+
+    fn ever(&self) -> Spans {
+        self.0.values().flat_map(Spans::iter).collect()
+    }
+
+    /// The longest that the quickest path was during `span`, if there was any.
+    fn round_trip(&self, span: Span) -> Option<Time> {
+        let (mut left, mut longest) = (Spans::from(span), None);
+        for (&round_trip, spans) in &self.0 {
+            if left.and(spans).start() != NEVER {
+                (left, longest) = (left.minus(spans), Some(round_trip));
+            }
+        }
+        longest
+    }
+}
+
+/// When an origin ran, and one of its time servers told it the truth or, with none, its clock was right.
 fn knows_the_time(swarm: &Swarm, origin: PeerIndex) -> Spans {
     let (plan, Some(peer)) = (swarm.plan, swarm.peers.get(&origin)) else {
         return Spans::default();
@@ -70,8 +100,7 @@ fn knows_the_time(swarm: &Swarm, origin: PeerIndex) -> Spans {
     edges.extend([0, NEVER as u64]);
     edges.sort_unstable();
     let fails = |pair: &&[u64]| {
-        let is_true = |&server: &usize| plan.time_server_error(origin, server, pair[0]) == Some(0);
-        2 * (0..TIME_SERVERS).filter(is_true).count() <= TIME_SERVERS
+        (0..TIME_SERVERS).all(|server| plan.time_server_error(origin, server, pair[0]) != Some(0))
     };
     let failing = edges.windows(2).filter(fails).map(|it| Span::new(it[0] as Time, it[1] as Time));
     peer.life.running.minus(&failing.collect())
@@ -113,32 +142,50 @@ struct Case<'a> {
     peer: &'a PeerSummary,
     errors: Vec<(Span, i64)>,
     wrong: Spans,
-    /// No measurement over the network could tell a smaller error from one that must be served.
-    measurable: Time,
+    /// The allowed skew, and the time source's error.
+    tolerance: Time,
     /// When it was unrefused, and had a findable path to an origin that knew the time.
     findable: Spans,
-    /// When it ran, and the network allowed such a path.
-    reachable: Spans,
-    /// How long it may take to notice a change.
-    grace: Time,
+    ways: Ways,
 }
 
 impl Case<'_> {
+    /// To the true time and back, during `span`. With no path then, it is that of the earlier stamps.
+    fn round_trip(&self, span: Span) -> Time {
+        let earlier =
+            || self.ways.round_trip(Span::new(self.peer.life.running.start(), span.until));
+        let to_servers =
+            Time::from(self.swarm.plan.time_service) * TIME_SERVER_ROUND_TRIP_US as Time;
+        self.ways.round_trip(span).or_else(earlier).unwrap_or(0) + to_servers
+    }
+
+    /// How long the peer may take to notice a change.
+    fn grace(&self, span: Span) -> Time {
+        self.swarm.key_interval() + self.round_trip(span)
+    }
+
+    /// No measurement over the network could tell a smaller error from one that must be served.
+    fn measurable(&self, span: Span) -> Time {
+        self.tolerance + self.round_trip(span)
+    }
+
     fn judge_wrong_clock(&self, shown: &Spans, clocks: &mut Clocks, out: &mut Breaches) {
         clocks.peers_wrong += u64::from(self.wrong.iter().next().is_some());
         let unrefused = self.wrong.and(&self.peer.life.running).minus(&self.peer.conduct.refusals);
-        let surely_wrong = when(&self.errors, |error| error.abs() > self.measurable);
-        let due = surely_wrong.and(&self.findable.or(shown));
+        let knowable = self.findable.or(shown);
         for stretch in unrefused.iter() {
+            let (grace, measurable) = (self.grace(stretch), self.measurable(stretch));
+            let surely_wrong = when(&self.errors, |error| error.abs() > measurable);
+            let due = surely_wrong.and(&knowable);
             let longest = |spans: &Spans| spans.within(stretch).map(Span::len).max().unwrap_or(0);
             clocks.refusal_delay_max_s = clocks.refusal_delay_max_s.max(seconds(longest(&due)));
-            for span in due.within(stretch).filter(|span| span.len() > self.grace) {
+            for span in due.within(stretch).filter(|span| span.len() > grace) {
                 let did = if self.is_origin() { "undoubted" } else { "unrefused" };
-                let what = format!("went {did} with a wrong clock {}", self.lasted(span));
-                out.add(Promise::WrongClockIsRefused, self.index, span.from + self.grace, what);
+                let what = format!("went {did} with a wrong clock {}", lasted(span, grace));
+                out.add(Promise::WrongClockIsRefused, self.index, span.from + grace, what);
             }
-            if stretch.len() > self.grace && longest(&due) <= self.grace {
-                let cases = match longest(&surely_wrong) > self.grace {
+            if stretch.len() > grace && longest(&due) <= grace {
+                let cases = match longest(&surely_wrong) > grace {
                     true => &mut clocks.no_true_time,
                     false => &mut clocks.too_close,
                 };
@@ -150,7 +197,7 @@ impl Case<'_> {
     }
 
     fn judge_refusals(&self, clocks: &mut Clocks, out: &mut Breaches) {
-        let needless = self.reachable.minus(&self.wrong);
+        let needless = self.ways.ever().and(&self.peer.life.running).minus(&self.wrong);
         let did = if self.is_origin() { "doubted" } else { "refused" };
         for &from in &self.peer.conduct.refused_at {
             clocks.refusals += u64::from(!self.is_origin());
@@ -160,9 +207,10 @@ impl Case<'_> {
             }
         }
         for refusal in self.peer.conduct.refusals.iter() {
-            for span in needless.within(refusal).filter(|span| span.len() > self.grace) {
-                let what = format!("stayed {did} with a right clock {}", self.lasted(span));
-                out.add(Promise::RefusalEnds, self.index, span.from + self.grace, what);
+            let grace = self.grace(refusal);
+            for span in needless.within(refusal).filter(|span| span.len() > grace) {
+                let what = format!("stayed {did} with a right clock {}", lasted(span, grace));
+                out.add(Promise::RefusalEnds, self.index, span.from + grace, what);
             }
         }
     }
@@ -177,7 +225,8 @@ impl Case<'_> {
             span.contains(refused_at)
                 && !self.swarm.plan.clock_in_bounds(error_us.saturating_add(by_us))
         };
-        self.wrong.total_within(Span::new(refused_at - self.grace, refused_at)) > 0
+        let grace = self.grace(Span::new(refused_at - self.swarm.key_interval(), refused_at));
+        self.wrong.total_within(Span::new(refused_at - grace, refused_at)) > 0
             || self.peer.life.clock_errors().any(is_wrong_then)
     }
 
@@ -194,27 +243,29 @@ impl Case<'_> {
             let Some(&(steady, error)) = self.errors.iter().find(|it| it.0.contains(time)) else {
                 continue;
             };
+            let so_far = Span::new(process.span.from, time);
+            let (grace, measurable) = (self.grace(so_far), self.measurable(so_far));
             let end = process.span.until.min(self.swarm.end);
             let unchanged = Span::new(time, steady.until.min(end));
             if let Some(&(then, earlier)) = anchors.get(&(process.span.from, chain)) {
                 let counted = (Time::from(index) - Time::from(earlier) - 1) * interval;
-                let least_passed = counted - counted / DRIFT_DIVISOR - self.grace;
+                let least_passed = counted - counted / DRIFT_DIVISOR - grace;
                 let drift = unchanged.len() / DRIFT_DIVISOR;
-                if least_passed - (time - then) - error > self.measurable + drift {
+                if least_passed - (time - then) - error > measurable + drift {
                     shown.push(unchanged);
                 }
             }
             let origin = knows.values().nth(chain.origin.into());
-            let held = |spans: &Spans| spans.lasts_from(time - self.grace) > time;
+            let held = |spans: &Spans| spans.lasts_from(time - grace) > time;
             if !held(&self.findable) || !origin.is_some_and(held) {
                 continue;
             }
             anchors.insert((process.span.from, chain), (time, index));
             let frozen_at = life.frozen.within(Span::new(time, end)).next().map(|it| it.from);
             let unfrozen = Span::new(time, frozen_at.unwrap_or(end));
-            let limit = self.measurable + unfrozen.len() / DRIFT_DIVISOR;
+            let limit = measurable + unfrozen.len() / DRIFT_DIVISOR;
             shown.extend(when(&self.errors, |error| error < -limit).within(unfrozen));
-            shown.extend((error > limit && steady.from <= time - self.grace).then_some(unchanged));
+            shown.extend((error > limit && steady.from <= time - grace).then_some(unchanged));
         }
         shown.into_iter().collect()
     }
@@ -222,8 +273,8 @@ impl Case<'_> {
     fn is_origin(&self) -> bool {
         self.swarm.plan.peers[self.index].role == Role::Origin
     }
+}
 
-    fn lasted(&self, span: Span) -> String {
-        format!("for {} s; {} s are allowed", seconds(span.len()), seconds(self.grace))
-    }
+fn lasted(span: Span, grace: Time) -> String {
+    format!("for {} s; {} s are allowed", seconds(span.len()), seconds(grace))
 }

@@ -176,18 +176,4 @@ impl<'a> Swarm<'a> {
     fn in_intervals(&self, span: Time) -> f64 {
         span as f64 / self.key_interval() as f64
     }
-
-    /// For each class of peers, when a member could reach an origin at a time that `counts`.
-    fn near_origin(&self, counts: impl Fn(PeerIndex) -> Spans) -> Vec<Spans> {
-        let origins: Vec<_> =
-            self.plan.origins().map(|origin| (self.reach.class(origin), counts(origin))).collect();
-        let of_class = |class| {
-            let mut spans = Vec::new();
-            for (origin_class, counted) in &origins {
-                spans.extend(self.reach.joined(class, *origin_class).and(counted).iter());
-            }
-            spans.into_iter().collect()
-        };
-        (0..self.reach.classes()).map(of_class).collect()
-    }
 }

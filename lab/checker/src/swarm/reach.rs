@@ -1,18 +1,21 @@
 //! How far each peer is from the origins, even while it is refused itself: for promise 5's clocks.
 //!
-//! Pairs would be too many. Peers that every cut treats alike, and whose NATs are alike, form a
+//! Pairs would be too many. Peers of one site that every cut treats alike, and whose NATs are alike, form a
 //! *class*, and paths between classes change only when a cut does or a side of one empties or
 //! fills.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use patchswarm_scenario::{PeerIndex, Plan};
 
 use super::network::{Position, cut_span};
-use crate::spans::{DAWN, NEVER, Span, Spans};
+use crate::spans::{DAWN, NEVER, Span, Spans, Time};
 
 /// A number for peers that can reach the same others.
 pub(super) type Class = usize;
+
+/// A position, and the first peer of its site.
+type Place = (Position, PeerIndex);
 
 /// The paths of a whole launch.
 pub(super) struct Reach {
@@ -26,22 +29,26 @@ struct Era {
     span: Span,
     /// Classes that differ only in cuts that are not in force share a node.
     node_of: Vec<usize>,
-    /// The links on the shortest path from a member of one node to another member of a second,
+    /// The round trip of the quickest path from a member of one node to another member of a second,
     /// if there is one. The first need not be present, so this also says where it would be.
-    hops: Vec<Vec<Option<u32>>>,
+    round_trips: Vec<Vec<Option<Time>>>,
 }
 
 impl Reach {
     /// `present` says when each peer can be part of a path.
     pub(super) fn new(plan: &Plan, present: &[Spans]) -> Self {
-        let position = |peer| Position::of(plan, peer, plan.cuts.iter());
-        let (class_of, positions) = number((0..plan.peers.len()).map(position));
-        let filled = unite(&class_of, present, positions.len());
+        let mut residents = BTreeMap::new();
+        let place = |peer: PeerIndex| {
+            let resident = *residents.entry(&plan.peers[peer].site).or_insert(peer);
+            (Position::of(plan, peer, plan.cuts.iter()), resident)
+        };
+        let (class_of, places) = number((0..plan.peers.len()).map(place));
+        let filled = unite(&class_of, present, places.len());
 
         let cuts: Vec<_> = plan.cuts.iter().map(cut_span).collect();
         let phases = stretches(Span::new(DAWN, NEVER), cuts.iter().copied());
-        let eras = phases.into_iter().flat_map(|phase| eras(phase, &positions, &cuts, &filled));
-        Self { class_of, classes: positions.len(), eras: eras.collect() }
+        let eras = phases.into_iter().flat_map(|phase| eras(plan, phase, &places, &cuts, &filled));
+        Self { class_of, classes: places.len(), eras: eras.collect() }
     }
 
     pub(super) fn classes(&self) -> usize {
@@ -52,38 +59,28 @@ impl Reach {
         self.class_of[peer]
     }
 
-    /// When a member of `from` has a path to each member of `to` that is present.
-    pub(super) fn joined(&self, from: Class, to: Class) -> Spans {
-        self.eras.iter().filter(|era| era.hops(from, to).is_some()).map(|era| era.span).collect()
-    }
-
-    /// The longest that the shortest path from `from` to any of `targets` ever is.
-    pub(super) fn most_hops(&self, from: Class, targets: &[Class]) -> u32 {
-        let nearest = |era: &Era| targets.iter().filter_map(|&to| era.hops(from, to)).min();
-        self.eras.iter().filter_map(nearest).max().unwrap_or(1)
-    }
-}
-
-impl Era {
-    fn hops(&self, from: Class, to: Class) -> Option<u32> {
-        self.hops[self.node_of[from]][self.node_of[to]]
+    /// When a member of `from` has a path to each member of `to` that is present, and its round trip.
+    pub(super) fn paths(&self, from: Class, to: Class) -> impl Iterator<Item = (Span, Time)> {
+        let eras = self.eras.iter();
+        eras.filter_map(move |it| {
+            Some((it.span, it.round_trips[it.node_of[from]][it.node_of[to]]?))
+        })
     }
 }
 
 /// Divides a phase, in which no cut changes, wherever a node empties or fills.
-fn eras(phase: Span, positions: &[Position], cuts: &[Span], filled: &[Spans]) -> Vec<Era> {
-    let in_force = |position: &Position| Position {
-        sides: (position.sides.iter().zip(cuts))
-            .filter_map(|(&sides, cut)| cut.contains(phase.from).then_some(sides))
-            .collect(),
-        ..*position
+fn eras(plan: &Plan, phase: Span, places: &[Place], cuts: &[Span], filled: &[Spans]) -> Vec<Era> {
+    let in_force = |(position, resident): &Place| {
+        let sides = position.sides.iter().zip(cuts);
+        let sides = sides.filter_map(|(&sides, cut)| cut.contains(phase.from).then_some(sides));
+        (Position { sides: sides.collect(), ..*position }, *resident)
     };
-    let (node_of, nodes) = number(positions.iter().map(in_force));
+    let (node_of, nodes) = number(places.iter().map(in_force));
     let filled = unite(&node_of, filled, nodes.len());
     let era = |span: Span| {
         let occupied: Vec<_> = filled.iter().map(|f| f.lasts_from(span.from) > span.from).collect();
-        let hops = (0..nodes.len()).map(|start| hops_from(start, &nodes, &occupied)).collect();
-        Era { span, node_of: node_of.clone(), hops }
+        let from = |start| round_trips_from(plan, start, &nodes, &occupied);
+        Era { span, node_of: node_of.clone(), round_trips: (0..nodes.len()).map(from).collect() }
     };
     stretches(phase, filled.iter().flat_map(Spans::iter)).into_iter().map(era).collect()
 }
@@ -102,36 +99,47 @@ fn unite(group_of: &[usize], members: &[Spans], groups: usize) -> Vec<Spans> {
     spans.into_iter().map(Spans::from_iter).collect()
 }
 
-/// A breadth-first search. The start is not reached for free, since the members of some nodes
-/// cannot reach each other directly.
-fn hops_from(start: usize, nodes: &[Position], occupied: &[bool]) -> Vec<Option<u32>> {
-    let origins =
-        nodes.iter().zip(occupied).filter(|(node, occupied)| node.is_origin && **occupied);
-    let origins: Vec<_> = origins.map(|(origin, _)| origin).collect();
-    let links = |a: &Position, b: &Position| a.can_call(b, &origins) || b.can_call(a, &origins);
-    let mut hops = vec![None; nodes.len()];
-    let mut queue = VecDeque::from([(start, 0)]);
-    while let Some((node, distance)) = queue.pop_front() {
-        for next in 0..nodes.len() {
-            if occupied[next] && hops[next].is_none() && links(&nodes[node], &nodes[next]) {
-                hops[next] = Some(distance + 1);
-                queue.push_back((next, distance + 1));
+/// Dijkstra's search. A hop takes its sites' round trip, and a full queue each way. The start is not
+/// reached for free, since the members of some nodes cannot reach each other directly.
+fn round_trips_from(
+    plan: &Plan,
+    start: usize,
+    nodes: &[Place],
+    occupied: &[bool],
+) -> Vec<Option<Time>> {
+    let present = || nodes.iter().enumerate().filter(|&(node, _)| occupied[node]);
+    let origins = Vec::from_iter(present().map(|(_, it)| &it.0).filter(|it| it.is_origin));
+    let hop = |(a, here): &Place, (b, there): &Place| {
+        (a.can_call(b, &origins) || b.can_call(a, &origins)).then(|| {
+            let rtt_ms = plan.link(*here, *there).map_or(0.0, |link| link.rtt_ms);
+            (rtt_ms * 1e3) as Time + 2 * plan.buffer_us as Time
+        })
+    };
+    let mut round_trips = vec![None; nodes.len()];
+    let mut queue = BTreeSet::from([(0, start)]);
+    while let Some((so_far, node)) = queue.pop_first() {
+        for (next, place) in present() {
+            if let Some(total) = hop(&nodes[node], place).map(|it| so_far + it)
+                && round_trips[next].is_none_or(|old| total < old)
+            {
+                round_trips[next] = Some(total);
+                queue.insert((total, next));
             }
         }
     }
-    hops
+    round_trips
 }
 
-/// Gives equal positions the same number. Returns each one's number, and each number's position.
-fn number(positions: impl Iterator<Item = Position>) -> (Vec<usize>, Vec<Position>) {
+/// Gives equal places the same number. Returns each one's number, and each number's place.
+fn number(places: impl Iterator<Item = Place>) -> (Vec<usize>, Vec<Place>) {
     let (mut known, mut distinct) = (BTreeMap::new(), Vec::new());
-    let number = |position| {
-        *known.entry(position).or_insert_with_key(|position: &Position| {
-            distinct.push(position.clone());
+    let number = |place| {
+        *known.entry(place).or_insert_with_key(|place: &Place| {
+            distinct.push(place.clone());
             distinct.len() - 1
         })
     };
-    (positions.map(number).collect(), distinct)
+    (places.map(number).collect(), distinct)
 }
 
 #[cfg(test)]
@@ -141,7 +149,6 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::spans::Time;
 
     const SECOND: Time = 1_000_000;
 
@@ -189,9 +196,13 @@ mod tests {
                         found.push(next);
                     }
                     for &to in here.iter().filter(|&&to| to != from) {
-                        let joined = reach.joined(reach.class(from), reach.class(to));
+                        let mut paths = reach.paths(reach.class(from), reach.class(to));
                         let case = (seed, second, from, to);
-                        assert_eq!(joined.lasts_from(time) > time, found.contains(&to), "{case:?}");
+                        assert_eq!(
+                            paths.any(|it| it.0.contains(time)),
+                            found.contains(&to),
+                            "{case:?}"
+                        );
                     }
                 }
             }

@@ -1,7 +1,7 @@
 //! Promises 5e to 5g. A round trip may take 0.2 s here, so a change must be noticed in 1.2 s.
 
 use patchswarm_protocol::Event;
-use patchswarm_scenario::{PeerIndex, TimeFault, timeline};
+use patchswarm_scenario::{Link, PeerIndex, TimeFault, timeline};
 
 use crate::launch::{ANN, BOB, Launch, ORIGIN};
 
@@ -37,6 +37,17 @@ fn what_cannot_be_measured_is_excused_and_counted() {
     let mut launch = stepped(ANN, 5000);
     launch.cut(&[ANN], None, [3.0, 6.0]);
     assert_eq!(launch.breaks(&[]).clocks.no_true_time.len(), 1);
+}
+
+#[test]
+fn only_the_round_trip_of_its_own_path_is_excused() {
+    for (far_peer, broken) in [(ANN, &[][..]), (BOB, &["5e"])] {
+        let mut launch = stepped(ANN, 900);
+        launch.plan.peers[far_peer].site = "far".into();
+        let sites = [launch.plan.peers[ORIGIN].site.clone(), "far".into()];
+        launch.plan.links.push(Link { sites, rtt_ms: 300.0, loss_percent: 0.0 });
+        launch.breaks(broken);
+    }
 }
 
 #[test]
@@ -82,12 +93,14 @@ fn a_refusal_ends_once_the_clock_is_right() {
 }
 
 #[test]
-fn a_refusal_may_wait_only_while_most_time_servers_fail() {
+fn a_refusal_may_wait_only_while_every_time_server_fails() {
     for (servers, by_s, broken) in [
         (vec![0], None, &["5e"][..]),
         (vec![2], Some(9.0), &["5e"]),
-        (vec![0, 1], None, &[]),
-        (vec![0, 2], Some(9.0), &[]),
+        (vec![0, 1], None, &["5e"]),
+        (vec![0, 2], Some(9.0), &["5e"]),
+        (vec![0, 1, 2], None, &[]),
+        (vec![0, 1, 2], Some(9.0), &[]),
     ] {
         let mut launch = stepped(BOB, 5000);
         launch.plan.time_service = true;

@@ -2,7 +2,7 @@
 //! neighbours warrants a doubt, and no doubt excuses anything.
 
 use patchswarm_protocol::Event;
-use patchswarm_scenario::{PeerIndex, TimeFault, timeline};
+use patchswarm_scenario::{PeerIndex, Role, TimeFault, timeline};
 
 use crate::clocks::refuse;
 use crate::launch::{ANN, BOB, Launch, ORIGIN, SEEDER, id};
@@ -73,6 +73,17 @@ fn only_an_outage_of_its_time_servers_lets_that_wait() {
     launch.plan.time_faults =
         vec![TimeFault { at_s: 2.0, for_s: None, servers, by_s: None, group: None }];
     assert_eq!(launch.breaks(&[]).clocks.no_true_time.len(), 1);
+}
+
+#[test]
+fn nor_may_it_wait_while_another_origin_knows_the_time() {
+    let mut launch = linked(&[], 0);
+    step(&mut launch, ORIGIN, 3.0, 20);
+    launch.plan.peers[SEEDER].role = Role::Origin;
+    let (servers, group) = (vec![0, 1, 2], Some(launch.plan.peers[ORIGIN].group.clone()));
+    launch.plan.time_faults =
+        vec![TimeFault { at_s: 2.0, for_s: None, servers, by_s: None, group }];
+    launch.breaks(&["5e"]);
 }
 
 #[test]

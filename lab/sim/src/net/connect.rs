@@ -10,7 +10,7 @@ use patchswarm_trust::PeerId;
 use super::link::State;
 use super::packet::{Call, HEADERS_LEN, Signal};
 use super::{Due, Net};
-use crate::time::{MILLISECOND, Nanos, SECOND};
+use crate::time::{MILLISECOND, NEVER, Nanos, SECOND};
 
 const DIALS_AT_ONCE: usize = 3;
 /// An unanswered dial gives up its turn once the uplink could have carried this much.
@@ -83,8 +83,10 @@ impl Net {
             && self.links.values().all(|link| link.state != State::Open)
     }
 
+    /// Each waits for room by itself, so one with a claim passes those without.
     pub(super) fn start_handshakes(&mut self, now: Nanos) {
-        while let Some(&(since, ref handshake)) = self.handshakes.front() {
+        let (mut waiting, mut next_at) = (0, NEVER);
+        while let Some(&(since, ref handshake)) = self.handshakes.get(waiting) {
             let is_source = self.map.plan.peers[self.host].role != Role::Player;
             let is_new = |from| !self.has_lately_answered(from, now);
             let claim = match *handshake {
@@ -96,9 +98,10 @@ impl Net {
             let wait = self.uplink.begin_handshake(claim, now);
             let give_up_at = since + HANDSHAKE_WAIT_MAX;
             if wait > 0 && now < give_up_at {
-                return self.agenda.add(give_up_at.min(now + wait), Due::StartHandshakes);
+                (waiting, next_at) = (waiting + 1, next_at.min(give_up_at).min(now + wait));
+                continue;
             }
-            match self.handshakes.pop_front().map(|(_, handshake)| handshake) {
+            match self.handshakes.remove(waiting).map(|(_, handshake)| handshake) {
                 Some(Handshake::Call(id, peer, route)) if wait == 0 => {
                     self.call(id, (None, peer), route, now)
                 }
@@ -107,6 +110,9 @@ impl Net {
                 Some(Handshake::Answer(from, call)) => self.forget_call(from, call.callers_link),
                 None => {}
             }
+        }
+        if waiting > 0 {
+            self.agenda.add(next_at, Due::StartHandshakes);
         }
     }
 
