@@ -101,13 +101,16 @@ One history of the independent check, with 108 processes, 38 steps, 26 sleeps an
 
 Each of the four had a cause that a rule could mend. The table has the runs that break 5e, of four salts each, with each change added to those before it.
 
-| change | 96000938 | 96000992 | 96002348 | 96005408 |
-| --- | --- | --- | --- | --- |
-| The simulator's handshakes wait for room side by side, as real ones do. A newcomer's had waited behind those of returning attackers, which have no claim. | 1 | 2 | 2 | 4 |
-| An isolated peer asks a caller for contacts at once. The one that knew the way out had called it, and was asked 2.3 s later. | 0 | 2 | 4 | 0 |
-| **Seals also go to the parent that last outran the others.** | 0 | 0 | 0 | 0 |
-| A peer says at once that it has lost its route (dropped) | 0 | 0 | 0 | 0 |
-| Up to six more parents while stamps fail, instead of that (dropped) | 0 | 0 | 0 | 0 |
+| change | 96000992 | 96002348 | 96005408 |
+| --- | --- | --- | --- |
+| none | 2 | 2 | 4 |
+| An isolated peer asks a caller for contacts at once. The one that knew the way out had called it, and was asked 2.3 s later. | 2 | 4 | 0 |
+| **Seals also go to the parent that last outran the others.** | 0 | 0 | 0 |
+| A peer says at once that it has lost its route (dropped) | 0 | 0 | 0 |
+| Up to six more parents while stamps fail, instead of that (dropped) | 0 | 0 | 0 |
+
+Seed 96000938 had two causes. The simulator made a newcomer's handshake wait behind those of returning attackers, which real origins do not: that was 1.0 s of its 1.5. And each answer then took 0.3 s on the origin's full line,
+so two salts of four were still late. A newcomer now sends its first seal straight behind its hello, which saves one of three round trips, and none is.
 
 We had blamed departed bridges for the loops. The cause was a liar that claims a distance of 1, and seals through its own children. They then claim 4, which makes their true parent, at 6, no nearer than they are, so their children's seals go only to the liar.
 A loop cannot outrun the way that it ends in, so the race shows the true parent. In `kestrel-100` the two changes took the score from 1.276 to 1.288 to between 1.281 and 1.286, and the overhead from 3.6 to 3.9% to between 3.7 and 4.0% (three seeds).

@@ -13,7 +13,7 @@ all of that time.
 In 502298 the peer knew nobody that it could call. In 7501041 the origin's line was so full that a round trip took 0.86 s.
 [Expulsions have the same trouble](a-path-was-found-late.md), with twice the time.
 
-**Fix.** [Three causes are mended](../clocks-by-true-time.md#the-last-late-refusals): seals keep to the parent that has proved quickest, an isolated peer asks those who call it for contacts too, and the simulator's handshakes no longer wait behind each other.
+**Fix.** [Four causes are mended](../clocks-by-true-time.md#the-last-late-refusals): seals keep to the parent that has proved quickest, an isolated peer asks those who call it for contacts too, a first seal does not wait for the origin's hello, and the simulator's handshakes no longer wait behind each other.
 
 Before that, we looked for evidence that needs no path, and found none that liars cannot forge. We tried letting an isolated peer that knows few others dial up to four times as fast, within an eighth of its uplink.
 Of 14 kept launches that were late, 2 then held and 2 got later. Of 13 fresh ones, 3 held. Any change reshuffles about as many, and a real newcomer does not know its uplink's speed, so it was dropped.

@@ -13,9 +13,12 @@ use self::turns::Turns;
 use crate::{Cap, PACKET};
 
 /// For each byte that Control sends while Evidence waits, Evidence may send this many: a crowd of
-/// new neighbours can keep a slow uplink's Control busy for seconds. The second figure is the same
-/// for Bulk behind Evidence, so no amount of evidence takes over three quarters of an uplink.
-const OWED_PER_BYTE: [f64; 2] = [1.0, 1.0 / 3.0];
+/// new neighbours can keep a slow uplink's Control busy for seconds.
+const OWED_TO_EVIDENCE: f64 = 1.0;
+
+/// The same for Bulk, for each byte of Control and of Evidence. So blocks have an eighth of an uplink
+/// whatever else wants it, and a quarter beside evidence alone.
+const OWED_TO_BULK: [f64; 2] = [1.0 / 7.0, 1.0 / 3.0];
 
 /// One of a link's three queues, in falling priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -54,7 +57,7 @@ pub struct Scheduler {
     turns: [Turns; 2],
     favoured: BTreeSet<u64>,
     bulk: FairQueue,
-    /// Bytes that Evidence and Bulk may send on the terms of the lane above.
+    /// Bytes that Evidence and Bulk may send on Control's terms.
     owed: [f64; 2],
 }
 
@@ -133,21 +136,15 @@ impl Scheduler {
         mut ready: impl FnMut(u64, Lane) -> bool,
     ) -> Option<(u64, Lane)> {
         self.bulk.release(now);
-        for &lane in &Lane::ALL[..=lowest as usize] {
-            if self.owed.get(lane as usize).is_some_and(|&owed| owed >= PACKET) {
-                // Control may leave no room at all, and then Evidence has only these turns to pay from.
-                let is_passed_on = lane == Lane::Control && self.owed[1] >= PACKET;
-                let passed_on = is_passed_on.then(|| self.first(Lane::Bulk, &mut ready)).flatten();
-                match passed_on.or_else(|| self.first(Lane::ALL[lane as usize + 1], &mut ready)) {
+        for (owed, lane) in [(1, Lane::Bulk), (0, Lane::Evidence)] {
+            if self.owed[owed] >= PACKET {
+                match self.first(lane, &mut ready) {
                     Some(turn) => return Some(turn),
-                    None => self.owed[lane as usize] = 0.0,
+                    None => self.owed[owed] = 0.0,
                 }
             }
-            if let Some(turn) = self.first(lane, &mut ready) {
-                return Some(turn);
-            }
         }
-        None
+        Lane::ALL[..=lowest as usize].iter().find_map(|&lane| self.first(lane, &mut ready))
     }
 
     /// Charges a link for its turn.
@@ -165,8 +162,11 @@ impl Scheduler {
         if sent.has_more {
             self.wake(link, lane);
         }
-        if self.is_waiting(Lane::ALL[index + 1]) {
-            self.owed[index] += bytes * OWED_PER_BYTE[index];
+        if lane == Lane::Control && self.is_waiting(Lane::Evidence) {
+            self.owed[0] += bytes * OWED_TO_EVIDENCE;
+        }
+        if self.is_waiting(Lane::Bulk) {
+            self.owed[1] += bytes * OWED_TO_BULK[index];
         }
     }
 

@@ -77,7 +77,13 @@ fn control_leaves_evidence_half() {
 #[test]
 fn blocks_keep_their_part_of_evidence_while_control_fills_the_line() {
     let lanes = [(1, Lane::Control), (2, Lane::Evidence), (3, Lane::Bulk)];
-    assert_about(&run(&mut Scheduler::default(), &lanes), &[4_286, 4_286, 1_428]);
+    assert_about(&run(&mut Scheduler::default(), &lanes), &[4_038, 4_038, 1_923]);
+}
+
+#[test]
+fn control_leaves_blocks_an_eighth_however_many_links_want_it() {
+    let lanes = [(1, Lane::Bulk), (2, Lane::Control), (3, Lane::Control)];
+    assert_about(&run(&mut Scheduler::default(), &lanes), &[1_250, 4_375, 4_375]);
 }
 
 #[test]

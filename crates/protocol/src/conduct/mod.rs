@@ -18,6 +18,7 @@ use self::noise::Budget;
 pub(crate) use self::noise::Terms;
 pub(crate) use self::trade::TAKERS;
 use self::trade::Trade;
+use crate::time::Allowance;
 use crate::{Fault, Time};
 
 /// More than the attackers of a full launch have tickets. Past it, the stalest is forgotten.
@@ -42,6 +43,13 @@ const SUSPICION_PER_CULPRIT: i32 = 4;
 const SUSPICION_MIN: i32 = -3 * SUSPICION_PER_CULPRIT;
 const SUSPICION_MAX: i32 = 4 * SUSPICION_PER_CULPRIT;
 
+/// Of the unrequested blocks that are each their sender's first, one is judged for so many bytes that our uplink
+/// could carry. Each may cost the whole swarm a proof, and its sender only a new key.
+pub(crate) const UPLINK_PER_UNREQUESTED: usize = 1 << 20;
+
+/// So many can be saved up for, or so many intervals' worth if that is more.
+const UNREQUESTED_SAVED: u32 = 8;
+
 pub(crate) struct Conduct {
     /// A hash map, but nothing loops over it, so a seed still replays exactly.
     records: LruCache<PeerId, Record>,
@@ -51,6 +59,7 @@ pub(crate) struct Conduct {
     suspicion: i32,
     /// When a key that we had let in was last expelled.
     expelled_at: Option<Time>,
+    unrequested: Allowance,
 }
 
 #[derive(Default)]
@@ -62,6 +71,8 @@ struct Record {
     penalty: Option<Penalty>,
     /// It has sent something that no honest peer does.
     has_offended: bool,
+    /// We have asked it for a block, or have left one of its blocks unjudged. All the others are judged.
+    is_always_judged: bool,
     /// For useless blocks and unfounded refusals, since its last penalty.
     demerits: u32,
     /// How long it had held a place without using it, and when its last link ended.
@@ -90,6 +101,7 @@ impl Conduct {
             total: Trade::default(),
             suspicion: SUSPICION_MIN,
             expelled_at: None,
+            unrequested: Allowance::default(),
         }
     }
 
@@ -124,6 +136,22 @@ impl Conduct {
         record.has_offended |= matches!(fault, Fault::Garbage | Fault::Flood | Fault::Forgery);
         record.demerits = 0;
         is_ban.then_some(span)
+    }
+
+    pub(crate) fn asked(&mut self, peer: PeerId) {
+        self.record(peer).is_always_judged = true;
+    }
+
+    /// Whether to judge a block that answers no request, at this `price` in time. If not, its sender's ban will be the longest.
+    pub(crate) fn judges_unrequested(&mut self, now: Time, peer: PeerId, price: Duration) -> bool {
+        let debt_max = price.max(self.interval) * UNREQUESTED_SAVED - price;
+        let is_judged = std::mem::replace(&mut self.record(peer).is_always_judged, true)
+            || self.unrequested.spend(now, price, debt_max);
+        if !is_judged {
+            let last = Penalty { until: now, doublings: DOUBLINGS_MAX, is_ban: true };
+            self.record(peer).penalty = Some(last);
+        }
+        is_judged
     }
 
     /// A key's probation is fixed when we first let it in, so no culprit can lengthen it.

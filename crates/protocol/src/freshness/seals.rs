@@ -198,7 +198,7 @@ impl Seals {
         self.send_batch(cx, anywhere);
     }
 
-    fn send_batch(&mut self, cx: &mut Context, parents: Vec<LinkId>) {
+    pub(crate) fn send_batch(&mut self, cx: &mut Context, parents: Vec<LinkId>) {
         let waiting = std::mem::take(&mut self.waiting);
         let batch = Batch { parents, ..self.close_batch(cx, waiting) };
         if batch.parents.is_empty() {

@@ -1,5 +1,5 @@
 //! How proofs move. Origins and seeders fetch every one. A player fetches those that it needs, and
-//! collects the others when its line has room.
+//! collects the others while they are new, or while it is idle.
 //!
 //! A proof whose culprit no log lists goes up the routes at once, and to every neighbour if it stays
 //! unlisted: parents may collude, and the origins may be out of reach. A proof that is wanted is asked
@@ -11,7 +11,6 @@ mod fetching;
 mod lacked;
 mod offers;
 mod proxy_fetches;
-mod share;
 mod spreading;
 mod witnesses;
 
@@ -33,6 +32,9 @@ use crate::freshness::Routes;
 use crate::time::Allowance;
 use crate::wire::{LIST_MAX, Message};
 use crate::{Fault, LinkId, Output, Role, Time};
+
+/// About the length of a proof.
+const PROOF_LEN: usize = 3 << 10;
 
 /// Proofs in an interval that go up unasked, which saves a round trip. A player may be the only way up
 /// for those below it. A source's parents get the same proofs from hundreds of others.
@@ -140,7 +142,7 @@ struct Pace {
 
 impl Pace {
     fn take_copy(&mut self, cx: &Context) -> bool {
-        let time = cx.upload_time(share::PROOF_LEN).unwrap_or_default();
+        let time = cx.upload_time(PROOF_LEN).unwrap_or_default();
         self.copies.spend(cx.now, time * LINE_PER_COPIES, cx.interval)
     }
 }
@@ -163,7 +165,7 @@ struct Neighbour {
     backlog: usize,
     /// Unlisted culprits whose proofs it has had beyond [`COPIES`].
     favoured: BTreeSet<PeerId>,
-    /// Its part of the share for collectors.
+    /// Its part of the collectors' trickle.
     own_part: Allowance,
 }
 
@@ -265,7 +267,7 @@ impl Proofs {
                     false => self.to_send.push_front((link, name)),
                 }
             }
-            let time = cx.upload_time(share::PROOF_LEN).unwrap_or_default();
+            let time = cx.upload_time(PROOF_LEN).unwrap_or_default();
             self.pace.line.charge(cx.now, time * LINE_PER_ANSWERS);
             self.pace.line.forgive_beyond(cx.now, cx.interval);
         }

@@ -121,8 +121,7 @@ impl Node {
             Message::GetProofs(names) => self.on_ask_proofs(link, &names, false),
             Message::HurryProofs(names) => self.on_ask_proofs(link, &names, true),
             Message::CollectProofs(names) if self.may_upload => {
-                let blocks = self.upload.shares.blocks_in(cx.interval);
-                proofs.wished_for(cx, link, &names, culprits, (blocks, self.upload.is_busy()));
+                proofs.wished_for(cx, link, &names, culprits, self.upload.is_busy());
             }
             Message::LackProofs(names) => proofs.refused(cx, link, &names),
             Message::Proof(proof) | Message::UrgentProof(proof) => self.on_proof(link, *proof),
@@ -225,7 +224,7 @@ impl Node {
         self.mesh.set_whole(link, ranks.is_none());
     }
 
-    /// Even a block that nobody asked for is judged: its signature may be all that convicts.
+    /// Even a block that nobody asked for goes to the gate: its signature may be all that convicts.
     fn on_block(&mut self, link: LinkId, neighbour: Neighbour, block: Block) {
         let cx = &mut self.cx;
         let sender = Sender {

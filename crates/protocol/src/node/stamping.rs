@@ -1,5 +1,7 @@
 //! When seals leave a node, and when an origin answers them and with what time.
 
+use patchswarm_trust::PeerId;
+
 use super::Node;
 use crate::freshness::{Queue, StatedTime};
 use crate::{LinkId, Time};
@@ -37,6 +39,15 @@ impl Node {
         let is_awaited = self.time_source.is_worth_waiting_for();
         if self.time_source.ask(&mut self.cx, self.seals.has_waiting()) && is_awaited {
             self.seals.hold();
+        }
+    }
+
+    /// A newcomer's first seal does not wait for the origin's hello, which a full line may hold up.
+    pub(super) fn seal_behind_hello(&mut self, link: LinkId, peer: PeerId) {
+        let is_new = self.authority.is_none() && self.timers.first_stamp.is_none();
+        let is_origin = self.cx.manifest.origin_index(&peer).is_some();
+        if is_new && is_origin && self.mesh.peer_of(link).is_some() {
+            self.seals.send_batch(&mut self.cx, vec![link]);
         }
     }
 

@@ -10,6 +10,7 @@ use super::partial::Waiting;
 use super::recent::Recent;
 use super::shelf::Shelf;
 use super::{BUDGET_MIB, FULL, Inventory};
+use crate::conduct::UPLINK_PER_UNREQUESTED;
 use crate::context::Context;
 use crate::justice::FailedBlock;
 use crate::store::{Arrived, Held, Place, Source, Task};
@@ -33,6 +34,7 @@ pub(crate) struct Gate {
     arriving: BTreeMap<Arrival, Arriving>,
     /// When those before them were done.
     written: Recent,
+    last_block_at: Option<Time>,
     /// Blocks that have no slot, oldest first.
     pub(super) spares: Vec<Waiting>,
     /// Since when they have left the download no room to go on.
@@ -61,6 +63,7 @@ struct Arriving {
     generation: u32,
     checks_early: bool,
     asked: bool,
+    is_judged: bool,
     slot: Option<u8>,
     at: Time,
     record_us: u64,
@@ -109,6 +112,10 @@ impl Gate {
         self.written.count_within(cx.now, cx.interval / BACKLOG_PARTS) * BACKLOG_PARTS
     }
 
+    pub(crate) fn has_lately_had_blocks(&self, cx: &Context) -> bool {
+        self.last_block_at.is_some_and(|at| cx.now - at < cx.interval)
+    }
+
     pub(crate) fn spare_bytes(&self, cx: &Context) -> u64 {
         ((self.spares.len() + self.shelf.len()) * cx.manifest.layout().block_len()) as u64
     }
@@ -135,6 +142,7 @@ impl Gate {
         let (generation, coefficients) = (block.generation, block.coefficients);
         let arrived = Arrived::now(cx, block);
         let arrival = arrived.arrival();
+        self.last_block_at = Some(cx.now);
         let welcome = asked && self.hash.admits(generation, &signer);
         // From the first block on, those who hold only a part may be asked too.
         if welcome && inventory.is_doubted(generation) {
@@ -149,12 +157,14 @@ impl Gate {
         if slot.is_some() {
             self.hash.progressed(cx, generation);
         }
+        let price = cx.upload_time(UPLINK_PER_UNREQUESTED).unwrap_or_default();
         self.arriving.insert(
             arrival,
             Arriving {
                 link,
                 checks_early,
                 asked,
+                is_judged: asked || cx.conduct.judges_unrequested(cx.now, signer, price),
                 generation,
                 slot,
                 at: cx.now,
@@ -173,8 +183,16 @@ impl Gate {
         held: Option<Held>,
         inventory: &mut Inventory,
     ) {
-        let Some(Arriving { link, checks_early, asked, generation, slot, at, record_us }) =
-            self.arriving.remove(&arrival)
+        let Some(Arriving {
+            link,
+            checks_early,
+            asked,
+            is_judged,
+            generation,
+            slot,
+            at,
+            record_us,
+        }) = self.arriving.remove(&arrival)
         else {
             return;
         };
@@ -188,6 +206,9 @@ impl Gate {
         let age_us = cx.record_us.saturating_sub(record_us);
         let (from, kept) = (header.signer(), slot.map_or(Kept::Memory, |_| Kept::Slot));
         cx.report(Event::Recv { from, arrival, age_us, block: header.into(), kept });
+        if !is_judged {
+            return cx.report(Event::Drop { arrival, why: Unjudged::OverQuota });
+        }
 
         let waiting = Waiting {
             held,

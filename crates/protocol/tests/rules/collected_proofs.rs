@@ -1,4 +1,4 @@
-//! Players come to hold every proof, on a small share of their lines, so that no suspension need lapse.
+//! Players come to hold every proof, while it is new or they are idle, so that no suspension need lapse.
 
 use std::ops::Range;
 
@@ -7,7 +7,7 @@ use patchswarm_protocol::{Input, Role};
 
 use crate::owed_proofs::talk;
 use crate::pairs::claim_route;
-use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig, id};
+use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER};
 
 const CULPRITS: Range<Name> = 100..110;
@@ -154,11 +154,23 @@ fn beside_culprits_while(meanwhile: impl Fn(&mut Rig)) -> Rig {
     rig
 }
 
-/// Its share is one or two in an interval. Eagerness adds 32 at first, and then one in each.
+/// It has only the eager ones: 32 at first, and then one in each interval.
 #[test]
 fn culprits_without_end_take_little_of_a_full_downlink() {
     let rig = beside_culprits_without_end();
-    assert!((32..=32 + 3 * 10).contains(&rig.proofs.len()), "{}", rig.proofs.len());
+    assert!((32..=32 + 10 + 1).contains(&rig.proofs.len()), "{}", rig.proofs.len());
+}
+
+/// Most downlinks never fill, since the swarm's uplinks are the narrower.
+#[test]
+fn nor_do_they_take_more_of_one_that_carries_any_blocks() {
+    let rig = beside_culprits_while(|rig| {
+        let sender = 600 + rig.node.progress().expelled as Name;
+        assert!(rig.link(sender));
+        let block = rig.mix(sender, 0, Flaw::None);
+        rig.say(sender, Message::Block(block));
+    });
+    assert!((32..=32 + 10 + 1).contains(&rig.proofs.len()), "{}", rig.proofs.len());
 }
 
 /// Its downlink is never full, but its loop stands still for half of the twenty intervals.
@@ -166,7 +178,7 @@ fn culprits_without_end_take_little_of_a_full_downlink() {
 fn culprits_without_end_take_little_of_a_starved_processor() {
     assert_eq!(beside_culprits_while(|_| {}).proofs.len(), 400);
     let rig = beside_culprits_while(|rig| rig.pause(INTERVAL / 4));
-    assert!((32..=32 + 3 * 20).contains(&rig.proofs.len()), "{}", rig.proofs.len());
+    assert!((32..=32 + 20 + 1).contains(&rig.proofs.len()), "{}", rig.proofs.len());
 }
 
 /// It has only the eager ones: 32 at first, and then one in each interval.

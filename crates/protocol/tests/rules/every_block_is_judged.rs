@@ -1,10 +1,12 @@
-//! Rule 7: every signed block that arrives whole is judged.
+//! Rule 7: every signed block that arrives whole is judged, but for a flood of strangers' first unrequested ones.
+
+use std::ops::Range;
 
 use patchswarm_coding::Coefficients;
 use patchswarm_protocol::wire::Message;
-use patchswarm_protocol::{Role, Verdict};
+use patchswarm_protocol::{Input, Role, Verdict};
 
-use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, Rig};
+use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig};
 use crate::{ATTACKER, HONEST, keyed_player};
 
 #[test]
@@ -61,6 +63,46 @@ fn a_block_is_judged_however_many_useless_ones_follow_it() {
     (100..200).for_each(|name| rig.upload_useless(name, 3));
     (0..3).for_each(|_| rig.key_round(ORIGIN));
     assert!(rig.has_accused(ATTACKER));
+}
+
+const SLOW_UPLINK: Input = Input::UplinkSpeed(100_000);
+
+/// A slow source, which has had one bad block pushed at it by each of these.
+fn pushed_at(names: Range<Name>) -> Rig {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
+    rig.give(SLOW_UPLINK);
+    names.for_each(|name| push(&mut rig, name));
+    rig
+}
+
+fn push(rig: &mut Rig, name: Name) {
+    assert!(rig.link_to(name).is_some() || rig.link(name));
+    let block = rig.mix(name, 0, Flaw::Bit(0));
+    rig.say(name, Message::Block(block));
+}
+
+#[test]
+fn a_flood_of_new_keys_has_few_unrequested_blocks_judged_and_gains_nothing_by_repeating_them() {
+    let mut rig = pushed_at(100..120);
+    assert_eq!((100..120).filter(|&name| rig.has_expelled(name)).count(), 8);
+    rig.wait(INTERVAL * 15);
+    assert!((100..120).all(|name| !rig.link(name)));
+    rig.wait(INTERVAL * 2);
+    (108..120).for_each(|name| push(&mut rig, name));
+    assert!((100..120).all(|name| rig.has_expelled(name)));
+}
+
+/// It may be taken for the answer to a request on an earlier link.
+#[test]
+fn an_unrequested_block_is_judged_in_a_flood_too_if_its_sender_was_ever_asked() {
+    let mut rig = keyed_player(1);
+    rig.link_holder(ATTACKER);
+    assert_eq!(rig.offer(ATTACKER, 1).len(), 1);
+    rig.hang_up(ATTACKER);
+    rig.give(SLOW_UPLINK);
+    (100..120).chain([ATTACKER]).for_each(|name| push(&mut rig, name));
+    rig.key_round(ORIGIN);
+    assert_eq!(rig.mac_verdicts(Verdict::Fail), 8 + 1);
 }
 
 /// With no keys nothing judges these blocks until their generation is whole.

@@ -1,9 +1,8 @@
 //! A player collects the proofs that nobody is waiting for, so that no later partition or lost disk
 //! can make it let a culprit in again.
 //!
-//! Both ends give this a small share of their lines, and every other proof comes out of that share
-//! first. Where both lines and our processor have room, proofs also follow each other one at a time.
-//! A few new proofs cannot wait for that, since so few disks hold them. They are collected eagerly.
+//! It asks for one at a time, and only while its line and its processor are idle. A few new proofs
+//! cannot wait for that, since so few disks hold them. They are collected eagerly.
 //! A request is only a wish: nothing is owed or searched for on its account.
 
 use patchswarm_trust::PeerId;
@@ -12,7 +11,6 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::Proofs;
 use super::lacked::Lacked;
-use super::share::Share;
 use crate::context::Context;
 use crate::freshness::Routes;
 use crate::justice::Culprits;
@@ -24,9 +22,6 @@ use crate::{LinkId, Time};
 /// A player collects until it holds so many proofs: a whole launch's, in 50 MB. Where tickets are
 /// free, so are proofs, and they must not fill its disk.
 const COLLECTED_MAX: usize = 16_384;
-
-/// The most proofs in one request, of which there are two in an interval.
-pub(super) const WISHES_MAX: usize = 64;
 
 /// Proofs that may be asked for eagerly: so many at once, and one more for each interval. That is
 /// whether or not the downlink is full, of an origin first, and again of another after a quarter of an interval.
@@ -43,7 +38,7 @@ const MISSES_MAX: u8 = 2;
 pub(super) struct Collection {
     lacked: Lacked,
     ask_at: Time,
-    /// The neighbour that we last asked, and the last proof that we named to it.
+    /// The neighbour that we last asked, and the proof that we named to it.
     asked: Option<(LinkId, PeerId)>,
     /// That proof has come.
     is_answered: bool,
@@ -52,7 +47,6 @@ pub(super) struct Collection {
     /// The neighbour that brought the latest word of a culprit. Of the nearer ones it is asked first:
     /// anyone can claim a short route, but this one has shown that evidence comes through it.
     informant: Option<LinkId>,
-    downlink: Share,
     eager: Allowance,
     eager_until: Time,
 }
@@ -75,68 +69,44 @@ impl Collection {
         cx.now < self.eager_until && self.eager.has(cx.now, EAGER_MAX, cx.interval * EAGER_MAX)
     }
 
-    /// Only a new proof counts, or a neighbour could use up the share by repeating one.
-    pub(super) fn received(&mut self, cx: &Context, link: LinkId, culprit: PeerId) {
-        self.downlink.charge(cx);
+    pub(super) fn received(&mut self, link: LinkId, culprit: PeerId) {
         self.is_answered |= self.asked == Some((link, culprit));
     }
 }
 
 impl Proofs {
-    pub(crate) fn collects_eagerly(&self, cx: &Context) -> bool {
-        self.collection.is_eager(cx)
-    }
-
-    /// Asks a neighbour for some of the proofs that we lack. Those that it does not send come up
-    /// again later, for another. Our downlink has lately carried so many `blocks` in an interval.
-    /// If that or our processor `is_busy`, we keep to the share.
+    /// Asks a neighbour for a proof that we lack. If that does not come, it comes up again later, for another.
     pub(crate) fn collect(
         &mut self,
         cx: &mut Context,
         culprits: &Culprits,
         routes: &Routes,
-        blocks: u32,
-        is_busy: bool,
+        is_idle: bool,
     ) {
         let is_eager = self.collection.is_eager(cx);
-        let Collection {
-            lacked,
-            ask_at,
-            asked,
-            is_answered,
-            misses,
-            informant,
-            downlink,
-            eager,
-            ..
-        } = &mut self.collection;
-        downlink.set_carried(cx, blocks);
-        let goes_on = *is_answered && (is_eager || !is_busy) && self.wanted.is_empty();
-        if (cx.now < *ask_at && !goes_on) || culprits.count_proven() >= COLLECTED_MAX {
+        let Collection { lacked, ask_at, asked, is_answered, misses, informant, eager, .. } =
+            &mut self.collection;
+        let is_due = cx.now >= *ask_at || (*is_answered && self.wanted.is_empty());
+        if !(is_due && (is_eager || is_idle)) || culprits.count_proven() >= COLLECTED_MAX {
             return;
         }
-        let room = downlink.room(cx).max(usize::from(goes_on || is_eager));
-        let mut names = Vec::new();
-        while names.len() < room.min(WISHES_MAX)
-            && let Some(name) = lacked.pop_due(cx)
-        {
+        let name = loop {
+            let Some(name) = lacked.pop_due(cx) else { return };
             if !culprits.is_proven(&name) {
                 // It may be on its way for an interval, but hardly ever is.
                 lacked.push_back(cx, name, cx.now + cx.interval / if is_eager { 4 } else { 1 });
-                names.extend((!self.wanted.contains_key(&name)).then_some(name));
+                if !self.wanted.contains_key(&name) {
+                    break name;
+                }
             }
-        }
-        let Some(&last) = names.last() else { return };
-        if is_eager {
-            eager.charge(cx.now, cx.interval * names.len() as u32);
-            eager.forgive_beyond(cx.now, cx.interval * EAGER_MAX);
-        }
+        };
+        eager.charge(cx.now, cx.interval * u32::from(is_eager));
         let last_asked = asked.map(|(link, _)| link);
         let giver = last_asked.filter(|_| std::mem::take(is_answered));
         // Sources have every proof, but seeders may be colluders, and an origin may be busy.
         let others = self.links.iter().filter(|(link, _)| Some(**link) != last_asked);
         let origins = others.clone().filter(|(_, it)| it.is_origin && is_eager).map(|it| *it.0);
-        let sources = others.clone().filter(|(_, it)| it.is_source).map(|it| *it.0);
+        let sources = others.clone().filter(|(_, it)| it.is_source && is_eager).map(|it| *it.0);
         let looks_up = is_eager && *misses >= MISSES_MAX;
         let nearer = others.map(|it| *it.0).filter(|&it| looks_up && routes.is_nearer(cx, it));
         let mut nearer = Vec::from_iter(nearer);
@@ -150,7 +120,7 @@ impl Proofs {
             .or_else(|| self.links.keys().copied().choose(&mut cx.rng.evidence));
         *misses = if giver.is_some() || looks_up { 1 } else { misses.saturating_add(1) };
         *ask_at = cx.now + jitter(&mut cx.rng.evidence, cx.interval / if is_eager { 4 } else { 2 });
-        *asked = link.map(|link| (link, last));
-        link.into_iter().for_each(|link| cx.send(link, Message::CollectProofs(names.clone())));
+        *asked = link.map(|link| (link, name));
+        link.into_iter().for_each(|link| cx.send(link, Message::CollectProofs(vec![name])));
     }
 }

@@ -6,8 +6,7 @@
 use patchswarm_trust::PeerId;
 use rand::RngExt;
 
-use super::Proofs;
-use super::share::PROOF_LEN;
+use super::{PROOF_LEN, Proofs};
 use crate::context::Context;
 use crate::freshness::Routes;
 use crate::justice::Culprits;

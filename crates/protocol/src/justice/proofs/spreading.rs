@@ -73,7 +73,7 @@ impl Proofs {
     /// We now have this proof, and offer it to those who wait for it.
     fn obtained(&mut self, cx: &Context, culprit: PeerId, from: Option<LinkId>) {
         if let Some(link) = from {
-            self.collection.received(cx, link, culprit);
+            self.collection.received(link, culprit);
             self.links.entry(link).and_modify(|it| it.has_helped = true);
         }
         self.wanted.remove(&culprit);

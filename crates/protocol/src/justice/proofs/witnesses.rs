@@ -6,15 +6,12 @@
 
 use std::time::Duration;
 
-use super::Proofs;
+use super::{PROOF_LEN, Proofs};
 use crate::LinkId;
 use crate::context::Context;
 
 /// Unasked copies take one part in so many of our uplink, unless we have no route to an origin.
 const REWARDS_PER_LINE: u32 = 32;
-
-/// About the length of a proof.
-const PROOF_LEN: usize = 3 << 10;
 
 /// A witness hurries for so many proofs of listed culprits in so many intervals.
 const HURRIED: (u32, u32) = (2, 32);
