@@ -422,6 +422,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A folder did not finish from a mirror that limits connections](a-folder-passed-a-mirrors-connection-limit.md) | new | mended |
 | S2 | [A folder of small files did not finish from a mirror that failed now and then](small-files-did-not-come-from-a-mirror.md) | new | mended |
 | S2 | [A folder on another disk, or a link on exFAT, left the game half updated on every run](commit-that-could-never-end.md) | F13 | mended |
+| S2 | [A folder that cannot be synced stopped every command](a-folder-that-cannot-be-synced-stopped-every-command.md) | new | mended |
 | S2 | [A folder's download that was replaced by a copy was fetched over and over](a-copied-partial-was-fetched-for-ever.md) | new | mended |
 | S2 | [A forged source address took over a new link](a-forged-address-took-over-a-link.md) | T3 | mended |
 | S2 | [A fork keeps an install from a granted key's release](a-fork-keeps-an-install-from-a-granted-keys-release.md) | new | mended |
@@ -692,6 +693,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [`cancel` said that it had deleted a pre-load that it kept](cancel-says-deleted-and-keeps-the-pre-load.md) | new | mended |
 | S2 | [`get --repair` took a game apart for a patch that was withdrawn](a-repair-took-a-game-apart-for-a-withdrawn-patch.md) | new | mended |
 | S2 | [`get` called a release saved in an old game's folder](get-calls-a-release-saved-in-an-old-game.md) | new | mended |
+| S2 | [`get` could not lock its output on NFS](get-could-not-lock-its-output-on-nfs.md) | new | mended |
 | S2 | [`get` took the player's link for rot, and deleted it](get-took-a-link-for-rot.md) | F18 | mended |
 | S2 | [`installed` ignored damage that `verify` had found](installed-ignores-damage-that-verify-found.md) | new | mended |
 | S2 | [`promote --copy` from a restored site drops an origin's move](promote-copies-a-release-without-its-move.md) | new | mended |
@@ -844,6 +846,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A test of fleets could miss its own start](a-fleet-test-missed-its-start.md) | new | mended |
 | S3 | [A thawed origin counted the votes of neighbours that had gone](a-thawed-origin-counts-old-votes.md) | K5 | mended |
 | S3 | [A thawed peer threw its stamps away, and asked for no new one](keys-voided-a-seal-and-none-followed.md) | new | mended |
+| S3 | [A variable kept its carriage return](a-variable-kept-its-carriage-return.md) | new | mended |
 | S3 | [A web page could read the dashboard, and idle callers held up `/health`](the-dashboard-answered-any-name.md) | O16 | mended |
 | S3 | [A whole build is refused because of an old `--from`](an-old-from-is-taken-for-a-folder-of-changed-files.md) | new | mended |
 | S3 | [A withdrawal left a rotten output under the name of a download](a-withdrawal-left-a-rotten-output-renamed.md) | new | mended |

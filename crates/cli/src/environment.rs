@@ -8,6 +8,24 @@ use clap::{Arg, ArgAction, ArgMatches, Command};
 use patchswarm_runtime::is_url;
 use patchswarm_trust::ChannelFile;
 
+/// Takes the white space off the ends of our variables, such as the carriage returns of a file of
+/// settings that was saved on Windows. Clap reads them itself, so they are changed in place.
+///
+/// # Safety
+///
+/// No other thread may be running.
+#[allow(unsafe_code, reason = "changing the environment races with other threads' reads")]
+pub unsafe fn trim_variables() {
+    for (name, value) in env::vars_os() {
+        if let (Some(name), Some(value)) = (name.to_str(), value.to_str())
+            && name.starts_with("PATCHSWARM_")
+        {
+            // SAFETY: the caller has no other thread.
+            unsafe { env::set_var(name, value.trim()) };
+        }
+    }
+}
+
 /// Applies to all subcommands, so that a new option cannot be forgotten.
 pub(crate) fn with_variables(command: Command) -> Command {
     let typed = command.clone().ignore_errors(true).try_get_matches().ok();
@@ -49,7 +67,7 @@ fn with_variable(arg: Arg) -> Arg {
     let name = format!("PATCHSWARM_{name}");
     match (arg.get_action(), env::var(&name)) {
         // As in `PATCHSWARM_UP_MBIT=`, which a template of settings leaves behind.
-        (_, Ok(value)) if value.trim().is_empty() => arg,
+        (_, Ok(value)) if value.is_empty() => arg,
         // Clap would count it as given, for the options that it requires or excludes.
         (ArgAction::SetTrue, Ok(value)) if switch(&value) == Some(false) => arg,
         (ArgAction::SetTrue, _) => arg.env(name).value_parser(BoolishValueParser::new()),

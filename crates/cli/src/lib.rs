@@ -32,6 +32,7 @@ pub use args::GetArgs;
 use args::OriginArgs;
 pub use command::Cli;
 use command::{Command, EvidenceCommand};
+pub use environment::trim_variables;
 use screen::Voice;
 use studio::named;
 

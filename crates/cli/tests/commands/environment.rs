@@ -41,6 +41,20 @@ fn a_comma_parts_values_in_a_variable_but_not_on_the_command_line() {
 }
 
 #[test]
+fn white_space_around_a_variable_changes_nothing() {
+    let launch = Launch::new(GENERATION, "--open");
+    let _origin = launch.origin();
+    let mut command = launch.command(GET);
+    for (name, value) in [("UP_MBIT", " 900 "), ("STATE", "kept\r"), ("JSON", "1\r\n")] {
+        command.env(format!("PATCHSWARM_{name}"), value);
+    }
+    let mut player = Process::spawn(command);
+    player.expect("saved");
+    player.expect_success();
+    assert!(launch.has("kept") && !launch.has("kept\r"));
+}
+
+#[test]
 fn a_switch_that_is_off_needs_nothing() {
     let launch = Launch::new(0, "--open");
     start_with(&launch, GET, ("PATCHSWARM_COMMANDS", "0")).expect_success();

@@ -9,7 +9,7 @@ use crate::updates::release;
 fn a_product_with_a_stray_space_is_not_released() {
     let launch = released(&[], "--product game");
     let mut command = launch.command("release v2 --keys r1 --out r2 --origin localhost:1");
-    command.env("PATCHSWARM_PRODUCT", "game ");
+    command.args(["--product", "game "]);
     Process::spawn(command).expect_failure(2, "ends with a space");
 }
 

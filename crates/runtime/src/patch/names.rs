@@ -1,14 +1,15 @@
 //! The names that a download goes by, and what can be proved of whatever is at `OUTPUT.partial`.
 
+use std::fs::OpenOptions;
 use std::io::{ErrorKind, Read, Write};
 use std::path::Path;
 
 use patchswarm_trust::PatchId;
 
 use super::folder::remove_listed;
-use crate::Error;
 use crate::files::{self, Access, FileContext, Kind, Lock, Place};
 use crate::state::{Fingerprint, Known, Ownership, State, known_in};
+use crate::{Error, platform};
 
 /// With a patch's id, the note in a mark: the partial is that patch's output, and no repair has
 /// written to it yet.
@@ -123,7 +124,13 @@ impl Names {
     pub(super) fn lock(&self, path: &Path) -> Result<Option<Lock>, Error> {
         let instead = self.output.with_suffix(".patchswarm-lock");
         let lock = |file| Lock::among_ours(file, path, path == &*self.output);
-        instead.open_to_lock(path).and_then(lock).to("lock", path)
+        // Only where it must be: a program that is open for writing cannot be run.
+        let as_writer = || files::open_plain(path, OpenOptions::new().read(true).write(true));
+        match instead.open_to_lock(path).and_then(lock) {
+            Err(error) if platform::lock_needs_a_writer(&error) => as_writer().and_then(lock),
+            result => result,
+        }
+        .to("lock", path)
     }
 
     /// The record that vouches for what is at `partial` now, and for nothing that takes its place.
