@@ -6,7 +6,7 @@ use std::{
     io::{self, ErrorKind, IoSliceMut},
     net::{IpAddr, SocketAddr},
     sync::{
-        Arc, Mutex, OnceLock, Weak,
+        Arc, Mutex, OnceLock, RwLock, Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -36,6 +36,8 @@ const READ_MAX: usize = 1 << 16;
 const READS_PER_TURN: (usize, usize) = (32, 1024);
 /// A socket whose reads have failed so often in a row is broken.
 const ERRORS_MAX: usize = 100;
+/// How Windows tells a reader that an earlier datagram has reached its hop limit.
+const WSAENETRESET: i32 = 10_052;
 /// The pause before each try at binding a socket again.
 const REBIND_PAUSE: Duration = Duration::from_millis(250);
 
@@ -65,6 +67,8 @@ struct Socket {
     /// The datagrams that one call may send. The library's own count falls to one for good after
     /// any `EINVAL`, which a stranger's choice of address can cause.
     batch_max: AtomicUsize,
+    /// Written while the socket's hop limit is lowered. Not every system takes one with a datagram.
+    hop_limit: RwLock<()>,
 }
 
 /// What all readers share. The buffer is never held across an `await`.
@@ -107,6 +111,36 @@ impl Sockets {
     /// Sends datagrams that are all `each_len` long, but for the last. It never waits, since one full
     /// path must not hold up the others. What cannot be sent is lost.
     pub(crate) fn send(&self, path: &Path, datagrams: &[u8], each_len: usize) -> Option<TooLarge> {
+        let (slot, remote, local) = self.ends_of(path)?;
+        let socket = lock(&slot.socket).upgrade()?;
+        let _usual = socket.hop_limit.read();
+        for batch in datagrams.chunks(socket.batch_max.load(Relaxed).saturating_mul(each_len)) {
+            let Err(error) = socket.send(remote, local, batch, each_len) else { continue };
+            // Apple's systems say so of a socket that they took away during a suspend.
+            if matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::NotConnected) {
+                slot.is_broken.notify_one();
+            } else if noq_udp::is_msg_size_err(&error) {
+                return Some(TooLarge(each_len.min(batch.len())));
+            }
+        }
+        None
+    }
+
+    /// Sends one datagram that no more than `hops` routers will see.
+    pub(crate) fn send_within(&self, path: &Path, datagram: &[u8], hops: u8) -> Option<()> {
+        let (slot, remote, local) = self.ends_of(path)?;
+        let socket = lock(&slot.socket).upgrade()?;
+        let (_alone, options) = (socket.hop_limit.write(), socket.udp.options());
+        let (usual, set): (_, fn(&socket2::Socket, u32) -> _) = match remote {
+            SocketAddr::V4(_) => (options.ttl_v4().ok()?, socket2::Socket::set_ttl_v4),
+            _ => (options.unicast_hops_v6().ok()?, socket2::Socket::set_unicast_hops_v6),
+        };
+        set(&options, hops.into()).ok()?;
+        socket.send(remote, local, datagram, datagram.len()).ok();
+        set(&options, usual).ok()
+    }
+
+    fn ends_of(&self, path: &Path) -> Option<(&Slot, SocketAddr, Option<IpAddr>)> {
         let (slot, remote, local) = match *path {
             Path::Udp { remote, local } => {
                 let is_alike =
@@ -119,17 +153,7 @@ impl Sockets {
             _ => return None,
         };
         let remote = if slot.bound.is_ipv4() { path.udp_address()? } else { remote };
-        let socket = lock(&slot.socket).upgrade()?;
-        for batch in datagrams.chunks(socket.batch_max.load(Relaxed).saturating_mul(each_len)) {
-            let Err(error) = socket.send(remote, local, batch, each_len) else { continue };
-            // Apple's systems say so of a socket that they took away during a suspend.
-            if matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::NotConnected) {
-                slot.is_broken.notify_one();
-            } else if noq_udp::is_msg_size_err(&error) {
-                return Some(TooLarge(each_len.min(batch.len())));
-            }
-        }
-        None
+        Some((slot, remote, local))
     }
 
     /// Not every system revives a socket when its address comes back. So a socket whose address this
@@ -201,6 +225,7 @@ impl Socket {
             udp: Watched::new(socket)?,
             state,
             batch_max,
+            hop_limit: RwLock::default(),
         }))
     }
 
@@ -248,6 +273,7 @@ impl Socket {
                 Ok(count) => (errors, reads) = (0, reads + count),
                 // Windows reports here that an earlier datagram found no listener.
                 Err(error) if error.kind() == ErrorKind::ConnectionReset => {}
+                Err(error) if cfg!(windows) && error.raw_os_error() == Some(WSAENETRESET) => {}
                 Err(_) => errors += 1,
             }
             if reads >= reads_max {

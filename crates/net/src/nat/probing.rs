@@ -22,8 +22,10 @@ use super::{
     Nat,
     budget::{Reservation, Side},
     introducers::Introducer,
-    leave, lock, send,
-    signal::{Key, Kind, Nonce, Permit, Signal, Way},
+    leave, lock,
+    openers::send_opener,
+    send,
+    signal::{Key, Kind, Nonce, Permit, Reach, Signal, Way},
     surroundings::is_global,
 };
 use crate::{lines::Line, path::Path};
@@ -44,6 +46,12 @@ const BATCH_PAUSE: (Duration, Duration) = (Duration::from_millis(8), Duration::f
 
 /// The pause after the first probe of a known address. It doubles up to the most.
 const REPEAT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(500));
+
+/// How long a callee leaves the probing to a caller whose NAT is not open yet: time for the permit,
+/// and for one lost datagram. The callee's own probes are needed only if its opener has fallen short.
+const CALLER_FIRST: Duration = Duration::from_millis(800);
+/// How long a callee's scan waits for the caller's openers.
+const OPENERS_FIRST: Duration = Duration::from_millis(400);
 
 /// Who waits for news of each attempt.
 #[derive(Default)]
@@ -88,7 +96,7 @@ impl Attempt {
         self.heard.recv().await
     }
 
-    /// Sets the budget aside at once. The future probes, and ends in the first path that works.
+    /// Sets the budget aside and opens our NAT at once. The future probes, and ends in the first path that works.
     pub(super) fn permitted(
         mut self,
         from: Introducer,
@@ -96,11 +104,15 @@ impl Attempt {
         side: Side,
     ) -> impl Future<Output = Option<Path>> {
         let (nat, is_scan) = (&self.nat, permit.way == Way::Scan);
-        let own = nat.introducers.reach().kind;
-        self.reservation = is_scan.then(|| lock(&nat.budget).begin(side, own));
+        let own = nat.introducers.reach();
+        self.reservation = is_scan.then(|| lock(&nat.budget).begin(side, own.kind));
+        let probe = Signal::probe(self.nonce, &permit.peer);
+        let must_wait = !permit.is_open && permit.way == Way::Punch && are_cones(own, permit.reach);
+        let closed = must_wait.then(|| Path::udp(permit.seen));
+        closed.iter().for_each(|path| send_opener(nat, path, &probe));
         async move {
-            let Self { nat, nonce, heard, reservation } = &mut self;
-            let (paths, patience) = match permit.way {
+            let Self { nat, heard, reservation, .. } = &mut self;
+            let (mut paths, patience) = match permit.way {
                 // A round trip between two satellite links takes over a second.
                 Way::Punch => (known_paths(nat, &permit), Duration::from_secs(2)),
                 Way::Scan => (known_paths(nat, &permit), Duration::from_secs(3)),
@@ -108,7 +120,11 @@ impl Attempt {
                 Way::Relay => (vec![relayed(nat, from, &permit.peer)?], Duration::from_secs(4)),
                 Way::Busy => return None,
             };
-            let probe = Signal::probe(*nonce, &permit.peer);
+            paths.retain(|path| Some(path) != closed.as_ref());
+            let later = async {
+                sleep(CALLER_FIRST).await;
+                repeat(nat, closed.as_slice(), &probe).await
+            };
             let scanned = async {
                 let has_leave = async || match from {
                     Introducer::Listed(home) => leave::get(nat, home, &permit).await.is_some(),
@@ -117,16 +133,24 @@ impl Attempt {
                 if let Some(reservation) = reservation
                     && has_leave().await
                 {
+                    if own.tracks && side == Side::Callee {
+                        sleep(OPENERS_FIRST).await;
+                    }
                     scan(nat, &permit, &probe, reservation).await;
                 }
                 pending().await
             };
-            tokio::select! {
+            let path = tokio::select! {
                 biased;
-                path = timeout(patience, first_path(heard)) => path.ok()?,
+                path = timeout(patience, first_path(heard)) => path.ok().flatten(),
                 never = repeat(nat, &paths, &probe) => match never {},
+                never = later => match never {},
                 path = scanned => path,
+            };
+            if is_scan && own.kind == Kind::Cone {
+                nat.introducers.on_scan(own.tracks, path.is_some());
             }
+            path
         }
     }
 }
@@ -138,6 +162,11 @@ impl Drop for Attempt {
             lock(&self.nat.budget).end(reservation);
         }
     }
+}
+
+/// Only then does a punch depend on both ends keeping their outside ports.
+fn are_cones(ours: Reach, theirs: Reach) -> bool {
+    [ours, theirs].iter().all(|it| it.kind == Kind::Cone && !it.takes_calls())
 }
 
 async fn first_path(heard: &mut mpsc::Receiver<Heard>) -> Option<Path> {
@@ -187,6 +216,8 @@ async fn scan(
     } else {
         nat.transport.sockets.scanning_paths(permit.seen)
     };
+    let send =
+        if permit.reach.kind == Kind::Cone && permit.reach.tracks { send_opener } else { send };
     let (mut pause, mut due) = (BATCH_PAUSE.0, Instant::now());
     for batch in paths.chunks(BATCH) {
         sleep_until(due.into()).await;

@@ -23,8 +23,8 @@ use self::ration::{Cost, Rations};
 use super::{
     leave::KEEPERS,
     signal::{
-        Cookie, Ipv6Claim, Key, Kind, Nonce, Permit, Reach, Registration, Request, Signal, Token,
-        Way,
+        Cookie, Ipv6Claim, Key, Kind, Nonce, Permit, Reach, Registration, Request, Signal, Terms,
+        Token, Way,
     },
     subscriber,
 };
@@ -101,6 +101,8 @@ struct Call {
     caller: Party,
     callee: Party,
     way: Way,
+    /// The caller has opened its NAT to the callee.
+    is_opened: bool,
     is_replied: bool,
     at: Instant,
 }
@@ -157,11 +159,11 @@ impl Rendezvous {
                 let renew_s = (self.entries.len() / RENEWALS_PER_S).clamp(RENEW_S.0, RENEW_S.1);
                 sighting(is_in.then_some(renew_s as u8))
             }
-            Request::Call { nonce, caller, callee, reach, least, may_scan } => {
+            Request::Call { nonce, caller, callee, reach, terms } => {
                 let callee = self.entries.get(&callee).filter(|_| allow(callee))?.0;
                 let reach = self.proved(reach, now);
                 let caller = Party { key: caller, route, token, reach, is_at_home: false };
-                self.call(now, nonce, [caller, callee], least, may_scan)
+                self.call(now, nonce, [caller, callee], terms)
             }
             Request::Reply { nonce, accepted } => self.reply(now, nonce, (route, token), accepted),
             // The asker pays as much, or one could use up the rations of all addresses.
@@ -226,8 +228,7 @@ impl Rendezvous {
         now: Instant,
         nonce: Nonce,
         [caller, callee]: [Party; 2],
-        least: Way,
-        may_scan: bool,
+        Terms { least, may_scan, opened }: Terms,
     ) -> Answer {
         self.rations.take(now, caller.subscriber(), Cost::Small).then_some(())?;
         if !self.calls.contains_key(&nonce) && self.calls.len() < self.keeper.calls_max() {
@@ -244,8 +245,8 @@ impl Rendezvous {
             {
                 way = Way::Busy;
             }
-            let is_replied = way == Way::Busy;
-            self.calls.insert(nonce, Call { caller, callee, way, is_replied, at: now });
+            let (is_opened, is_replied) = (opened == Some(callee.route.remote), way == Way::Busy);
+            self.calls.insert(nonce, Call { caller, callee, way, is_opened, is_replied, at: now });
         }
         // A caller repeats itself when a datagram is lost, and so do we.
         let call = self.calls.get(&nonce).filter(|call| call.caller.route == caller.route)?;
@@ -304,11 +305,11 @@ impl Party {
         scan_cost(self.reach.kind)
     }
 
-    /// A permit for `other` to probe this party.
+    /// A permit for `other` to probe this party. A callee opens its NAT before it replies.
     fn permit_for(&self, other: &Self, nonce: Nonce, way: Way) -> Permit {
         let shares_router = self.route.remote.ip() == other.route.remote.ip();
         let reach = Reach { local: self.reach.local.filter(|_| shares_router), ..self.reach };
-        Permit { nonce, way, peer: self.key, seen: self.route.remote, reach }
+        Permit { nonce, way, peer: self.key, seen: self.route.remote, reach, is_open: true }
     }
 }
 
@@ -319,6 +320,7 @@ fn scan_cost(scanned: Kind) -> Cost {
 impl Call {
     fn offer(&self, nonce: Nonce) -> (Route, Signal) {
         let permit = self.caller.permit_for(&self.callee, nonce, self.way);
+        let permit = Permit { is_open: self.is_opened, ..permit };
         (self.callee.route, Signal::Offer { token: self.callee.token, permit })
     }
 

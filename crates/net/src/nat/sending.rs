@@ -13,13 +13,21 @@ use crate::{
 
 /// A signal that cannot be sent is as good as lost, and whoever needs an answer asks again.
 pub(super) fn send(nat: &Nat, path: &Path, signal: &Signal) {
+    send_within(nat, path, signal, None);
+}
+
+/// The same by UDP, with a hop limit in place of the system's.
+pub(super) fn send_within(nat: &Nat, path: &Path, signal: &Signal, hop_limit: Option<u8>) {
     let bytes = signal.encode();
     // With no limit, the pacer needs only the scans, to predict the uplink's queue. The rest have no
     // bound then, and must not stop the links where the uplink is faster than we guess.
     if nat.shares().has_limit() || matches!(signal, Signal::Probe { .. }) {
         nat.lines.pacer(Line::Internet).count_signal(bytes.len() + PACKET_HEADERS, Instant::now());
     }
-    nat.transport.send(path, &bytes);
+    match hop_limit {
+        Some(hops) => _ = nat.transport.sockets.send_within(path, &bytes, hops),
+        None => nat.transport.send(path, &bytes),
+    }
 }
 
 /// Waits for its turn among the calls.

@@ -64,13 +64,23 @@ pub(super) enum Request {
     /// Asks that calls for this key be put through to the sender. A seeder permits scans only if it
     /// `is_home` to the callee.
     Register { key: Key, reach: Reach, signature: Signature, is_home: bool },
-    /// Asks to meet `callee`, by the first way that applies from `least` on. `may_scan` says
-    /// whether the caller's budget has room.
-    Call { nonce: Nonce, caller: Key, callee: Key, reach: Reach, least: Way, may_scan: bool },
+    /// Asks to meet `callee`.
+    Call { nonce: Nonce, caller: Key, callee: Key, reach: Reach, terms: Terms },
     /// Takes an offer or declines it.
     Reply { nonce: Nonce, accepted: bool },
     /// Asks for leave to scan an address, behind which is a NAT of this kind.
     Scan { nonce: Nonce, address: IpAddr, kind: Kind },
+}
+
+/// How a caller is ready to meet.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Terms {
+    /// The first way that applies from this one on is taken.
+    pub(super) least: Way,
+    /// Whether its budget has room.
+    pub(super) may_scan: bool,
+    /// Where it takes the callee to be, and has sent an [opener](super::openers).
+    pub(super) opened: Option<SocketAddr>,
 }
 
 /// An origin's leave to probe one address, once. Both ends of a call get one.
@@ -83,6 +93,8 @@ pub(super) struct Permit {
     /// Where the origin saw its datagrams come from.
     pub(super) seen: SocketAddr,
     pub(super) reach: Reach,
+    /// It has opened its NAT to us.
+    pub(super) is_open: bool,
 }
 
 /// How two peers try to meet, cheapest first.
@@ -107,6 +119,8 @@ pub(super) struct Reach {
     /// Its address on its own network, for those behind the same router.
     pub(super) local: Option<SocketAddrV4>,
     pub(super) ipv6: Option<Ipv6Claim>,
+    /// Its NAT seems to [track strangers](super::openers::Tracking).
+    pub(super) tracks: bool,
 }
 
 /// A peer's IPv6 address.
@@ -146,11 +160,10 @@ impl Way {
     /// The first way from `least` on that can join two peers, each given with its outside address.
     pub(super) fn between(ends: [(IpAddr, Reach); 2], least: Self) -> Self {
         let [(first_at, first), (second_at, second)] = ends;
-        let takes_calls = |reach: &Reach| reach.kind == Kind::Public || reach.mapped.is_some();
         let symmetric = [first, second].iter().filter(|it| it.kind == Kind::Symmetric).count();
         let can_punch = symmetric == 0
-            || takes_calls(&first)
-            || takes_calls(&second)
+            || first.takes_calls()
+            || second.takes_calls()
             || first_at == second_at
             || (first.ipv6.is_some() && second.ipv6.is_some());
         match least {
@@ -161,11 +174,17 @@ impl Way {
     }
 }
 
+impl Reach {
+    pub(super) fn takes_calls(&self) -> bool {
+        self.kind == Kind::Public || self.mapped.is_some()
+    }
+}
+
 impl Permit {
     /// What is left of it on a seeder's word: no scan, and no address but the one.
     pub(super) fn distrusted(self) -> Self {
         let way = if self.way == Way::Scan { Way::Busy } else { self.way };
-        Self { way, reach: Reach::default(), ..self }
+        Self { way, reach: Reach { kind: self.reach.kind, ..Reach::default() }, ..self }
     }
 }
 

@@ -86,7 +86,11 @@ impl Switchboard {
                 send_answer(&nat, &path, &to, &answer);
             }
             Signal::Sighting { token, cookie, seen, renew_s, ipv6 } => {
-                let from = nat.introducers.holder_of(token)?;
+                let Some(from) = nat.introducers.holder_of(token) else {
+                    // It may answer a measurement of hops.
+                    nat.attempts.tell(token, Heard::Path(path));
+                    return None;
+                };
                 if let Some(there) = ipv6.filter(|it| is_global(it.ip()) && seen.is_ipv4())
                     && nat.transport.sockets.bound().len() > 1
                     && nat.introducers.may_look_by_ipv6(from)

@@ -31,6 +31,10 @@ impl Watched {
         (&self.0).into()
     }
 
+    pub(super) fn options(&self) -> socket2::SockRef<'_> {
+        (&self.0).into()
+    }
+
     /// Waits until `read` would not block.
     pub(super) async fn read_with<T>(&self, read: impl Fn() -> io::Result<T>) -> io::Result<T> {
         #[cfg(unix)]

@@ -41,7 +41,18 @@ pub(crate) async fn player(
     nat: Nat,
     origin: &mut Peer,
 ) -> (Peer, Address, Power) {
-    let (mut peer, power) = internet.start(number, nat, member(number)).await;
+    internet.add(number, nat);
+    player_at(internet, number, nat, origin).await
+}
+
+/// The same on a host that exists.
+pub(crate) async fn player_at(
+    internet: &Internet,
+    number: u8,
+    nat: Nat,
+    origin: &mut Peer,
+) -> (Peer, Address, Power) {
+    let (mut peer, power) = internet.start_beside(number, PORT, member(number)).await;
     let home = if nat == Nat::None { None } else { Some(home(&mut peer).await.server) };
     peer.network.dial(origin.network.id(), at_origin());
     peer.linked().await;

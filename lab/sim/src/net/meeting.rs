@@ -146,12 +146,7 @@ impl Net {
     fn way_to(&mut self, caller: PeerIndex, may_scan: bool, now: Nanos) -> Way {
         let peers = &self.map.plan.peers;
         let ends = [&peers[caller], &peers[self.host]];
-        // The first probe to arrive takes the port that the answer needs.
-        let loses_port = ends.iter().any(|it| it.line.tracks_strangers)
-            && !ends.iter().any(|it| it.takes_calls())
-            && !ends.iter().all(|it| it.ipv6);
         match ends[0].crossing_to(ends[1]) {
-            Crossing::Punch if loses_port => Way::Relay,
             Crossing::Punch => Way::Punch,
             Crossing::Relay => Way::Relay,
             Crossing::Scan if may_scan && self.may_scan(Side::Callee, now) => {
@@ -171,7 +166,7 @@ impl Net {
     ) -> (Nanos, Option<Route>) {
         let round_trip = 2 * self.map.path(self.host, callee).delay;
         let scanned_for = match way {
-            // The callee's probe has been on its way since the offer, so ours finds its NAT open.
+            // The callee has opened its NAT at the offer, so our probe gets through.
             Way::Punch => return (round_trip, Some(Route::Punched)),
             Way::Scan(Some(hit)) => {
                 return (time_for_probes(hit) + round_trip, Some(Route::Punched));

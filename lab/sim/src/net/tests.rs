@@ -181,10 +181,10 @@ fn after_a_new_port_only_a_public_neighbour_gets_through() {
 }
 
 #[test]
-fn cones_that_track_strangers_meet_only_through_a_relay() {
+fn cones_that_track_strangers_meet_directly() {
     let mut bench = Bench::new(10.0, "nat = 'cone'\nline = { tracks_strangers = true }");
     assert!(bench.dial(1, 0, None).is_some() && bench.dial(1, 2, Some(0)).is_some());
-    assert!(bench.inputs.iter().any(|(.., input)| matches!(input, Input::Relayed(_, true))));
+    assert!(!bench.inputs.iter().any(|(.., input)| matches!(input, Input::Relayed(_, true))));
 }
 
 #[test]

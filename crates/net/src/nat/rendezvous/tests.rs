@@ -44,7 +44,8 @@ impl Player {
 
     fn call(&self, callee: &Self, nonce: Nonce) -> Request {
         let (caller, callee, reach) = (self.key(), callee.key(), self.reach);
-        Request::Call { nonce, caller, callee, reach, least: Way::Punch, may_scan: true }
+        let terms = Terms { least: Way::Punch, may_scan: true, opened: None };
+        Request::Call { nonce, caller, callee, reach, terms }
     }
 }
 
