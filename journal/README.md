@@ -87,6 +87,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Players behind NAT](nat.md)
 - [Symmetric NATs](symmetric-nats.md)
 - [Blocked UDP, port mapping and housemates](other-home-networks.md)
+- [Repairing paths, and finding more of them](repairing-paths.md)
 - [Near first: regions, and thirty players behind one router](near-first.md)
 - [Filling a slow downlink](filling-a-slow-downlink.md)
 - [Five changes, measured together](five-changes-together.md)

@@ -929,6 +929,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Links that hold just under the memory mark may slow a seeder](links-just-under-the-memory-mark-may-slow-a-seeder.md) | B84 | mended |
 | S3 | [Looks for statements passed `--down-mbit`](looks-for-statements-pass-the-limit.md) | new | mended |
 | S3 | [Moving an origin fails on the second channel](moving-an-origin-fails-on-the-second-channel.md) | new | mended |
+| S3 | [NATs that track strangers could not be punched](nats-that-track-strangers-cannot-be-punched.md) | new | mended |
 | S3 | [Newcomers' blocks held up their first stamps](a-newcomers-blocks-held-up-its-first-stamp.md) | new | mended |
 | S3 | [News of a stranded peer aimed dials at a third party, and nobody paid](news-of-the-stranded-aimed-at-a-former-address.md) | new | mended |
 | S3 | [No alert fires for an origin that lacks the release](no-alert-fires-for-an-origin-that-lacks-the-release.md) | new | mended |

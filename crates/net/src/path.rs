@@ -11,7 +11,7 @@ pub(crate) enum Path {
     /// UDP, from the port that we listen on. A machine with several addresses must answer from the
     /// `local` one that was asked, or no NAT would let the answer in.
     Udp { remote: SocketAddr, local: Option<IpAddr> },
-    /// UDP, from one of the extra sockets that open a symmetric NAT.
+    /// UDP, from one of the extra sockets, which open a symmetric NAT or one that tracks strangers.
     Scanned { socket: u16, remote: SocketAddr },
     /// TCP to the source that listens there.
     Tunnel(SocketAddr),

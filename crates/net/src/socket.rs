@@ -13,6 +13,7 @@ use std::{
 };
 
 use noq_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use rand::seq::IteratorRandom;
 use socket2::{Domain, Protocol, Type};
 use tokio::{
     runtime::Handle,
@@ -44,7 +45,7 @@ const REBIND_PAUSE: Duration = Duration::from_millis(250);
 pub(crate) struct Sockets {
     /// The one that was asked for, and perhaps one for IPv6 beside it.
     listening: Vec<Arc<Slot>>,
-    /// Opened for the first scan. A link stays on the socket that was found.
+    /// Opened when a meeting first needs them. A link stays on the socket that was found.
     scanning: OnceLock<Vec<Arc<Slot>>>,
     readers: Mutex<JoinSet<()>>,
     reading: Arc<Reading>,
@@ -52,6 +53,13 @@ pub(crate) struct Sockets {
 
 /// The system would not send a datagram of this length.
 pub(crate) struct TooLarge(pub(crate) usize);
+
+/// One of the extra sockets.
+#[derive(Clone, Copy)]
+pub(crate) struct Spare {
+    pub(crate) socket: u16,
+    pub(crate) port: u16,
+}
 
 /// An address that we hold, whichever socket is bound to it.
 struct Slot {
@@ -101,11 +109,21 @@ impl Sockets {
 
     /// A path to `remote` from each of the extra sockets.
     pub(crate) fn scanning_paths(&self, remote: SocketAddr) -> Vec<Path> {
+        let count = self.extra().len() as u16;
+        (0..count).map(|socket| Path::Scanned { socket, remote }).collect()
+    }
+
+    /// One of the extra sockets, at random.
+    pub(crate) fn spare(&self) -> Option<Spare> {
+        let (socket, slot) = (0..).zip(self.extra()).choose(&mut rand::rng())?;
+        Some(Spare { socket, port: slot.bound.port() })
+    }
+
+    fn extra(&self) -> &[Arc<Slot>] {
         let any_port = SocketAddr::new(self.listening[0].bound.ip(), 0);
         let open = |number| self.open(any_port, Some(number as u16)).ok();
         let open_all = || (0..PORTS.min(descriptors::spare() / 2)).map_while(open).collect();
-        let count = self.scanning.get_or_init(open_all).len() as u16;
-        (0..count).map(|socket| Path::Scanned { socket, remote }).collect()
+        self.scanning.get_or_init(open_all)
     }
 
     /// Sends datagrams that are all `each_len` long, but for the last. It never waits, since one full

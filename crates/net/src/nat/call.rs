@@ -7,13 +7,12 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{
     Nat,
     budget::Side,
     introducers::{Introducer, ask, await_ipv6_proof},
-    openers::send_opener,
     probing::{Attempt, Heard, repeat},
     reachable,
     signal::{Key, Registration, Request, Signal, Terms, Way},
@@ -27,8 +26,6 @@ const CALL_MAX: Duration = Duration::from_secs(3);
 const CALL_PAUSE: Duration = Duration::from_millis(400);
 /// The repeat that goes to every introducer, since the callee may have found another home.
 const ASK_ALL_AT: u32 = 2;
-/// A call that has had no permit by then probes the callee's last known address without one.
-const UNAIDED_AFTER: Duration = Duration::from_millis(1200);
 
 /// A peer with this many direct links does not burden a relay just because a scan has missed or
 /// must wait. It gives the dial up, and a later one tries again.
@@ -67,27 +64,27 @@ pub(crate) async fn locate(
 /// Tries each way in turn, from the cheapest.
 async fn meet(nat: &Arc<Nat>, peer: &Key, address: Address, mut home: Introducer) -> Option<Path> {
     let mut least = Way::Punch;
-    let mut opened = address.direct;
+    // Its NAT may let strangers in, or still be open from our last link. That needs no origin.
+    let mut known = Vec::from_iter(address.direct.map(Path::udp));
+    nat.await_tracking_test().await;
     loop {
-        let mut attempt = Attempt::new(nat.clone(), rand::random());
+        let spare = nat.spare_socket();
+        let mut attempt = Attempt::new(nat.clone(), rand::random()).by_way_of(spare);
         let (nonce, probe) = (attempt.nonce, Signal::probe(attempt.nonce, peer));
         let call = |ourselves: &Registration| Request::Call {
             nonce,
             caller: nat.transport.id(),
             callee: *peer,
             reach: ourselves.reach,
-            terms: Terms { least, may_scan: Side::Caller.may_scan(nat), opened },
-        };
-        let known = opened.map(Path::udp);
-        known.iter().for_each(|path| send_opener(nat, path, &probe));
-        // Its NAT may let strangers in, or still be open from our last link. That needs no origin.
-        let unaided = async {
-            sleep(UNAIDED_AFTER).await;
-            repeat(nat, known.as_slice(), &probe).await
+            terms: Terms {
+                least,
+                may_scan: Side::Caller.may_scan(nat),
+                spare: spare.map(|it| it.port),
+            },
         };
         let heard = tokio::select! {
             heard = timeout(CALL_MAX, attempt.hear()) => heard.ok()??,
-            never = unaided => match never {},
+            never = repeat(nat, &known, &probe) => match never {},
             never = keep_calling(nat, home, call) => match never {},
         };
         let permit;
@@ -98,7 +95,7 @@ async fn meet(nat: &Arc<Nat>, peer: &Key, address: Address, mut home: Introducer
         if let Some(path) = attempt.permitted(home, permit, Side::Caller).await {
             return Some(path);
         }
-        opened = None;
+        known.clear();
         let is_needy = nat.direct_links.load(Relaxed) < DIRECT_LINKS_ENOUGH;
         least = match permit.way {
             Way::Punch if least == Way::Punch => Way::Scan,

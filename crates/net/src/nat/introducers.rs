@@ -17,7 +17,6 @@ use super::{
     families::Family,
     ipv6::Ipv6Proof,
     lock,
-    openers::Tracking,
     signal::{Cookie, Ipv6Claim, Nonce, Reach, Token},
     surroundings,
 };
@@ -50,7 +49,7 @@ pub(super) enum Introducer {
 pub(crate) struct Introducers {
     state: Mutex<State>,
     news: broadcast::Sender<News>,
-    reach_changed: Notify,
+    forwarding_changed: Notify,
 }
 
 #[derive(Default)]
@@ -62,7 +61,6 @@ struct State {
     home: Option<Introducer>,
     /// The outside address and port that our router says it forwards to us.
     forwarded: Option<SocketAddrV4>,
-    tracking: Tracking,
 }
 
 struct Entry {
@@ -192,7 +190,7 @@ impl Default for Introducers {
         Self {
             state: Mutex::default(),
             news: broadcast::Sender::new(NEWS_KEPT),
-            reach_changed: Notify::new(),
+            forwarding_changed: Notify::new(),
         }
     }
 }
@@ -293,8 +291,7 @@ impl Introducers {
         // If a carrier has a NAT beyond our router, the router's port leads nowhere.
         let is_outermost =
             |it: &SocketAddrV4| state.sightings().iter().any(|seen| seen.ip() == *it.ip());
-        let mapped = state.forwarded.filter(is_outermost).map(|it| it.port());
-        Reach { mapped, tracks: state.tracking.is_suspected, ..state.reach }
+        Reach { mapped: state.forwarded.filter(is_outermost).map(|it| it.port()), ..state.reach }
     }
 
     /// The same with the IPv6 address that this introducer has seen, if any.
@@ -312,20 +309,12 @@ impl Introducers {
     pub(super) fn set_forwarded(&self, forwarded: Option<SocketAddrV4>) {
         if std::mem::replace(&mut lock(&self.state).forwarded, forwarded) != forwarded {
             tracing::info!(?forwarded, "the router's port mapping has changed");
-            self.reach_changed.notify_one();
+            self.forwarding_changed.notify_one();
         }
     }
 
-    /// See [`Tracking::on_scan`].
-    pub(super) fn on_scan(&self, was_suspected: bool, has_hit: bool) {
-        if lock(&self.state).tracking.on_scan(was_suspected, has_hit) {
-            self.reach_changed.notify_one();
-        }
-    }
-
-    /// Ends when our reach has changed with no sighting.
-    pub(super) async fn reach_changed(&self) {
-        self.reach_changed.notified().await;
+    pub(super) async fn forwarding_changed(&self) {
+        self.forwarding_changed.notified().await;
     }
 
     pub(super) fn seen_by(&self, id: Introducer) -> Option<SocketAddr> {

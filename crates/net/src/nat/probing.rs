@@ -23,12 +23,11 @@ use super::{
     budget::{Reservation, Side},
     introducers::Introducer,
     leave, lock,
-    openers::send_opener,
-    send,
-    signal::{Key, Kind, Nonce, Permit, Reach, Signal, Way},
+    sending::{send, send_opener},
+    signal::{Key, Kind, Nonce, Permit, Signal, Way},
     surroundings::is_global,
 };
-use crate::{lines::Line, path::Path};
+use crate::{lines::Line, path::Path, socket::Spare};
 
 /// The most ports that one scan tries. It then fails one time in twenty.
 pub(super) const SCANNED_MAX: usize = 1024;
@@ -47,10 +46,10 @@ const BATCH_PAUSE: (Duration, Duration) = (Duration::from_millis(8), Duration::f
 /// The pause after the first probe of a known address. It doubles up to the most.
 const REPEAT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(500));
 
-/// How long a callee leaves the probing to a caller whose NAT is not open yet: time for the permit,
+/// How long a callee leaves the probing to a caller whose NAT tracks strangers: time for the permit,
 /// and for one lost datagram. The callee's own probes are needed only if its opener has fallen short.
 const CALLER_FIRST: Duration = Duration::from_millis(800);
-/// How long a callee's scan waits for the caller's openers.
+/// How long such a NAT's scan, as the callee's, waits for the caller's openers.
 const OPENERS_FIRST: Duration = Duration::from_millis(400);
 
 /// Who waits for news of each attempt.
@@ -69,6 +68,7 @@ pub(super) struct Attempt {
     pub(super) nonce: Nonce,
     heard: mpsc::Receiver<Heard>,
     reservation: Option<Reservation>,
+    spare: Option<Spare>,
 }
 
 impl Attempts {
@@ -89,7 +89,13 @@ impl Attempt {
     pub(super) fn new(nat: Arc<Nat>, nonce: Nonce) -> Self {
         let (sender, heard) = mpsc::channel(4);
         lock(&nat.attempts.0).insert(nonce, sender);
-        Self { nat, nonce, heard, reservation: None }
+        Self { nat, nonce, heard, reservation: None, spare: None }
+    }
+
+    /// Probes for the other end's NAT leave by this socket, if there is one.
+    pub(super) fn by_way_of(mut self, spare: Option<Spare>) -> Self {
+        self.spare = spare;
+        self
     }
 
     pub(super) async fn hear(&mut self) -> Option<Heard> {
@@ -104,15 +110,20 @@ impl Attempt {
         side: Side,
     ) -> impl Future<Output = Option<Path>> {
         let (nat, is_scan) = (&self.nat, permit.way == Way::Scan);
-        let own = nat.introducers.reach();
-        self.reservation = is_scan.then(|| lock(&nat.budget).begin(side, own.kind));
-        let probe = Signal::probe(self.nonce, &permit.peer);
-        let must_wait = !permit.is_open && permit.way == Way::Punch && are_cones(own, permit.reach);
-        let closed = must_wait.then(|| Path::udp(permit.seen));
-        closed.iter().for_each(|path| send_opener(nat, path, &probe));
+        let own = nat.introducers.reach().kind;
+        self.reservation = is_scan.then(|| lock(&nat.budget).begin(side, own));
+        let (probe, spare) = (Signal::probe(self.nonce, &permit.peer), self.spare);
+        let outside = through_nat(spare, permit.seen);
+        let waits = permit.tracks && side == Side::Callee && permit.way == Way::Punch;
+        match permit.way {
+            _ if waits => send_opener(nat, &outside, &probe),
+            // The caller's probes follow our reply, and must find this way open.
+            Way::Punch if spare.is_some() && side == Side::Callee => send(nat, &outside, &probe),
+            _ => {}
+        }
         async move {
             let Self { nat, heard, reservation, .. } = &mut self;
-            let (mut paths, patience) = match permit.way {
+            let (paths, patience) = match permit.way {
                 // A round trip between two satellite links takes over a second.
                 Way::Punch => (known_paths(nat, &permit), Duration::from_secs(2)),
                 Way::Scan => (known_paths(nat, &permit), Duration::from_secs(3)),
@@ -120,10 +131,12 @@ impl Attempt {
                 Way::Relay => (vec![relayed(nat, from, &permit.peer)?], Duration::from_secs(4)),
                 Way::Busy => return None,
             };
-            paths.retain(|path| Some(path) != closed.as_ref());
-            let later = async {
-                sleep(CALLER_FIRST).await;
-                repeat(nat, closed.as_slice(), &probe).await
+            let to_their_nat = async {
+                if waits {
+                    sleep(CALLER_FIRST).await;
+                }
+                let outside = Some(outside).filter(|_| permit.way != Way::Relay);
+                repeat(nat, outside.as_slice(), &probe).await
             };
             let scanned = async {
                 let has_leave = async || match from {
@@ -133,24 +146,20 @@ impl Attempt {
                 if let Some(reservation) = reservation
                     && has_leave().await
                 {
-                    if own.tracks && side == Side::Callee {
+                    if spare.is_some() && side == Side::Callee {
                         sleep(OPENERS_FIRST).await;
                     }
-                    scan(nat, &permit, &probe, reservation).await;
+                    scan(nat, (&permit, spare), &probe, reservation).await;
                 }
                 pending().await
             };
-            let path = tokio::select! {
+            tokio::select! {
                 biased;
-                path = timeout(patience, first_path(heard)) => path.ok().flatten(),
+                path = timeout(patience, first_path(heard)) => path.ok()?,
                 never = repeat(nat, &paths, &probe) => match never {},
-                never = later => match never {},
+                never = to_their_nat => match never {},
                 path = scanned => path,
-            };
-            if is_scan && own.kind == Kind::Cone {
-                nat.introducers.on_scan(own.tracks, path.is_some());
             }
-            path
         }
     }
 }
@@ -162,11 +171,6 @@ impl Drop for Attempt {
             lock(&self.nat.budget).end(reservation);
         }
     }
-}
-
-/// Only then does a punch depend on both ends keeping their outside ports.
-fn are_cones(ours: Reach, theirs: Reach) -> bool {
-    [ours, theirs].iter().all(|it| it.kind == Kind::Cone && !it.takes_calls())
 }
 
 async fn first_path(heard: &mut mpsc::Receiver<Heard>) -> Option<Path> {
@@ -189,15 +193,19 @@ pub(super) async fn repeat(nat: &Nat, paths: &[Path], probe: &Signal) -> Infalli
     }
 }
 
-/// Only `seen` and the IPv6 address are the origin's word. The rest is the peer's own, so it may name
-/// only another port there, and a private address if it shares our router.
+fn through_nat(spare: Option<Spare>, remote: SocketAddr) -> Path {
+    spare.map_or(Path::udp(remote), |it| Path::Scanned { socket: it.socket, remote })
+}
+
+/// Those besides `seen`. Only that and the IPv6 address are the origin's word. The rest is the peer's own, so it may
+/// name only another port there, and a private address if it shares our router.
 fn known_paths(nat: &Nat, permit: &Permit) -> Vec<Path> {
     let (theirs, ours) = (permit.reach, nat.introducers.reach());
     let local = theirs.local.filter(|local| local.ip().is_private()).map(SocketAddr::V4);
     let ipv6 = theirs.ipv6.map(|it| it.address);
     let ipv6 = ipv6.filter(|it| ours.ipv6.is_some() && is_global(it.ip())).map(SocketAddr::V6);
     let mapped = theirs.mapped.map(|port| SocketAddr::new(permit.seen.ip(), port));
-    [local, ipv6, mapped, Some(permit.seen)].into_iter().flatten().map(Path::udp).collect()
+    [local, ipv6, mapped].into_iter().flatten().map(Path::udp).collect()
 }
 
 fn relayed(nat: &Nat, from: Introducer, peer: &Key) -> Option<Path> {
@@ -206,18 +214,17 @@ fn relayed(nat: &Nat, from: Introducer, peer: &Key) -> Option<Path> {
 
 async fn scan(
     nat: &Nat,
-    permit: &Permit,
+    (permit, spare): (&Permit, Option<Spare>),
     probe: &Signal,
     reservation: &mut Reservation,
 ) -> Option<()> {
     let paths: Vec<Path> = if permit.reach.kind == Kind::Symmetric {
-        let address = |port| Path::udp(SocketAddr::new(permit.seen.ip(), port));
+        let address = |port| through_nat(spare, SocketAddr::new(permit.seen.ip(), port));
         ports_to_try().map(address).collect()
     } else {
         nat.transport.sockets.scanning_paths(permit.seen)
     };
-    let send =
-        if permit.reach.kind == Kind::Cone && permit.reach.tracks { send_opener } else { send };
+    let send = if permit.tracks && permit.reach.kind == Kind::Cone { send_opener } else { send };
     let (mut pause, mut due) = (BATCH_PAUSE.0, Instant::now());
     for batch in paths.chunks(BATCH) {
         sleep_until(due.into()).await;

@@ -95,14 +95,14 @@ struct Party {
     reach: Reach,
     /// It has registered with us as its home.
     is_at_home: bool,
+    /// The port that it has named for one meeting.
+    spare: Option<u16>,
 }
 
 struct Call {
     caller: Party,
     callee: Party,
     way: Way,
-    /// The caller has opened its NAT to the callee.
-    is_opened: bool,
     is_replied: bool,
     at: Instant,
 }
@@ -145,16 +145,21 @@ impl Rendezvous {
         let (seen, ipv6) = (route.remote, self.ipv6.filter(|_| route.remote.is_ipv4()));
         let sighting =
             |renew_s| Some((route, Signal::Sighting { token, cookie: fresh, seen, renew_s, ipv6 }));
+        // Whoever forges an address can name any port there anyway.
+        if let Request::Knock { port } = request {
+            let remote = SocketAddr::new(route.remote.ip(), port);
+            return Some((Route { remote, ..route }, Signal::Echo { nonce: token }));
+        }
         if cookie != fresh && !self.cookies.is_ours(cookie, route.remote, 0, now) {
             return sighting(None);
         }
         match request {
-            Request::Look => sighting(None),
+            Request::Look | Request::Knock { .. } => sighting(None),
             Request::Register { key, reach, signature, is_home } => {
                 let signed = Registration { server: self.name, token, cookie, reach, is_home };
                 let is_signed = || signed.is_signed(&key, &signature);
                 let reach = self.proved(reach, now);
-                let party = Party { key, route, token, reach, is_at_home: is_home };
+                let party = Party { key, route, token, reach, is_at_home: is_home, spare: None };
                 let is_in = allow(key) && self.register(now, party, is_signed).is_some();
                 let renew_s = (self.entries.len() / RENEWALS_PER_S).clamp(RENEW_S.0, RENEW_S.1);
                 sighting(is_in.then_some(renew_s as u8))
@@ -162,10 +167,19 @@ impl Rendezvous {
             Request::Call { nonce, caller, callee, reach, terms } => {
                 let callee = self.entries.get(&callee).filter(|_| allow(callee))?.0;
                 let reach = self.proved(reach, now);
-                let caller = Party { key: caller, route, token, reach, is_at_home: false };
+                let caller = Party {
+                    key: caller,
+                    route,
+                    token,
+                    reach,
+                    is_at_home: false,
+                    spare: terms.spare,
+                };
                 self.call(now, nonce, [caller, callee], terms)
             }
-            Request::Reply { nonce, accepted } => self.reply(now, nonce, (route, token), accepted),
+            Request::Reply { nonce, accepted, spare } => {
+                self.reply(now, nonce, (route, token), (accepted, spare))
+            }
             // The asker pays as much, or one could use up the rations of all addresses.
             Request::Scan { nonce, address, kind } => {
                 let (asker, cost) = (subscriber(route.remote.ip()), scan_cost(kind));
@@ -228,7 +242,7 @@ impl Rendezvous {
         now: Instant,
         nonce: Nonce,
         [caller, callee]: [Party; 2],
-        Terms { least, may_scan, opened }: Terms,
+        Terms { least, may_scan, .. }: Terms,
     ) -> Answer {
         self.rations.take(now, caller.subscriber(), Cost::Small).then_some(())?;
         if !self.calls.contains_key(&nonce) && self.calls.len() < self.keeper.calls_max() {
@@ -245,8 +259,8 @@ impl Rendezvous {
             {
                 way = Way::Busy;
             }
-            let (is_opened, is_replied) = (opened == Some(callee.route.remote), way == Way::Busy);
-            self.calls.insert(nonce, Call { caller, callee, way, is_opened, is_replied, at: now });
+            let is_replied = way == Way::Busy;
+            self.calls.insert(nonce, Call { caller, callee, way, is_replied, at: now });
         }
         // A caller repeats itself when a datagram is lost, and so do we.
         let call = self.calls.get(&nonce).filter(|call| call.caller.route == caller.route)?;
@@ -254,12 +268,18 @@ impl Rendezvous {
     }
 
     /// The callee's address is charged only once it has agreed, so callers cannot drain its ration.
-    fn reply(&mut self, now: Instant, nonce: Nonce, from: (Route, Token), yes: bool) -> Answer {
+    fn reply(
+        &mut self,
+        now: Instant,
+        nonce: Nonce,
+        from: (Route, Token),
+        (yes, spare): (bool, Option<u16>),
+    ) -> Answer {
         let call = self.calls.get_mut(&nonce)?;
         if call.is_replied || (call.callee.route, call.callee.token) != from {
             return None;
         }
-        call.is_replied = true;
+        (call.is_replied, call.callee.spare) = (true, spare);
         let (place, cost) = (call.callee.subscriber(), call.callee.scan_cost());
         if !yes || (call.way == Way::Scan && !self.rations.take(now, place, cost)) {
             call.way = Way::Busy;
@@ -305,11 +325,13 @@ impl Party {
         scan_cost(self.reach.kind)
     }
 
-    /// A permit for `other` to probe this party. A callee opens its NAT before it replies.
+    /// A permit for `other` to probe this party.
     fn permit_for(&self, other: &Self, nonce: Nonce, way: Way) -> Permit {
         let shares_router = self.route.remote.ip() == other.route.remote.ip();
         let reach = Reach { local: self.reach.local.filter(|_| shares_router), ..self.reach };
-        Permit { nonce, way, peer: self.key, seen: self.route.remote, reach, is_open: true }
+        let mut seen = self.route.remote;
+        self.spare.inspect(|&port| seen.set_port(port));
+        Permit { nonce, way, peer: self.key, seen, reach, tracks: self.spare.is_some() }
     }
 }
 
@@ -320,7 +342,6 @@ fn scan_cost(scanned: Kind) -> Cost {
 impl Call {
     fn offer(&self, nonce: Nonce) -> (Route, Signal) {
         let permit = self.caller.permit_for(&self.callee, nonce, self.way);
-        let permit = Permit { is_open: self.is_opened, ..permit };
         (self.callee.route, Signal::Offer { token: self.callee.token, permit })
     }
 

@@ -16,7 +16,12 @@ pub(super) fn send(nat: &Nat, path: &Path, signal: &Signal) {
     send_within(nat, path, signal, None);
 }
 
-/// The same by UDP, with a hop limit in place of the system's.
+/// Sends a probe as an [opener](super::openers).
+pub(super) fn send_opener(nat: &Nat, path: &Path, probe: &Signal) {
+    send_within(nat, path, probe, Some(nat.hop_limit.get()));
+}
+
+/// Sends by UDP, with a hop limit in place of the system's.
 pub(super) fn send_within(nat: &Nat, path: &Path, signal: &Signal, hop_limit: Option<u8>) {
     let bytes = signal.encode();
     // With no limit, the pacer needs only the scans, to predict the uplink's queue. The rest have no

@@ -66,10 +66,12 @@ pub(super) enum Request {
     Register { key: Key, reach: Reach, signature: Signature, is_home: bool },
     /// Asks to meet `callee`.
     Call { nonce: Nonce, caller: Key, callee: Key, reach: Reach, terms: Terms },
-    /// Takes an offer or declines it.
-    Reply { nonce: Nonce, accepted: bool },
+    /// Takes an offer or declines it. `spare` is as in [`Terms`].
+    Reply { nonce: Nonce, accepted: bool, spare: Option<u16> },
     /// Asks for leave to scan an address, behind which is a NAT of this kind.
     Scan { nonce: Nonce, address: IpAddr, kind: Kind },
+    /// Asks for an echo to another port at the sender's address.
+    Knock { port: u16 },
 }
 
 /// How a caller is ready to meet.
@@ -79,8 +81,8 @@ pub(super) struct Terms {
     pub(super) least: Way,
     /// Whether its budget has room.
     pub(super) may_scan: bool,
-    /// Where it takes the callee to be, and has sent an [opener](super::openers).
-    pub(super) opened: Option<SocketAddr>,
+    /// The port that it will meet from, if its NAT [tracks](super::tracking) strangers.
+    pub(super) spare: Option<u16>,
 }
 
 /// An origin's leave to probe one address, once. Both ends of a call get one.
@@ -90,11 +92,11 @@ pub(super) struct Permit {
     pub(super) way: Way,
     /// The other end.
     pub(super) peer: Key,
-    /// Where the origin saw its datagrams come from.
+    /// Where the origin saw its datagrams come from, but with its spare port if it has named one.
     pub(super) seen: SocketAddr,
     pub(super) reach: Reach,
-    /// It has opened its NAT to us.
-    pub(super) is_open: bool,
+    /// It has named one, which no probe may reach before it has sent from there.
+    pub(super) tracks: bool,
 }
 
 /// How two peers try to meet, cheapest first.
@@ -119,8 +121,6 @@ pub(super) struct Reach {
     /// Its address on its own network, for those behind the same router.
     pub(super) local: Option<SocketAddrV4>,
     pub(super) ipv6: Option<Ipv6Claim>,
-    /// Its NAT seems to [track strangers](super::openers::Tracking).
-    pub(super) tracks: bool,
 }
 
 /// A peer's IPv6 address.

@@ -27,9 +27,9 @@ pub(super) fn reach(
     let ipv6 = sockets.get(1).filter(|_| kind != Kind::Public || is_beside);
     Some(Reach {
         kind,
+        mapped: None,
         local,
         ipv6: ipv6.and_then(|&it| global_ipv6(it)).map(Into::into),
-        ..Reach::default()
     })
 }
 

@@ -23,7 +23,7 @@ use super::{
     subscriber,
     surroundings::{global_ipv6, is_global},
 };
-use crate::{fair::Holdings, path::Path};
+use crate::{fair::Holdings, path::Path, socket::Spare};
 
 /// Calls that we probe for at once. The oldest gives way, so a crowd cannot hold the places.
 const OFFERS_MAX: usize = 64;
@@ -52,7 +52,7 @@ enum Settled {
     /// The caller's probe has reached us, so it needs nothing more.
     Probed,
     /// Only the first introducer is answered, or the two ends might each follow another's permit.
-    Replied { to: Introducer, accepted: bool },
+    Replied { to: Introducer, accepted: bool, spare: Option<Spare> },
 }
 
 pub(super) async fn run(nat: Arc<Nat>, mut signals: mpsc::Receiver<(Path, Signal)>) {
@@ -87,7 +87,7 @@ impl Switchboard {
             }
             Signal::Sighting { token, cookie, seen, renew_s, ipv6 } => {
                 let Some(from) = nat.introducers.holder_of(token) else {
-                    // It may answer a measurement of hops.
+                    // It may answer a test of the way there.
                     nat.attempts.tell(token, Heard::Path(path));
                     return None;
                 };
@@ -146,22 +146,25 @@ impl Switchboard {
     fn take_offer(&mut self, from: Introducer, permit: Permit) {
         let (nat, nonce) = (self.nat.clone(), permit.nonce);
         let before = self.settled.peek(&nonce).copied();
-        let accepted = match before {
+        let (accepted, spare) = match before {
             Some(Settled::Replied { to, .. }) if to != from => return,
-            Some(Settled::Replied { accepted, .. }) => accepted,
-            Some(Settled::Probed) => true,
-            None => self.accepts(from, &permit, Instant::now()),
+            Some(Settled::Replied { accepted, spare, .. }) => (accepted, spare),
+            Some(Settled::Probed) => (true, None),
+            None if !self.accepts(from, &permit, Instant::now()) => (false, None),
+            None => (true, nat.spare_socket().filter(|_| !permit.reach.takes_calls())),
         };
-        self.settle(nonce, Settled::Replied { to: from, accepted });
+        self.settle(nonce, Settled::Replied { to: from, accepted, spare });
         // Made here and not in the task, so that the next offer already finds the budget spent.
-        let attempt = (accepted && before.is_none())
-            .then(|| Attempt::new(nat.clone(), nonce).permitted(from, permit, Side::Callee));
+        let attempt = (accepted && before.is_none()).then(|| {
+            Attempt::new(nat.clone(), nonce).by_way_of(spare).permitted(from, permit, Side::Callee)
+        });
         self.offers.retain(|offer| !offer.is_finished());
         if self.offers.len() == OFFERS_MAX {
             self.offers.pop_front();
         }
         self.offers.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-            ask(&nat, from, |_| Request::Reply { nonce, accepted }).await;
+            ask(&nat, from, |_| Request::Reply { nonce, accepted, spare: spare.map(|it| it.port) })
+                .await;
             if let Some(attempt) = attempt {
                 attempt.await;
             }

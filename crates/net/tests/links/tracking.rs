@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use patchswarm_net::{Address, Event};
+use patchswarm_net::Address;
 use tokio::time::sleep;
 
 use crate::{
     internet::{Internet, Nat, Power, shell},
-    nat::{is_direct, origin, player, player_at, transfer},
+    nat::{is_direct, origin, player_at, transfer},
     peer::Peer,
 };
 
@@ -41,8 +41,8 @@ async fn cones_link_directly(hops: (u8, u8), knows_address: bool) -> Option<bool
     let (mut origin, _power) = origin(&mut internet, 1, true).await;
     let (mut a, _, _a_power) = tracked(&mut internet, 3, (Nat::Cone, hops), &mut origin).await;
     let (mut b, at, _b_power) = tracked(&mut internet, 4, (Nat::Cone, hops), &mut origin).await;
-    // No event tells that the way to the origin has been measured.
-    sleep(Duration::from_millis(if hops.0 > 0 { 2_000 } else { 0 })).await;
+    // No event tells that the way to the origin has been tested.
+    sleep(Duration::from_millis(if hops.0 > 0 { 2_000 } else { 300 })).await;
     a.network.dial(b.network.id(), Address { direct: at.direct.filter(|_| knows_address), ..at });
     let link = a.linked().await;
     transfer(&a, link, &mut b).await;
@@ -60,25 +60,25 @@ async fn and_so_are_those_that_lie_several_hops_out() {
     assert_ne!(cones_link_directly((3, 9), false).await, Some(false));
 }
 
-/// The first two scans miss for certain, and each later one once in twenty.
+/// One scan in twenty misses, so five in a row do once in three million runs.
 #[tokio::test]
-async fn a_cone_that_tracks_strangers_learns_to_ask_for_openers() {
-    let Some(mut internet) = Internet::new() else { return };
-    let (mut origin, _power) = origin(&mut internet, 1, true).await;
-    let (mut cone, _, _cone_power) =
-        tracked(&mut internet, 3, (Nat::Cone, (0, 1)), &mut origin).await;
-    for number in 4..14 {
-        let (other, at, _power) = player(&mut internet, number, Nat::Symmetric, &mut origin).await;
-        set_hops(&internet, number, (0, 1));
-        cone.network.dial(other.network.id(), at);
-        let ended = cone.wait(|event| match event {
-            Event::Linked { seen_at, .. } => Some(seen_at),
-            Event::DialFailed { .. } => Some(None),
-            _ => None,
-        });
-        if ended.await.is_some() {
-            return;
+async fn a_cone_that_tracks_strangers_and_a_symmetric_nat_link_directly_whichever_calls() {
+    let hits = async |cone_calls| {
+        let mut internet = Internet::new()?;
+        let (mut origin, _power) = origin(&mut internet, 1, true).await;
+        let mut cone = tracked(&mut internet, 3, (Nat::Cone, (0, 1)), &mut origin).await;
+        let mut other = tracked(&mut internet, 4, (Nat::Symmetric, (0, 1)), &mut origin).await;
+        let [(caller, ..), (callee, at, _)] =
+            if cone_calls { [&mut cone, &mut other] } else { [&mut other, &mut cone] };
+        caller.network.dial(callee.network.id(), *at);
+        let link = caller.linked().await;
+        Some(is_direct(caller, link))
+    };
+    for cone_calls in [true, false] {
+        let mut misses = 0;
+        while hits(cone_calls).await == Some(false) {
+            misses += 1;
+            assert!(misses < 5, "no scan has hit");
         }
     }
-    panic!("no scan has hit");
 }

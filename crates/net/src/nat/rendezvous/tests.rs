@@ -44,7 +44,7 @@ impl Player {
 
     fn call(&self, callee: &Self, nonce: Nonce) -> Request {
         let (caller, callee, reach) = (self.key(), callee.key(), self.reach);
-        let terms = Terms { least: Way::Punch, may_scan: true, opened: None };
+        let terms = Terms { least: Way::Punch, may_scan: true, spare: None };
         Request::Call { nonce, caller, callee, reach, terms }
     }
 }
@@ -82,7 +82,7 @@ impl Rig {
         let nonce = rand::random();
         let mut answer = self.ask(caller, caller.call(callee, nonce))?.1;
         if let Signal::Offer { .. } = answer {
-            answer = self.ask(callee, Request::Reply { nonce, accepted: true })?.1;
+            answer = self.ask(callee, Request::Reply { nonce, accepted: true, spare: None })?.1;
         }
         let Signal::Permit { permit, .. } = answer else { panic!("{answer:?}") };
         Some(permit.way)
@@ -140,7 +140,8 @@ fn a_permit_names_an_ipv6_address_only_if_that_has_answered() {
         });
         rig.register(&callee);
         let offer = rig.ask(&caller, caller.call(&callee, [1; 8]));
-        let permit = rig.ask(&callee, Request::Reply { nonce: [1; 8], accepted: true });
+        let permit =
+            rig.ask(&callee, Request::Reply { nonce: [1; 8], accepted: true, spare: None });
         let named = [offer, permit].map(|answer| match answer {
             Some((_, Signal::Offer { permit, .. } | Signal::Permit { permit, .. })) => {
                 permit.reach.ipv6
@@ -156,7 +157,7 @@ fn a_caller_gets_no_permit_until_the_callee_itself_has_agreed() {
     let mut rig = Rig::new();
     let (callee, caller) = (player(1, 1, Kind::Symmetric), player(2, 2, Kind::Cone));
     rig.register(&callee);
-    let (nonce, reply) = ([1; 8], Request::Reply { nonce: [1; 8], accepted: true });
+    let (nonce, reply) = ([1; 8], Request::Reply { nonce: [1; 8], accepted: true, spare: None });
     for _ in 0..3 {
         assert!(matches!(
             rig.ask(&caller, caller.call(&callee, nonce)),
@@ -193,7 +194,7 @@ fn callers_cannot_drain_the_ration_of_a_callee_that_declines_them() {
     for number in 2..200 {
         let (caller, nonce) = (player(number, number, Kind::Cone), rand::random());
         rig.ask(&caller, caller.call(&victim, nonce));
-        rig.ask(&victim, Request::Reply { nonce, accepted: false });
+        rig.ask(&victim, Request::Reply { nonce, accepted: false, spare: None });
     }
     assert_eq!(rig.meet(&player(200, 200, Kind::Cone), &victim), Some(Way::Scan));
 }

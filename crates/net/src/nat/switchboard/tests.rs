@@ -70,7 +70,7 @@ impl Rig {
         let reach = Reach { kind: Kind::Cone, mapped: Some(seen.port()), ..Reach::default() };
         for _ in 0..100 {
             let permit =
-                Permit { nonce: rand::random(), way, peer: [0; 32], seen, reach, is_open: true };
+                Permit { nonce: rand::random(), way, peer: [0; 32], seen, reach, tracks: false };
             let offer = Signal::Offer { token: self.token, permit }.encode();
             cost = self.seeder.send_to(&offer, self.player.local_addr()).await.unwrap();
         }

@@ -1,0 +1,22 @@
+# Repairing paths, and finding more of them
+
+Troubles from other tools' public reports were tried on the real programs, in network namespaces. This page is about those that concern paths. [The specification](../docs/protocol/nat.md) has the rules.
+
+## NATs that track strangers
+
+**The problem.** Every router in the lab dropped strangers' packets before it had made a record of them. A plain Linux NAT has no such rule, and an early probe takes the port that its answer needs.
+
+**First design: order the probes** (the commit "Open a NAT with probes that expire on the way"). Every cone opened its NAT with a probe of a small hop limit, and sent whole probes only once the other end had done the same.
+A cone whose scans had missed twice asked the symmetric end for such openers too. It needed no test of the NAT, and it punched two tracking cones. But its scans never hit, even with openers.
+
+We had assumed that a clash spoils one pair of addresses for 30 s. It spoils the socket. Linux gives a new flow the outside port of the newest flow from the same socket, so after one clash every later
+destination sees the new port, while the home goes on seeing the old. One scan, one stale dial or one neighbour's change of port would have ended all of that player's punching.
+
+**Second design, which stays: know, and use a spare socket.** A server knocks at an unused socket's port, and that socket then asks what the server sees. A changed port means that the NAT tracks.
+Such a NAT keeps ports, so the peer can name any of its spare sockets' outside ports without asking anybody. A clash then costs one socket of 192. Pairs in which neither tracks meet exactly as before,
+where the first design had cost all of them the early probe that needs no origin.
+
+Five players behind such NATs took 5.4 copies from the origins and waited 46 s. They now take 1.9 and wait 16 s, as they do behind routers with the rule (one run each, real processes).
+
+**The hop limit.** The usual advice is 2, which does not pass a container's or a virtual machine's NAT and a router behind it. A ladder of limits would need both ends in step. We take half of the hops to the home, from 2 to 6.
+That is a guess about real networks, and is tested only on imitated distances.
