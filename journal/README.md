@@ -179,6 +179,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Judging a record](judging-a-record.md)
 - [A checker that can fail](a-checker-that-can-fail.md)
 - [The test network](test-network.md)
+- [Real lines: small packets, reordering and policers](real-lines.md)
 - [A slower clock for real processes](a-slower-clock.md)
 - [CI in a quarter of an hour](ci-in-a-quarter-of-an-hour.md)
 - [The simulator runs hosts side by side](simulator-hosts-in-parallel.md)

@@ -777,6 +777,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A new seeder never serves an earlier release](a-new-seeder-never-serves-an-earlier-release.md) | new | mended |
 | S3 | [A part that was fetched of a beta kept the live game out](a-fetched-betas-part-blocks-the-live-game.md) | new | mended |
 | S3 | [A password in a URL was printed in errors](passwords-in-urls-were-printed.md) | O16 | mended |
+| S3 | [A path under 1,500 bytes stalled each new link](a-narrow-path-stalls-each-new-link.md) | new | mended |
 | S3 | [A peer said `withdrawn` before that was on its disk](withdrawn-was-said-before-it-was-kept.md) | new | mended |
 | S3 | [A peer that was cut off forgot its contacts if one reading of their note failed](an-unread-note-of-contacts-forgets-them.md) | new | mended |
 | S3 | [A pipe in a proof's place hung an origin's web pages](a-pipe-hung-the-dashboard.md) | new | mended |
@@ -925,6 +926,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [In Node, an undefined `publisher` meant no pin](node-took-undefined-for-no-pin.md) | O16 | mended |
 | S3 | [In a flood of throwaway proofs, honest peers banned each other](honest-peers-banned-each-other-in-a-flood-of-proofs.md) | new | mended |
 | S3 | [In a sandbox, the library forked its launcher](the-library-forked-its-launcher.md) | new | mended |
+| S3 | [Late packets were taken for lost](late-packets-are-taken-for-lost.md) | new | mended |
 | S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5, B52 | mended |
 | S3 | [Links that hold just under the memory mark may slow a seeder](links-just-under-the-memory-mark-may-slow-a-seeder.md) | B84 | mended |
 | S3 | [Looks for statements passed `--down-mbit`](looks-for-statements-pass-the-limit.md) | new | mended |

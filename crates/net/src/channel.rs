@@ -212,6 +212,11 @@ impl Channel {
         self.inboxes.iter_mut().for_each(Inbox::close);
     }
 
+    /// The link has moved between UDP and TCP, so the losses so far say nothing of its path.
+    pub(crate) fn on_new_protocol(&mut self) {
+        self.flight.reset_window();
+    }
+
     /// The system would not send a packet of this length.
     pub(crate) fn on_too_large(&mut self, len: usize, now: Instant) {
         self.flight.on_too_large(len, now);

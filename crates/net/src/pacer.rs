@@ -7,6 +7,7 @@ mod incoming;
 mod lending;
 mod memory;
 mod pump;
+mod racing;
 mod tcp;
 
 use std::{
@@ -16,8 +17,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use patchswarm_pacing::{Claim, Downlink, Lane, Scheduler};
-use tokio::sync::{Notify, oneshot};
+use patchswarm_pacing::{Claim, Downlink, Lane, Race, Scheduler};
+use tokio::sync::{Notify, oneshot, watch};
 
 pub(crate) use self::pump::{Outgoing, Task};
 use self::{
@@ -59,6 +60,8 @@ pub(crate) struct Pacer {
     scheduler: Scheduler,
     budget: Budget,
     downlink: Downlink,
+    race: Race,
+    wants_tcp: watch::Sender<bool>,
     pools: Pools,
     memory: Memory,
     /// What all links have sent and not had acknowledged, and the limit on that.
@@ -143,6 +146,8 @@ impl Pacer {
             scheduler: Scheduler::default(),
             budget: Budget::new(now),
             downlink: Downlink::default(),
+            race: Race::default(),
+            wants_tcp: watch::Sender::new(false),
             pools: Pools::default(),
             memory: Memory::for_links(links_max),
             unacknowledged: (0, unacknowledged_max),

@@ -28,9 +28,11 @@ impl Route {
     /// The link's newest packet came this way. Returns a challenge to send back there, if that may
     /// be a new address. Following it unasked would let a neighbour aim our blocks at anybody.
     pub(crate) fn on_packet(&mut self, from: &Path, now: Instant) -> Option<u64> {
-        // A link keeps its kind of path. A tunnel's connection may be replaced by another.
+        // Only the end that opens a tunnel chooses between it and UDP, and the source follows.
         let may_move = match (&*self.path, from) {
-            (Path::Visitor { .. }, Path::Visitor { .. }) => true,
+            (Path::Visitor { .. } | Path::Udp { .. }, Path::Visitor { .. } | Path::Udp { .. }) => {
+                true
+            }
             (path, from) => !path.is_tcp() && !from.is_tcp(),
         };
         if !may_move
@@ -43,6 +45,11 @@ impl Route {
         let token = again.map_or_else(rand::random, |(_, token, _)| token);
         self.doubted = Some((from.clone(), token, now));
         Some(token)
+    }
+
+    /// For a path that we have proved in another way.
+    pub(crate) fn move_to(&mut self, proven: Path) {
+        *self = Self::new(proven);
     }
 
     /// Returns whether the link has moved.
@@ -73,11 +80,21 @@ mod tests {
     }
 
     #[test]
-    fn a_link_keeps_its_kind_of_path() {
+    fn only_a_source_follows_between_udp_and_tcp() {
         let visitor = |number| Path::Visitor { number, from: [192, 0, 2, 1].into() };
         let is_challenged =
             |path, from| Route::new(path).on_packet(&from, Instant::now()).is_some();
         assert!(is_challenged(visitor(1), visitor(2)));
-        assert!(!is_challenged(visitor(1), at(1)) && !is_challenged(at(1), visitor(1)));
+        assert!(is_challenged(visitor(1), at(1)) && is_challenged(at(1), visitor(1)));
+        let there = ([192, 0, 2, 1], 1).into();
+        let relay = crate::path::RelayAddress { at: there, owner: None };
+        for fixed in [Path::Tunnel(there), Path::Relayed { relay, peer: [1; 32] }] {
+            for other in [at(1), visitor(1)] {
+                assert!(
+                    !is_challenged(fixed.clone(), other.clone())
+                        && !is_challenged(other, fixed.clone())
+                );
+            }
+        }
     }
 }

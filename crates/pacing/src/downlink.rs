@@ -59,6 +59,8 @@ const PORTION_MIN: f64 = 40.0 * PACKET;
 const CAPPED: (f64, f64) = (0.7, 0.85);
 /// A sender may send this long a part of the downlink at once, and at least two packets.
 const BURST_TIME: f64 = 0.003;
+/// The same for a link under a ceiling of its own, in time at its rate.
+const CEILING_BURST: (f64, f64) = (0.05, 2.0 * PACKET);
 /// No sender is held to less than this.
 const RATE_MIN: f64 = 4.0 * PACKET;
 /// Under this speed, links that only chatter can take up so much of the division that the total is never
@@ -75,6 +77,16 @@ pub struct Cap {
     pub rate: f64,
     /// Bytes at once.
     pub burst: f64,
+}
+
+impl Cap {
+    /// The lower of `cap` and a cap at this `rate`.
+    pub fn within(cap: Option<Self>, rate: f64) -> Self {
+        let (burst_time, least) = CEILING_BURST;
+        let rate = rate.clamp(least, u32::MAX.into());
+        cap.filter(|cap| cap.rate < rate)
+            .unwrap_or(Self { rate, burst: (rate * burst_time).max(least) })
+    }
 }
 
 /// One receiver's controller.

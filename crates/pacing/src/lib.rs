@@ -21,6 +21,7 @@ mod governor;
 mod handshakes;
 mod packet_size;
 mod piled_calls;
+mod race;
 mod reordering;
 #[cfg(test)]
 mod rival;
@@ -35,6 +36,7 @@ pub use downlink::{Cap, Downlink};
 pub use handshakes::{CALLER_REMEMBERED, Claim, HandshakePrice, HandshakeRoom, Reading};
 pub use packet_size::{PacketSize, Shape};
 pub use piled_calls::PiledCalls;
+pub use race::{Brought, Race};
 pub use reordering::Reordering;
 pub use scheduler::{Lane, Scheduler, Sent};
 pub use slim_map::SlimMap;

@@ -122,6 +122,10 @@ impl Flight {
         self.bytes + self.size.get() >= self.window.size()
     }
 
+    pub(super) fn reset_window(&mut self) {
+        self.window = Window::default();
+    }
+
     pub(super) fn on_too_large(&mut self, len: usize, now: Instant) {
         self.size.on_too_large(len, self.seconds(now));
     }

@@ -12,7 +12,7 @@ use std::{
 use patchswarm_pacing::Claim;
 use tokio::time::{sleep, timeout};
 
-use super::{HANDSHAKE_WAIT_MAX, calling::call, returning, room_for_handshake, trickle};
+use super::{HANDSHAKE_WAIT_MAX, calling::call, racing, returning, room_for_handshake};
 use crate::{
     Address, Event,
     handshake::{self, Agreement, LastFlight},
@@ -159,12 +159,10 @@ impl Dial<'_> {
         Some((outcome.ok()?, remote))
     }
 
-    /// The owner then dials again, and that dial goes the other way.
+    /// A link by UDP moves. One that began by TCP is closed, and the owner's next dial goes by UDP.
     async fn leave_for_a_better_way(&self, link: u64, remote: &Path) -> Infallible {
         if let Some(at) = self.public(remote) {
-            trickle::found(self.host, link, self.id, at).await;
-            self.host.nat.on_udp_throttled(self.id);
-            self.host.pacer_of(link).remove_throttled(link, Instant::now());
+            return racing::follow(self.host, link, self.id, at).await;
         } else if let (&Path::Tunnel(at), Some(_)) = (remote, &self.host.config.serve_relay) {
             // Boxed, or every link would keep room for it.
             Box::pin(returning::udp_is_back(self.host, self.swarm, self.id, at)).await;

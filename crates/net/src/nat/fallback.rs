@@ -33,8 +33,6 @@ pub(crate) enum Failure {
     Unanswered,
     /// A link opened, and nothing that we sent on it was acknowledged.
     Mute,
-    /// A link was slow and lossy, and TCP lost nothing.
-    Throttled,
 }
 
 /// For each peer, our doubt, and when and why it last grew.
@@ -52,7 +50,7 @@ impl Fallback {
             _ if is_busy => 1,
             // The path may have healed just as the first dial ended.
             Failure::Unanswered => DOUBT_MAX / 2,
-            Failure::Mute | Failure::Throttled => DOUBT_MAX,
+            Failure::Mute => DOUBT_MAX,
         };
         let doubt = self.0.peek(&peer).map_or(0, |it| it.0);
         self.0.put(peer, ((doubt + weight).min(DOUBT_MAX), now, failure));
@@ -86,10 +84,6 @@ impl Nat {
                 None => nat.on_tcp_failed(&peer),
             }
         });
-    }
-
-    pub(crate) fn on_udp_throttled(&self, peer: Key) {
-        lock(&self.fallback).add(peer, Failure::Throttled, false, Instant::now());
     }
 
     pub(crate) fn on_udp_worked(&self, peer: &Key) {

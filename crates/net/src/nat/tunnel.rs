@@ -73,6 +73,6 @@ pub(crate) async fn echoes(nat: &Arc<Nat>, peer: Key, path: Path) -> bool {
 
 /// A tunnel is kept open for a minute. The address may be gossip, and a stranger's, so we first ask
 /// once whose port it is.
-pub(super) async fn ask_owner(peer: Key, at: SocketAddr) -> Option<Owner> {
+pub(crate) async fn ask_owner(peer: Key, at: SocketAddr) -> Option<Owner> {
     knock(at).await.filter(|owner| owner.key == Some(peer) && !owner.is_other_version)
 }

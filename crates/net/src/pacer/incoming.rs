@@ -40,17 +40,6 @@ impl Pacer {
         self.ids.get(&id).copied()
     }
 
-    /// Whether the configured limit has turned packets away so lately.
-    pub(crate) fn has_dropped_within(&self, span: Duration, now: Instant) -> bool {
-        self.dropped_at.is_some_and(|at| now - at <= span)
-    }
-
-    /// Ends a link whose speed was a firewall's, and not the line's.
-    pub(crate) fn remove_throttled(&mut self, link: u64, now: Instant) {
-        self.remove(link);
-        self.downlink.start_anew(self.budget.seconds(now));
-    }
-
     /// Reads one link's packets, which came together.
     pub(crate) fn receive<'a>(
         &mut self,
@@ -123,8 +112,12 @@ impl Pacer {
             Arrival::Closed => self.forget(link),
             Arrival::Response(token) => {
                 // What went to the old address is lost, and the answer to a ping shows that.
+                let was_tcp = state.route.path().is_tcp();
                 if state.route.on_response(token) {
                     state.channel.ping();
+                }
+                if state.route.path().is_tcp() != was_tcp {
+                    state.channel.on_new_protocol();
                 }
             }
         }
@@ -163,6 +156,7 @@ impl Pacer {
         if let Some(wait) = feedback.on_note(times, known_queue, seconds, now) {
             let wait = wait.saturating_sub(own).as_secs_f64();
             if room.is_in_use() {
+                self.race.waited(wait);
                 self.downlink.waited(link, wait, told.round_trip.as_secs_f64());
             } else {
                 told.received =
@@ -206,8 +200,11 @@ impl Pacer {
             let Some(Link { channel, told, .. }) = self.links.get_mut(&link) else { continue };
             let Traffic { received_bytes: bytes, missed_packets: missed, .. } = channel.traffic();
             let before = std::mem::replace(&mut told.received, (bytes, missed));
-            self.downlink.received(link, (bytes - before.0) as usize, (missed - before.1) as usize);
+            let bytes = (bytes - before.0) as usize;
+            let missed = self.count_for_race(link, bytes, (missed - before.1) as usize);
+            self.downlink.received(link, bytes, missed);
         }
+        self.advance_race(seconds);
         if self.downlink.advance(seconds, limit) {
             self.shared.reporter.report(Event::DownlinkFull);
         }

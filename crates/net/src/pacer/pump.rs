@@ -119,6 +119,7 @@ impl Pacer {
                 self.on_misuse(link, &misuse);
             }
         }
+        self.advance_race(self.budget.seconds(now));
         self.end_a_long_pause();
     }
 

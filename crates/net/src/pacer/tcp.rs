@@ -6,14 +6,12 @@
 use patchswarm_pacing::Cap;
 
 use super::{Outgoing, Pacer};
-use crate::wire::{DATAGRAM_MAX, PACKET_PAYLOAD};
+use crate::wire::DATAGRAM_MAX;
 
 /// An acknowledgement, and about what TCP's header and the relay's add to one of our packets.
 const PER_PACKET: usize = 72;
 /// Links by TCP may bring this many times the limit. Acknowledging that takes at most half of it.
 const RECEIVED_PER_LIMIT: f64 = 10.0;
-/// The seconds of that which may come in one burst.
-const BURST_S: f64 = 0.05;
 
 impl Pacer {
     /// Takes a number of packets that have come or gone by TCP.
@@ -28,15 +26,18 @@ impl Pacer {
         self.count_tcp(by_tcp.map(|it| it.batch.size_on_link().div_ceil(DATAGRAM_MAX)).sum());
     }
 
-    /// What the link's sender is to be told.
+    /// What the link's sender is to be told. The links of one protocol share its ceiling, if it has one.
     pub(super) fn cap(&self, link: u64) -> Option<Cap> {
         let is_by_tcp =
             |link: &u64| self.links.get(link).is_some_and(|it| it.route.path().is_tcp());
         let cap = self.downlink.cap(link);
-        let Some(limit) = self.budget.limit().filter(|_| is_by_tcp(&link)) else { return cap };
-        let others = self.downlink.senders().filter(|it| *it != link && is_by_tcp(it)).count();
-        let least = 2.0 * PACKET_PAYLOAD as f64;
-        let rate = (limit * RECEIVED_PER_LIMIT / (1 + others) as f64).clamp(least, u32::MAX.into());
-        cap.filter(|cap| cap.rate < rate).or(Some(Cap { rate, burst: (rate * BURST_S).max(least) }))
+        let by_tcp = is_by_tcp(&link);
+        let ceiling = match by_tcp {
+            true => self.budget.limit().map(|limit| limit * RECEIVED_PER_LIMIT),
+            false => self.race.udp_ceiling(),
+        };
+        let Some(ceiling) = ceiling else { return cap };
+        let others = self.downlink.senders().filter(|it| *it != link && is_by_tcp(it) == by_tcp);
+        Some(Cap::within(cap, ceiling / (1 + others.count()) as f64))
     }
 }

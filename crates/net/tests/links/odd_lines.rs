@@ -31,39 +31,54 @@ async fn a_player_without_udp_links_over_a_round_trip_of_a_second_and_a_half() {
     assert_eq!(origin.frame().await, (Lane::Control, pattern(100)));
 }
 
-#[tokio::test]
-async fn a_player_whose_udp_is_throttled_to_a_trickle_turns_to_tcp() {
+/// Sends 6.4 MB to a player whose firewall drops `which` datagrams, and would need minutes for them.
+async fn turns_to_tcp_behind(which: &str) {
     let router = Router::new(Duration::from_millis(20));
     let Some(mut internet) = Internet::routed(router) else { return };
     let (mut origin, _power) = origin(&mut internet, 1, true).await;
     let (mut player, _player_power) = internet.start(3, Nat::None, member(3)).await;
-    drop_incoming_udp(&internet, "limit rate over 20/second burst 50 packets");
-    let turns_to_tcp = async {
-        loop {
-            player.network.dial(origin.network.id(), at_origin());
-            let has_ended =
-                |it: &Event| matches!(it, Event::Linked { .. } | Event::DialFailed { .. });
-            let Event::Linked { link, .. } = player.wait(|it| Some(it).filter(has_ended)).await
-            else {
-                continue;
-            };
-            if !is_direct(&player, link) {
-                break;
-            }
-            let theirs = origin.linked().await;
-            (0..100).for_each(|_| origin.network.send(theirs, Lane::Bulk, pattern(16_000)));
-            player.expect(Event::Closed { link }).await;
+    drop_incoming_udp(&internet, which);
+    player.network.dial(origin.network.id(), at_origin());
+    let (link, theirs) = (player.linked().await, origin.linked().await);
+    assert!(is_direct(&player, link));
+    (0..400).for_each(|_| origin.network.send(theirs, Lane::Bulk, pattern(16_000)));
+    let all_arrive = async {
+        for _ in 0..400 {
+            assert_eq!(player.frame().await, (Lane::Bulk, pattern(16_000)));
         }
     };
-    assert!(timeout(PATIENCE * 3 / 4, turns_to_tcp).await.is_ok(), "the player stays on UDP");
-    while player.events.try_recv().is_some() {}
-    origin
-        .network
-        .dial(player.network.id(), Address { direct: public(3).parse().ok(), home: None });
-    assert!(
-        timeout(Duration::from_secs(4), player.linked()).await.is_err(),
-        "a call by UDP is taken"
-    );
+    assert!(timeout(PATIENCE * 3 / 4, all_arrive).await.is_ok(), "the player stays on UDP");
+    assert!(!is_direct(&player, link) && !is_direct(&origin, theirs));
+}
+
+#[tokio::test]
+async fn a_player_whose_udp_is_throttled_to_a_trickle_turns_to_tcp() {
+    turns_to_tcp_behind("limit rate over 20/second burst 50 packets").await;
+}
+
+#[tokio::test]
+async fn a_player_whose_udp_is_policed_to_two_megabits_turns_to_tcp() {
+    turns_to_tcp_behind("limit rate over 170/second burst 16 packets").await;
+}
+
+#[tokio::test]
+async fn a_packet_that_the_system_refuses_shrinks_the_next_ones() {
+    let Some(mut internet) = Internet::routed(Router::new(Duration::from_millis(20))) else {
+        return;
+    };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut player, _player_power) = internet.start(3, Nat::None, member(3)).await;
+    player.network.dial(origin.network.id(), at_origin());
+    let (link, _) = (player.linked().await, origin.linked().await);
+    for mtu in [1500, 1280] {
+        internet.at_edge(3, &format!("ip link set wan mtu {mtu}"));
+        // Each frame is one packet, and three would have to be lost before a smaller one is tried.
+        for len in [100_000 * usize::from(mtu == 1500), 1400] {
+            player.network.send(link, Lane::Bulk, pattern(len));
+            assert_eq!(origin.frame().await, (Lane::Bulk, pattern(len)));
+        }
+    }
+    assert!(player.network.traffic(link).unwrap().lost_packets < 3);
 }
 
 #[tokio::test]
@@ -83,6 +98,13 @@ async fn a_player_whose_line_loses_tcp_too_stays_on_udp() {
             assert_ne!(event, Event::Closed { link });
         }
     }
+    // It may be in the middle of a race.
+    let is_back = async {
+        while !is_direct(&player, link) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    assert!(timeout(Duration::from_secs(5), is_back).await.is_ok(), "the player stays on TCP");
 }
 
 /// A download loses packets while it finds a slow line's speed. By the time TCP is tried, that is over.
@@ -105,7 +127,7 @@ async fn a_slow_line_that_loses_packets_only_at_first_stays_on_udp() {
             assert_ne!(event, Event::Closed { link });
         }
     }
-    assert!(player.network.traffic(link).unwrap().missed_packets >= 8);
+    assert!(player.network.traffic(link).unwrap().missed_packets >= 8 && is_direct(&player, link));
 }
 
 #[tokio::test]

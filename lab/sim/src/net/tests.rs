@@ -158,8 +158,19 @@ fn a_policer_sets_the_rate_and_every_block_crosses_a_troubled_line() {
     };
     assert!((1.0..2.0).contains(&mbit("udp_mbit = 2")));
     for line in ["mtu = 1280", "late_percent = 20, late_ms = 20", "pie_ms = 5"] {
-        assert!(mbit(line) > 0.5 && mbit(line) != mbit(""), "{line}");
+        assert!(mbit(line) > 6.0 && mbit(line) != mbit(""), "{line}");
     }
+}
+
+#[test]
+fn a_policed_player_that_has_dialled_a_source_turns_to_tcp() {
+    let mut bench = Bench::new(100.0, "line = { udp_mbit = 1 }");
+    bench.dial(1, 0, None).unwrap();
+    let start = bench.now;
+    bench.send(bench.nets[0].last_link, Lane::Bulk, BLOCK_LEN, 0..200);
+    bench.run_for(30 * SECOND);
+    let (numbers, last_at) = bench.received(1);
+    assert!(numbers.len() == 200 && last_at - start < 20 * SECOND);
 }
 
 #[test]

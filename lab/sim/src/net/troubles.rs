@@ -39,13 +39,13 @@ impl Gates {
     /// How much of a chunk passes. It comes `at` a queue that will be empty at `clear_at`.
     pub(super) fn pass(
         &mut self,
-        wire_len: usize,
+        (wire_len, by_tcp): (usize, bool),
         (at, clear_at): (Nanos, Nanos),
         rng: &mut ChaCha8Rng,
     ) -> usize {
         let (at, clear_at, len) = (seconds(at), seconds(clear_at), wire_len.min(PACKET_LEN));
         let passes = |_: &usize| {
-            self.policer.as_mut().is_none_or(|it| it.admits(len, at))
+            self.policer.as_mut().is_none_or(|it| by_tcp || it.admits(len, at))
                 && self
                     .pie
                     .as_mut()
@@ -115,7 +115,7 @@ impl Net {
             }
         }
         if let Some(gates) = &mut self.uplink.gates {
-            passed = gates.pass(passed, (now, now), &mut self.rng);
+            passed = gates.pass((passed, false), (now, now), &mut self.rng);
         }
         for line in lines.iter().filter(|line| line.late_percent > 0.0) {
             let is_late = |_: &usize| self.rng.random_bool(line.late_percent / 100.0);
