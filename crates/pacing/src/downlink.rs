@@ -4,6 +4,8 @@
 //! divided among those who are sending: one with less to give stays under its cap, and leaves the rest
 //! to the others. A rate needs no scaling by the round trip, so far senders get as much as near ones.
 
+mod drops;
+mod leeway;
 mod grants;
 mod jitter;
 mod senders;
@@ -15,7 +17,7 @@ use grants::{Grant, Grants};
 use senders::Senders;
 use slowness::Slowness;
 
-use crate::PACKET;
+use crate::{PACKET, knob};
 use crate::governor::{Governor, Reading};
 
 /// Seconds between readings of the queue.
@@ -101,6 +103,9 @@ pub struct Downlink {
     allowed: f64,
     /// See [`STRETCH`].
     stretch: f64,
+    extra: f64,
+    drops: drops::Drops,
+    leeway: leeway::Leeway,
     division: Option<Division>,
     /// Whether [`Self::advance`] has ever said so.
     was_the_limit: bool,
@@ -127,6 +132,8 @@ impl Default for Downlink {
             carried: 0.0,
             allowed: 0.0,
             stretch: 1.0,
+            extra: 0.0,
+ drops: Default::default(), leeway: Default::default(),
             division: None,
             was_the_limit: false,
         }
@@ -137,6 +144,7 @@ impl Downlink {
     /// A packet of this link has stood in queues for `wait`, not counting its sender's own.
     pub fn waited(&mut self, link: u64, wait: f64, round_trip: f64) {
         self.senders.waited(link, wait, round_trip);
+        let wait = wait.max(0.0);
         if self.governor.is_playing() {
             let packet_time = PACKET / self.governor.best_speed().max(self.governor.speed());
             self.senders.observe_jitter(link, wait, packet_time);
@@ -186,7 +194,7 @@ impl Downlink {
         let Division { total, each, even, per_rate } = self.division?;
         let rate = each.min((even + per_rate * self.senders.rate_of(link)).max(PORTION_MIN));
         // Senders refuse a burst that takes over a second to earn, as one of hundreds would.
-        Some(Cap { rate, burst: (total * BURST_TIME).clamp(2.0 * PACKET, rate) })
+        Some(Cap { rate, burst: (total * if self.leeway.ceiling().is_some() || self.grants.last_at().and_then(|at| self.drops.dip(at)).is_some() { knob!("MBURST", 0.001) } else { knob!("BURST", BURST_TIME) }).min(rate * knob!("OWN", 0.02)).clamp(2.0 * PACKET, rate) })
     }
 
     /// The queue that stands now, at the least.
@@ -228,6 +236,8 @@ impl Downlink {
     /// Returns how long a new cap takes to show.
     fn end_round(&mut self, now: f64) -> f64 {
         let length = self.grants.last_at().map_or(ROUND, |at| now - at);
+        let wait = self.senders.middle_wait();
+        let (lost, heard) = self.senders.borne_out_losses(now, length);
         let queue = match length < ROUNDS_DRY * self.round() {
             true => self.senders.shared_wait(self.governor.last_queue() - length / 4.0),
             false => 0.0,
@@ -236,7 +246,8 @@ impl Downlink {
         let doubt = DOUBT.0 * (self.governor.shortfall() / DOUBT.1).min(1.0);
         let queue = (queue - if is_crowd { doubt } else { 0.0 }).max(0.0);
         let was_empty = queue < self.governor.empty() / 2.0;
-        self.carried += self.senders.end_round(now, length, was_empty, &self.grants);
+        let bytes = self.senders.end_round(now, length, was_empty, &self.grants);
+        self.carried += bytes;
         let lag = self.senders.round_trip() + self.round();
         self.allowed += self.grants.at(now - lag).total * length;
         let Self { carried, allowed, .. } = *self;
@@ -246,6 +257,23 @@ impl Downlink {
         }
         self.governor.observe(now, reading);
         self.stretch_if_idle(length.min(self.round()), was_empty);
+        let speed = self.governor.speed();
+        if let Some(wait) = wait.filter(|_| knob!("DROPS", 1.0) > 0.0) {
+            let round = drops::Round { now, length, lag, wait, lost, heard, rate: self.senders.rate() };
+            let found = self.drops.observe(round, self.governor.has_been_full());
+            self.leeway.observe(round, found, self.drops.is_believed(), speed.max(self.governor.best_speed()));
+        }
+        if self.governor.is_playing() || !self.governor.has_been_full() {
+            self.extra = 0.0;
+        } else {
+            let wanted = speed.min(self.grants.at(now - lag).total).min(self.leeway.ceiling().unwrap_or(speed));
+            let is_capped = self.senders.parts().any(|part| part > CAPPED.0);
+            let is_busy = self.senders.rate() > knob!("BUSY", 0.75) * speed;
+            let idle = if queue < self.governor.empty() { length - bytes / wanted } else { 0.0 };
+            let step = if is_capped && is_busy { idle - if self.drops.is_believed() { knob!("MIDLE", 0.05) } else { knob!("IDLE", 0.007) } * length } else { -knob!("FADE", 0.02) * length };
+            let step = step - (queue - knob!("LONG", 0.03)).max(0.0) * length * knob!("LONGG", 5.0);
+            self.extra = (self.extra + knob!("GAIN", 1.0) * step).clamp(0.0, knob!("MAX", 0.3));
+        }
         lag
     }
 
@@ -261,25 +289,26 @@ impl Downlink {
     fn rate(&self, now: f64, lag: f64) -> f64 {
         let coming = self.senders.parts().sum::<f64>() * self.grants.bytes_each(now - lag, now);
         let queue = self.governor.last_queue();
-        let growth = (coming / self.governor.speed() - lag).max(-PREDICTED_MAX * queue);
+        let growth = (coming / self.governor.speed() - lag).max(-knob!("PRED", PREDICTED_MAX) * queue);
         let packets = (self.senders.links().len() as f64 * CUSHION.0).min(CUSHION.1);
         let cushion = (packets * PACKET / self.governor.speed() - self.governor.target()).max(0.0);
         // The first search builds the same queue within one lag, and so finds a fast line in half the time.
         let is_searching = !self.governor.has_been_full() && !self.governor.is_playing();
-        let settle_time = if is_searching { lag.min(SETTLE_TIME) } else { SETTLE_TIME };
-        self.stretch * self.governor.rate(now, queue + growth - cushion, settle_time.max(lag / 2.0))
+        let settle_time = if is_searching { lag.min(SETTLE_TIME) } else { knob!("SETTLE", SETTLE_TIME) };
+        let rate = self.governor.rate(now, queue + growth - cushion, settle_time.max(lag / 2.0));
+        self.stretch * [self.leeway.ceiling(), self.drops.dip(now)].into_iter().flatten().fold(rate, f64::min) * (1.0 + self.extra)
     }
 
     /// The `total` is a measured or configured speed if it `is_known`.
     fn divide(&self, total: f64, is_known: bool) -> Division {
         // Loss, or a coarse timer, keeps even the busiest link below its cap.
         let busiest = self.senders.parts().fold(f64::MIN_POSITIVE, f64::max);
-        let power = PART_POWER.0 / (1.0 + self.queue() / PART_POWER.1);
+        let power = knob!("POW", PART_POWER.0) / (1.0 + self.queue() / PART_POWER.1);
         let count: f64 = self.senders.parts().map(|part| (part / busiest).powf(power)).sum();
 
-        let times = if is_known { PROMISED_MAX } else { PROMISED_AT_FIRST };
+        let times = if is_known { knob!("PROM", PROMISED_MAX) } else { PROMISED_AT_FIRST };
         let (promised, arriving) = (times * total, self.senders.rate());
-        let per_rate = ((1.0 - PORTION.0) * promised / arriving).min(PORTION.1);
+        let per_rate = ((1.0 - knob!("EVEN", PORTION.0)) * promised / arriving).min(PORTION.1);
         let even = (promised - per_rate * arriving) / self.senders.links().len().max(1) as f64;
         Division { total, each: (total / count.max(1.0)).max(RATE_MIN), even, per_rate }
     }
