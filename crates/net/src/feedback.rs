@@ -82,7 +82,7 @@ impl Feedback {
         known_queue: f64,
         seconds: f64,
         now: Instant,
-    ) -> Option<f64> {
+    ) -> Option<Duration> {
         let transit = arrived.wrapping_sub(sent);
         let Some(first_transit) = self.first_transit else {
             self.first_transit = Some(transit);
@@ -97,7 +97,7 @@ impl Feedback {
                 .map(Duration::from_secs_f64)
         });
         let own_delay = nap::own_delay(now);
-        let wait = wait?.as_secs_f64() - own_delay.as_secs_f64();
+        let wait = wait?.saturating_sub(own_delay);
         // The sender believes the lowest of many echoes, so only half is excused in each.
         let excess = excess?.saturating_sub(own_delay / 2).as_micros() as u32;
         if self.echo.is_none_or(|(best, at)| excess <= best.excess || now - at > ECHO_SPAN) {

@@ -4,20 +4,20 @@
 //! divided among those who are sending: one with less to give stays under its cap, and leaves the rest
 //! to the others. A rate needs no scaling by the round trip, so far senders get as much as near ones.
 
-mod drops;
-mod leeway;
 mod grants;
 mod jitter;
 mod senders;
 mod slowness;
+mod stretch;
 #[cfg(test)]
 mod tests;
 
 use grants::{Grant, Grants};
 use senders::Senders;
 use slowness::Slowness;
+use stretch::{Stretch, Use};
 
-use crate::{PACKET, knob};
+use crate::PACKET;
 use crate::governor::{Governor, Reading};
 
 /// Seconds between readings of the queue.
@@ -42,9 +42,9 @@ const DOUBT: (f64, f64) = (0.012, 0.15);
 const SETTLE_TIME: f64 = 0.1;
 /// Senders start and stop as they like, so a prediction may take only this much off the last reading.
 const PREDICTED_MAX: f64 = 0.3;
-/// A link that uses part of its cap counts as that part to this power, which is a little more, since
-/// it sends in bursts that do reach the cap. With the second figure's queue, the power is halved.
-const PART_POWER: (f64, f64) = (0.85, 0.05);
+/// A link that uses part of its cap counts as that part, to a power. It sends in bursts that do reach
+/// the cap, so with this queue the power is halved, and in playing mode it starts from the second figure.
+const PART_POWER: (f64, f64) = (0.05, 0.85);
 /// All caps together are at most this many times the total, or many links that start at once would
 /// overflow the downlink.
 const PROMISED_MAX: f64 = 1.15;
@@ -59,16 +59,13 @@ const PORTION: (f64, f64) = (0.2, 4.0);
 const PORTION_MIN: f64 = 40.0 * PACKET;
 /// A link that sends this much of its cap is held back by it, and so are all at this much of the total.
 const CAPPED: (f64, f64) = (0.7, 0.85);
-/// A sender may send this long a part of the downlink at once, and at least two packets.
-const BURST_TIME: f64 = 0.003;
+/// A sender may send at once this long a part of the downlink, and of its own cap, and at least two
+/// packets. Twenty small senders would otherwise shake the queue as much as twenty large ones.
+const BURST_TIME: (f64, f64) = (0.003, 0.025);
 /// The same for a link under a ceiling of its own, in time at its rate.
 const CEILING_BURST: (f64, f64) = (0.05, 2.0 * PACKET);
 /// No sender is held to less than this.
 const RATE_MIN: f64 = 4.0 * PACKET;
-/// Under this speed, links that only chatter can take up so much of the division that the total is never
-/// used, and no higher speed is ever proven. So while the queue is empty and a link is at its cap, the
-/// total is stretched: by the second figure in each second, and up to the third.
-const STRETCH: (f64, f64, f64) = (125e3, 1.5, 4.0);
 /// Longer round trips are not believed.
 const ROUND_TRIP_MAX: f64 = 1.5;
 
@@ -101,11 +98,7 @@ pub struct Downlink {
     /// Running totals, as in a [`Reading`].
     carried: f64,
     allowed: f64,
-    /// See [`STRETCH`].
-    stretch: f64,
-    extra: f64,
-    drops: drops::Drops,
-    leeway: leeway::Leeway,
+    stretch: Stretch,
     division: Option<Division>,
     /// Whether [`Self::advance`] has ever said so.
     was_the_limit: bool,
@@ -131,9 +124,7 @@ impl Default for Downlink {
             slowness: Slowness::default(),
             carried: 0.0,
             allowed: 0.0,
-            stretch: 1.0,
-            extra: 0.0,
- drops: Default::default(), leeway: Default::default(),
+            stretch: Stretch::default(),
             division: None,
             was_the_limit: false,
         }
@@ -144,7 +135,6 @@ impl Downlink {
     /// A packet of this link has stood in queues for `wait`, not counting its sender's own.
     pub fn waited(&mut self, link: u64, wait: f64, round_trip: f64) {
         self.senders.waited(link, wait, round_trip);
-        let wait = wait.max(0.0);
         if self.governor.is_playing() {
             let packet_time = PACKET / self.governor.best_speed().max(self.governor.speed());
             self.senders.observe_jitter(link, wait, packet_time);
@@ -193,8 +183,8 @@ impl Downlink {
     pub fn cap(&self, link: u64) -> Option<Cap> {
         let Division { total, each, even, per_rate } = self.division?;
         let rate = each.min((even + per_rate * self.senders.rate_of(link)).max(PORTION_MIN));
-        // Senders refuse a burst that takes over a second to earn, as one of hundreds would.
-        Some(Cap { rate, burst: (total * if self.leeway.ceiling().is_some() || self.grants.last_at().and_then(|at| self.drops.dip(at)).is_some() { knob!("MBURST", 0.001) } else { knob!("BURST", BURST_TIME) }).min(rate * knob!("OWN", 0.02)).clamp(2.0 * PACKET, rate) })
+        let burst = (total * BURST_TIME.0).min(rate * BURST_TIME.1);
+        Some(Cap { rate, burst: burst.max(2.0 * PACKET) })
     }
 
     /// The queue that stands now, at the least.
@@ -225,9 +215,8 @@ impl Downlink {
 
         // A queue while little arrives is a hiccup, or is somewhere else.
         let is_used = self.senders.rate() > CAPPED.1 * total.min(speed);
-        let is_capped = self.senders.parts().any(|part| part > CAPPED.0);
-        let is_full =
-            is_used && (self.governor.is_full() || is_capped && (is_known || limit == Some(total)));
+        let is_held = self.is_capped() && (is_known || limit == Some(total));
+        let is_full = is_used && (self.governor.is_full() || is_held);
         self.was_the_limit |= is_full;
         self.slowness.observe(now, self.carried, is_full);
         is_full || self.slowness.overflows(now)
@@ -236,8 +225,6 @@ impl Downlink {
     /// Returns how long a new cap takes to show.
     fn end_round(&mut self, now: f64) -> f64 {
         let length = self.grants.last_at().map_or(ROUND, |at| now - at);
-        let wait = self.senders.middle_wait();
-        let (lost, heard) = self.senders.borne_out_losses(now, length);
         let queue = match length < ROUNDS_DRY * self.round() {
             true => self.senders.shared_wait(self.governor.last_queue() - length / 4.0),
             false => 0.0,
@@ -249,66 +236,66 @@ impl Downlink {
         let bytes = self.senders.end_round(now, length, was_empty, &self.grants);
         self.carried += bytes;
         let lag = self.senders.round_trip() + self.round();
-        self.allowed += self.grants.at(now - lag).total * length;
+        let granted = self.grants.at(now - lag).total;
+        self.allowed += granted * length;
         let Self { carried, allowed, .. } = *self;
         let reading = Reading { counted_at: now, left_at: now, queue, carried, allowed, lag };
         if self.governor.is_playing() {
             self.governor.set_jitter(self.senders.shared_jitter());
         }
         self.governor.observe(now, reading);
-        self.stretch_if_idle(length.min(self.round()), was_empty);
-        let speed = self.governor.speed();
-        if let Some(wait) = wait.filter(|_| knob!("DROPS", 1.0) > 0.0) {
-            let round = drops::Round { now, length, lag, wait, lost, heard, rate: self.senders.rate() };
-            let found = self.drops.observe(round, self.governor.has_been_full());
-            self.leeway.observe(round, found, self.drops.is_believed(), speed.max(self.governor.best_speed()));
-        }
-        if self.governor.is_playing() || !self.governor.has_been_full() {
-            self.extra = 0.0;
-        } else {
-            let wanted = speed.min(self.grants.at(now - lag).total).min(self.leeway.ceiling().unwrap_or(speed));
-            let is_capped = self.senders.parts().any(|part| part > CAPPED.0);
-            let is_busy = self.senders.rate() > knob!("BUSY", 0.75) * speed;
-            let idle = if queue < self.governor.empty() { length - bytes / wanted } else { 0.0 };
-            let step = if is_capped && is_busy { idle - if self.drops.is_believed() { knob!("MIDLE", 0.05) } else { knob!("IDLE", 0.007) } * length } else { -knob!("FADE", 0.02) * length };
-            let step = step - (queue - knob!("LONG", 0.03)).max(0.0) * length * knob!("LONGG", 5.0);
-            self.extra = (self.extra + knob!("GAIN", 1.0) * step).clamp(0.0, knob!("MAX", 0.3));
-        }
+        self.follow_use(length, queue, bytes / granted.min(self.governor.speed()));
         lag
     }
 
-    fn stretch_if_idle(&mut self, seconds: f64, was_empty: bool) {
-        if !was_empty || self.governor.speed() >= STRETCH.0 || self.governor.is_playing() {
-            self.stretch = 1.0;
-        } else if self.senders.parts().any(|part| part > CAPPED.0) {
-            self.stretch = STRETCH.2.min(self.stretch * STRETCH.1.powf(seconds));
+    /// Takes a round's `length` and `queue`, and the seconds for which its bytes kept the line `in_use`.
+    fn follow_use(&mut self, length: f64, queue: f64, in_use: f64) {
+        let (speed, empty) = (self.governor.speed(), self.governor.empty());
+        let round = Use {
+            seconds: length.min(ROUNDS_DRY * ROUND),
+            idle: if queue < empty { length - in_use } else { 0.0 },
+            queue,
+            busy: self.senders.rate() / speed,
+            is_capped: self.is_capped(),
+        };
+        match Stretch::is_chatter_heavy(speed) {
+            _ if self.governor.is_playing() => self.stretch = Stretch::default(),
+            true if queue < empty / 2.0 => self.stretch.outgrow_chatter(round),
+            false if self.governor.has_been_full() => self.stretch.follow_idleness(round),
+            _ => self.stretch = Stretch::default(),
         }
+    }
+
+    /// Whether some link is held back by its cap.
+    fn is_capped(&self) -> bool {
+        self.senders.parts().any(|part| part > CAPPED.0)
     }
 
     /// The total rate, given the queue that there will be when a new cap takes effect.
     fn rate(&self, now: f64, lag: f64) -> f64 {
         let coming = self.senders.parts().sum::<f64>() * self.grants.bytes_each(now - lag, now);
         let queue = self.governor.last_queue();
-        let growth = (coming / self.governor.speed() - lag).max(-knob!("PRED", PREDICTED_MAX) * queue);
+        let growth = (coming / self.governor.speed() - lag).max(-PREDICTED_MAX * queue);
         let packets = (self.senders.links().len() as f64 * CUSHION.0).min(CUSHION.1);
         let cushion = (packets * PACKET / self.governor.speed() - self.governor.target()).max(0.0);
         // The first search builds the same queue within one lag, and so finds a fast line in half the time.
         let is_searching = !self.governor.has_been_full() && !self.governor.is_playing();
-        let settle_time = if is_searching { lag.min(SETTLE_TIME) } else { knob!("SETTLE", SETTLE_TIME) };
-        let rate = self.governor.rate(now, queue + growth - cushion, settle_time.max(lag / 2.0));
-        self.stretch * [self.leeway.ceiling(), self.drops.dip(now)].into_iter().flatten().fold(rate, f64::min) * (1.0 + self.extra)
+        let settle_time = if is_searching { lag.min(SETTLE_TIME) } else { SETTLE_TIME };
+        self.stretch.0
+            * self.governor.rate(now, queue + growth - cushion, settle_time.max(lag / 2.0))
     }
 
     /// The `total` is a measured or configured speed if it `is_known`.
     fn divide(&self, total: f64, is_known: bool) -> Division {
         // Loss, or a coarse timer, keeps even the busiest link below its cap.
         let busiest = self.senders.parts().fold(f64::MIN_POSITIVE, f64::max);
-        let power = knob!("POW", PART_POWER.0) / (1.0 + self.queue() / PART_POWER.1);
+        let power = if self.governor.is_playing() { PART_POWER.1 } else { 1.0 };
+        let power = power / (1.0 + self.queue() / PART_POWER.0);
         let count: f64 = self.senders.parts().map(|part| (part / busiest).powf(power)).sum();
 
-        let times = if is_known { knob!("PROM", PROMISED_MAX) } else { PROMISED_AT_FIRST };
+        let times = if is_known { PROMISED_MAX } else { PROMISED_AT_FIRST };
         let (promised, arriving) = (times * total, self.senders.rate());
-        let per_rate = ((1.0 - knob!("EVEN", PORTION.0)) * promised / arriving).min(PORTION.1);
+        let per_rate = ((1.0 - PORTION.0) * promised / arriving).min(PORTION.1);
         let even = (promised - per_rate * arriving) / self.senders.links().len().max(1) as f64;
         Division { total, each: (total / count.max(1.0)).max(RATE_MIN), even, per_rate }
     }

@@ -45,12 +45,3 @@ pub use window::Window;
 
 /// A full packet on the wire, with its Ethernet header.
 const PACKET: f64 = 1514.0;
-
-/// Trial: a figure from the environment, read once.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()))
-    }};
-}

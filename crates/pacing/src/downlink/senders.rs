@@ -25,8 +25,6 @@ pub(super) struct Senders(BTreeMap<u64, Sender>);
 struct Sender {
     /// In this round: its shortest wait, the bytes that it has brought, and the packets that it lost.
     wait: Option<f64>,
-    waits: (f64, f64),
-    say: f64,
     bytes: f64,
     lost: f64,
     loss: Loss,
@@ -41,8 +39,6 @@ struct Sender {
 impl Senders {
     pub(super) fn waited(&mut self, link: u64, wait: f64, round_trip: f64) {
         let sender = self.0.entry(link).or_default();
-        sender.waits = (sender.waits.0 + wait, sender.waits.1 + 1.0);
-        let wait = wait.max(0.0);
         let wait = if sender.loss.overflow() > 0.0 { wait.max(OVERFLOW_WAIT) } else { wait };
         sender.wait = Some(sender.wait.map_or(wait, |least| least.min(wait)));
         sender.round_trip = round_trip.min(ROUND_TRIP_MAX);
@@ -92,29 +88,6 @@ impl Senders {
         Some(median.min(BORNE_OUT * waits[last / 4].0))
     }
 
-    /// The mean wait of the link that the middle byte came by.
-    pub(super) fn middle_wait(&mut self) -> Option<f64> {
-        let heard = self.0.values_mut().filter(|it| it.waits.1 > 0.0);
-        let mut waits: Vec<_> = heard.map(|it| { let (sum, count) = std::mem::take(&mut it.waits); (sum / count, it.rate) }).collect();
-        waits.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-        let mut above = waits.iter().map(|(_, rate)| rate).sum::<f64>() / 2.0;
-        waits.into_iter().find(|(_, rate)| { above -= rate; above <= 0.0 }).map(|it| it.0)
-    }
-
-    pub(super) fn borne_out_losses(&mut self, now: f64, length: f64) -> (f64, f64) {
- let heard = self.0.values().map(|it| it.bytes / PACKET * it.say.min(1.0)).sum();
-        let (rate, mut counted) = (self.rate().max(1.0), 0.0);
-        for sender in self.0.values_mut() {
-            let lost = sender.lost.sqrt().min(sender.say);
-            (sender.say, counted) = (sender.say - lost, counted + lost);
-        }
-        let earned = crate::knob!("EARN", 1.5) * counted + crate::knob!("EARNS", 0.25) * length + if now < crate::knob!("BANK", 0.0) { 4.0 * length } else { 0.0 };
-        for sender in self.0.values_mut() {
-            sender.say = (sender.say + earned * sender.rate / rate).min(crate::knob!("SAY", 2.0));
-        }
-        (counted, heard)
-    }
-
     /// Returns the bytes that the round has brought.
     pub(super) fn end_round(
         &mut self,
@@ -123,7 +96,7 @@ impl Senders {
         was_empty: bool,
         grants: &Grants,
     ) -> f64 {
-        let (weight, mut total) = (1.0 - (-length / crate::knob!("MEM", RATE_MEMORY)).exp(), 0.0);
+        let (weight, mut total) = (1.0 - (-length / RATE_MEMORY).exp(), 0.0);
         let all_lost = self.0.values().map(|it| it.lost).sum();
         self.0.retain(|_, sender| {
             let (bytes, lost) =

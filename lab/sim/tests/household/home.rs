@@ -161,7 +161,8 @@ impl Home {
         let uncapped = Cap { rate: self.uncapped / caps.len() as f64, burst: self.uncapped * STEP };
         let mut bursts = Vec::new();
         for (link, (sender, cap)) in self.senders.iter_mut().zip(caps).enumerate() {
-            bursts.push((Some(link), sender.send(self.now, cap.unwrap_or(uncapped), &mut self.rng)));
+            bursts
+                .push((Some(link), sender.send(self.now, cap.unwrap_or(uncapped), &mut self.rng)));
         }
         bursts.extend(self.tcp.as_mut().map(|tcp| (None, tcp.send(self.now))));
         bursts.shuffle(&mut self.rng);
@@ -209,7 +210,7 @@ impl Home {
         {
             self.downlink.received(link as u64, PACKET as usize, missed);
             if let Some(sent) = noted {
-                let wait = now - sent - excused;
+                let wait = (now - sent - excused).max(0.0);
                 self.downlink.waited(link as u64, wait, self.line.round_trip + now - sent);
                 if self.downlink.is_due(now) {
                     self.downlink.advance(now, None);
