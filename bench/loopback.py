@@ -22,9 +22,13 @@ PIECE = 16 * MIB
 class Launch(contextlib.ExitStack):
     """Peers and folders, all of which are gone when the `with` block ends."""
 
+    def __init__(self, program: Path = PROGRAM) -> None:
+        super().__init__()
+        self.program = program
+
     def __enter__(self):
-        if not PROGRAM.is_file():
-            sys.exit(f"error: {PROGRAM} is missing; run `cargo build --release`")
+        if not self.program.is_file():
+            sys.exit(f"error: {self.program} is missing; run `cargo build --release`")
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
         return super().__enter__()
 
@@ -35,7 +39,7 @@ class Launch(contextlib.ExitStack):
         self.patch, self.keys = patch, patch.parent / "launch"
         self.manifest = self.keys / "patch.manifest"
         origin = f"127.0.0.1:{free_port()}"
-        command = [PROGRAM, "publish", patch, "--origin", origin, "--out", self.keys, "--open"]
+        command = [self.program, "publish", patch, "--origin", origin, "--out", self.keys, "--open"]
         subprocess.run([*command, *options], check=True, capture_output=True)
 
     def origin(self, *options):
@@ -49,7 +53,7 @@ class Launch(contextlib.ExitStack):
         return self.start(["get", self.manifest, "--output", output, *ON_LOOPBACK, *options])
 
     def start(self, arguments, prefix=()):
-        peer = Peer([*prefix, PROGRAM, *map(str, arguments), "--json"])
+        peer = Peer([*prefix, self.program, *map(str, arguments), "--json"])
         self.callback(peer.stop)
         return peer
 

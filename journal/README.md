@@ -53,7 +53,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [What a ticket buys](what-a-ticket-buys.md)
 - [Tickets for a game](tickets-for-a-game.md)
 - [What thousands of tickets can do](many-tickets.md)
-- [Saving the output](saving-the-output.md)
+- [Saving the output](saving-the-output.md), and [what follows the last byte](after-the-last-byte.md)
 - [When a peer may overwrite a file](whose-file-is-it.md)
 - [Repairs go through a spool](repairs-in-a-spool.md)
 
@@ -140,6 +140,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [How folders are laid out](how-folders-are-laid-out.md)
 - [When to turn to a web mirror](web-mirrors.md)
 - [Players first, and a pace](the-bill.md)
+- [Meeting a signed deadline, and no sooner](meeting-a-deadline.md)
 - [Mirrors behind real proxies, caches and CDNs](mirrors-behind-real-paths.md)
 - [Windows, and folders of many files](windows.md)
 - [Changing a launch after it has begun](statements.md)

@@ -1,5 +1,7 @@
 # Saving the output
 
+> **Partly replaced.** The last hashing now [ends with the last byte](after-the-last-byte.md).
+
 ## The problem
 
 The output must never be wrong, even if the disk rots in a part that was hashed a moment ago (promise 1d), and it

@@ -1,6 +1,6 @@
 # Players first, and a pace
 
-This replaces the pace of [When to turn to a web mirror](web-mirrors.md).
+This replaces the pace of [When to turn to a web mirror](web-mirrors.md). [A later entry](meeting-a-deadline.md) changes when its schedule ends.
 
 ## The problem
 

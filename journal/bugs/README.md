@@ -47,7 +47,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16, B43 | partly mended |
 | S2 | [`get` took a saved folder away for a repair that could not work](a-repair-that-cannot-work-takes-the-output-away.md) | new | partly mended |
 | S3 | [A channel called `release.manifest` bars every manifest](a-channel-called-release-manifest-bans-every-manifest.md) | new | partly mended |
-| S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | open |
 | S3 | [A game keeps the proofs of every past release](a-players-state-keeps-every-past-releases-proofs.md) | new | open |
 | S3 | [A hotfix strands an earlier run's proof](a-hotfix-strands-an-earlier-runs-proof.md) | new | open |
 | S3 | [A later part waits while the last part's peer stays as a witness](a-later-part-waits-for-a-witness.md) | new | open |
@@ -728,6 +727,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A damaged copy of a channel is not mended](a-damaged-copy-of-a-channel-is-not-mended.md) | new | mended |
 | S3 | [A day-one patch gives every player a sealed release's new part](a-day-one-patch-loses-a-sealed-releases-part.md) | new | mended |
 | S3 | [A dial that failed on a lossy path sent hundreds of full packets](a-failed-dial-sent-a-storm.md) | H6 | mended |
+| S3 | [A disk that is slower at the commit than at the plan makes an update miss its deadline](a-disk-that-slows-down-misses-the-deadline.md) | B118 | mended |
 | S3 | [A download by TCP passed `--up-mbit` with its acknowledgements](a-download-by-tcp-passed-the-limit.md) | new | mended |
 | S3 | [A download of which nothing can be read is not fetched again](a-wholly-unreadable-download-is-not-fetched-again.md) | new | mended |
 | S3 | [A download with a relative path failed when its launcher changed directory](a-job-followed-its-launchers-directory.md) | new | mended |
@@ -775,6 +775,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A move that stops at a retired origin says that nothing was written](a-move-stops-half-way-at-a-retired-origin.md) | new | mended |
 | S3 | [A neighbour that flooded a link with packets of no frame could come straight back](a-frameless-flood-was-not-banned.md) | K19c | mended |
 | S3 | [A new seeder never serves an earlier release](a-new-seeder-never-serves-an-earlier-release.md) | new | mended |
+| S3 | [A pace held a slow line back until it could not meet the deadline](a-slow-line-was-held-back-past-its-deadline.md) | new | mended |
 | S3 | [A part that was fetched of a beta kept the live game out](a-fetched-betas-part-blocks-the-live-game.md) | new | mended |
 | S3 | [A password in a URL was printed in errors](passwords-in-urls-were-printed.md) | O16 | mended |
 | S3 | [A path under 1,500 bytes stalled each new link](a-narrow-path-stalls-each-new-link.md) | new | mended |

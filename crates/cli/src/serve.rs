@@ -69,7 +69,10 @@ fn show(event: Event, args: &PeerArgs, voice: Voice) {
 pub(crate) fn tune_process(role: Role) {
     patchswarm_runtime::allow_a_child();
     match role {
-        Role::Player => patchswarm_runtime::share_one_heap(),
+        Role::Player => {
+            patchswarm_runtime::share_one_heap();
+            patchswarm_runtime::watch_downloads();
+        }
         Role::Seeder => patchswarm_runtime::map_served_files(),
         Role::Origin => {}
     }

@@ -213,3 +213,10 @@ pub struct Progress {
     /// Whether our clock is refused.
     pub refused: bool,
 }
+
+impl Progress {
+    /// All that has come, whether or not it has been checked.
+    pub fn held_bytes(&self) -> u64 {
+        self.verified_bytes + self.checked_bytes + self.unchecked_bytes
+    }
+}

@@ -107,8 +107,12 @@ pub enum Input {
     Import(patchswarm_trust::Generation),
     /// The driver has no more use for this generation, and wants its room.
     Free(u32),
-    /// Replaces the launcher's goal, and what must follow the download.
-    Goal(Goal, Afterwards),
+    /// Replaces the launcher's goal.
+    Goal(Goal),
+    /// What must follow the download, by the driver's latest estimate.
+    Afterwards(Afterwards),
+    /// Whether the driver has web mirrors to turn to. It has none until it says so.
+    Mirrors(bool),
     /// The user changed what the peer may do.
     Allow {
         /// Whether to fetch blocks.

@@ -62,7 +62,7 @@ pub struct Goal {
 /// What must follow a download, and meet the same deadline.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Afterwards {
-    /// For work such as an install.
+    /// For the hashing that the save has left to do, and for work such as an install.
     pub time: Duration,
     /// Of further downloads, which get their share of the time.
     pub bytes: u64,

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use patchswarm_protocol::Afterwards;
 use patchswarm_trust::{PeerId, Ticket};
 use tokio::sync::watch;
 
@@ -34,7 +33,9 @@ pub(crate) struct Wishes {
     /// The goal, and the moment from which its deadline counts.
     pub(crate) goal: (Goal, Instant),
     /// How much of the deadline the owner needs for itself, after the download.
-    pub(crate) afterwards: Afterwards,
+    /// What must follow the download, once somebody has said.
+    pub(crate) time_afterwards: Option<Duration>,
+    pub(crate) bytes_afterwards: u64,
     pub(crate) unconfirmed: bool,
     pub(crate) leave: bool,
     pub(crate) stop: bool,
@@ -65,7 +66,8 @@ impl Controls {
             limits,
             manners,
             goal: (goal, Instant::now()),
-            afterwards: Afterwards::default(),
+            time_afterwards: None,
+            bytes_afterwards: 0,
             unconfirmed: false,
             leave: false,
             stop: false,
@@ -137,12 +139,12 @@ impl Controls {
 
     /// Has the download end this long before any deadline, for work that must follow it.
     pub fn leave_time_after_download(&self, time: Duration) {
-        self.0.send_modify(|wishes| wishes.afterwards.time = time);
+        self.0.send_modify(|wishes| wishes.time_afterwards = Some(time));
     }
 
     /// Has the download leave its share of the time until any deadline to so many bytes that follow it.
     pub fn expect_bytes_after_download(&self, bytes: u64) {
-        self.0.send_modify(|wishes| wishes.afterwards.bytes = bytes);
+        self.0.send_modify(|wishes| wishes.bytes_afterwards = bytes);
     }
 
     /// Lets an update change the game with no word that the release still stands. It hears out whoever it
@@ -223,8 +225,8 @@ impl Controls {
         self.tickets().into_iter().for_each(|ticket| other.set_ticket(ticket));
         other.0.send_if_modified(|theirs| {
             // An update may have worked that out before its owner takes over.
-            ours.afterwards.time = ours.afterwards.time.max(theirs.afterwards.time);
-            ours.afterwards.bytes = ours.afterwards.bytes.max(theirs.afterwards.bytes);
+            ours.time_afterwards = ours.time_afterwards.or(theirs.time_afterwards);
+            ours.bytes_afterwards = ours.bytes_afterwards.max(theirs.bytes_afterwards);
             ours.unconfirmed |= theirs.unconfirmed;
             ours.leave |= theirs.leave;
             !theirs.stop && std::mem::replace(theirs, ours) != ours

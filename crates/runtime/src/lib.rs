@@ -47,6 +47,8 @@ mod controls;
 mod copying;
 mod desk;
 mod driver;
+mod early_hashes;
+mod early_reads;
 mod error;
 pub mod files;
 mod host;
@@ -83,6 +85,8 @@ pub use copying::{copy_patch, count_beside_copies};
 pub use desk::{Answer, OriginCalls};
 pub use driver::backlog::Backlog;
 pub use driver::{ask_without_a_peer, exchange_statements, open_port, report_failure};
+pub use early_hashes::EarlyHashes;
+pub use early_reads::EarlyReads;
 pub use error::Error;
 pub use host::Host;
 pub use keeper::{
@@ -155,6 +159,14 @@ pub fn return_freed_memory() {
 /// The process gets a `SIGCHLD`, so it is the program's choice; call it before starting any peer.
 pub fn allow_a_child() {
     platform::allow_a_child();
+}
+
+/// Lets a download on Linux do its last hashing while its last bytes come, which saves 80 s of 40 GB on a disk of 500 MB/s.
+///
+/// The system tells other processes' writes from ours, but not those of other threads. So this is off until a program
+/// calls it, and thereby says that none of its own code writes to a download. `journal/after-the-last-byte.md` has the figures.
+pub fn watch_downloads() {
+    platform::allow_watches();
 }
 
 /// Saves a busy seeder on Linux a fifth or more of its processor time, by letting it read its patch in the page

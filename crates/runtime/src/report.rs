@@ -209,7 +209,7 @@ impl Speedometer {
         self.last = (now, received);
 
         let bytes_per_s = if self.seconds > 0.0 { (self.bytes / self.seconds) as u64 } else { 0 };
-        let done_bytes = total.min(at.verified_bytes + at.checked_bytes + at.unchecked_bytes);
+        let done_bytes = total.min(at.held_bytes());
         let left_s = (bytes_per_s > 0).then(|| (total - done_bytes).div_ceil(bytes_per_s));
         Status {
             port_links: 0,

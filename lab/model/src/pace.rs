@@ -20,7 +20,7 @@ impl Pace {
         let due = plan.due_us.map(seconds).filter(|&due| due > at.into());
         let goal = player.goal_us.map(seconds);
         let time = due.map(|due| due - f64::from(at)).into_iter().chain(goal).reduce(f64::min)?;
-        let span = Schedule::span_for(time, plan.patch_bytes as f64);
+        let span = Schedule::span_for(time);
         Some(Self {
             schedule: Schedule { amount: lack.into(), span },
             started_at: at,

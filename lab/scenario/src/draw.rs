@@ -75,6 +75,7 @@ impl Peer {
             goal_us: group.goal_s.map(micros),
             min_mbit: group.min_mbit,
             disk_mb_s: group.disk_mb_s,
+            hashes_last: group.hashes_last,
             clock_offset_us: signed_micros(group.clock_offset_s),
             attack: group.attack.map(|kind| Attack {
                 kind,

@@ -103,6 +103,9 @@ pub struct Group {
     pub min_mbit: Option<f64>,
     /// What each player's disk reads or writes, in 10^6 bytes a second. By default all stays in the page cache.
     pub disk_mb_s: Option<f64>,
+    /// Whether they hash the patch only after its last byte, as players do on any system but Linux.
+    #[serde(default)]
+    pub hashes_last: bool,
     /// How wrong their wall clocks are.
     #[serde(default)]
     pub clock_offset_s: f64,

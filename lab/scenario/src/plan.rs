@@ -118,6 +118,9 @@ pub struct Peer {
     /// See [`Group::disk_mb_s`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_mb_s: Option<f64>,
+    /// See [`Group::hashes_last`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hashes_last: bool,
     /// How wrong its wall clock is on arrival.
     pub clock_offset_us: i64,
     /// `None` for an honest peer.

@@ -118,6 +118,7 @@ impl Scenario {
         self.check_mirrors(group)?;
         not_negative("upload_copies", group.upload_copies)?;
         positive("disk_mb_s", group.disk_mb_s)?;
+        require(group.disk_mb_s.is_some() || !group.hashes_last, "hashes_last needs disk_mb_s")?;
         require(
             is_honest_player
                 || !(group.commits || group.upload_copies.or(group.disk_mb_s).is_some()),

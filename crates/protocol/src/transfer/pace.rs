@@ -12,26 +12,28 @@ use crate::{Afterwards, Goal, Time};
 /// for early dips that the swarm makes up by itself. A higher power needs faster sources at the end.
 const CURVE: f64 = 1.15;
 
-/// A player counts on this part of its best rate for catching up.
+/// A player counts on this part of its best rate, or of its line's speed, for catching up.
 const CATCH_UP: f64 = 0.9;
 
 /// A download may be this far behind its least rate before a mirror helps, since a swarm starts
-/// slowly and delivers in bursts. Origins and seeders help halfway. They also keep it this far ahead
-/// of the mirrors' schedule, or by the second figure's part of a short one.
+/// slowly and delivers in bursts. Origins and seeders help halfway. If there are mirrors, they also keep
+/// it this far ahead of the mirrors' schedule, or by the second figure's part of a short one.
 const SLACK: (Duration, u32) = (Duration::from_secs(5), 20);
 
 /// Other players take this long to be found and to begin, so a schedule starts only then, or after
 /// this part of a short time.
 const START: (Duration, u32) = (Duration::from_secs(1), 40);
 
-/// A deadline is planned to be met this part of the time early, plus the time for the save.
-const EARLY_SHARE: f64 = 1.0 / 40.0;
+/// A deadline is planned to be met early by one part in so many of the time. The studio pays for what
+/// players could have sent meanwhile.
+const EARLY_PARTS: f64 = 100.0;
 
-/// The save hashes the patch again: this much of it from the cache, and the rest from a slow disk.
+/// The last blocks come late by seconds, however long the download is. So it is early by at least so many,
+/// or by one part in the second figure of a short time.
+const EARLY_MIN: (f64, f64) = (3.0, 40.0);
+
+/// What a save takes besides its hashing, which the driver has timed.
 const SAVE_S: f64 = 1.0;
-const CACHED_BYTES: f64 = 4e9;
-const CACHE_BYTES_PER_S: f64 = 1e9;
-const DISK_BYTES_PER_S: f64 = 1e8;
 
 /// A longer deadline is none, and could overflow a time.
 const DEADLINE_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
@@ -52,11 +54,10 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// The span for a download of so many `bytes` that must be saved within so many `seconds`.
-    pub fn span_for(seconds: f64, bytes: f64) -> f64 {
-        let cached = CACHED_BYTES.min(bytes);
-        let save = SAVE_S + cached / CACHE_BYTES_PER_S + (bytes - cached) / DISK_BYTES_PER_S;
-        (seconds * (1.0 - EARLY_SHARE) - save).max(0.0)
+    /// The span for a download whose last byte must be here within so many `seconds`.
+    pub fn span_for(seconds: f64) -> f64 {
+        let early = (seconds / EARLY_PARTS).max(EARLY_MIN.0.min(seconds / EARLY_MIN.1));
+        (seconds - early - SAVE_S).max(0.0)
     }
 
     /// How much of what is `missing` paid sources should give now. It is negative while the
@@ -71,6 +72,12 @@ impl Schedule {
         let part = elapsed.max(0.0) / self.span.max(f64::MIN_POSITIVE);
         let [straight, curved] = [part, part.powf(CURVE)].map(|due| self.amount * (1.0 - due));
         missing - (best_rate * CATCH_UP * (self.span - elapsed)).min(curved).max(straight)
+    }
+
+    /// How much of what is `missing` a `line` of this speed could not be counted on to bring in time.
+    /// The best second's rate overrates a line, since blocks that share it end in bursts.
+    fn beyond_the_line(self, elapsed: f64, missing: f64, line: f64) -> f64 {
+        missing - line * CATCH_UP * (self.span - elapsed)
     }
 }
 
@@ -124,31 +131,45 @@ pub(super) struct Shortfall {
     pub(super) for_mirrors: f64,
 }
 
+/// What a downlink is known to carry, in bytes a second.
+#[derive(Clone, Copy)]
+pub(super) struct Downlink {
+    /// The most that any second has brought.
+    pub(super) best_rate: f64,
+    /// Its speed by the transport, once it has been full.
+    pub(super) line: Option<f64>,
+}
+
 /// One download's pace: the launcher's goal and the publisher's deadline, whichever asks for more.
 #[derive(Default)]
 pub(crate) struct Pace {
     own_deadline: Option<Time>,
     signed_deadline: Option<Time>,
     afterwards: Afterwards,
+    pub(crate) has_mirrors: bool,
     /// In bytes a second.
     least_rate: Option<(f64, Debt)>,
     plan: Option<Plan>,
 }
 
+/// Where a download stood when it was given its deadline.
 #[derive(Clone, Copy)]
 struct Plan {
     deadline: Time,
-    start: Time,
-    schedule: Schedule,
-    /// The seconds by which mirrors follow.
-    lag: f64,
+    made_at: Time,
+    missing: f64,
 }
 
 impl Pace {
-    pub(crate) fn set_goal(&mut self, now: Time, goal: Goal, afterwards: Afterwards) {
+    pub(crate) fn set_goal(&mut self, now: Time, goal: Goal) {
         self.own_deadline = goal.deadline.filter(|&it| it < DEADLINE_MAX).map(|it| now + it);
         self.least_rate = goal.least_rate.map(|bits| (bits as f64 / 8.0, Debt::default()));
-        (self.afterwards, self.plan) = (afterwards, None);
+        self.plan = None;
+    }
+
+    /// The schedule keeps its start and moves its end, so what is behind stays behind.
+    pub(crate) fn set_afterwards(&mut self, afterwards: Afterwards) {
+        self.afterwards = afterwards;
     }
 
     /// Takes the time that is `left` until the publisher's deadline. One that has passed before we
@@ -169,19 +190,14 @@ impl Pace {
         self.least_rate.iter_mut().for_each(|(_, debt)| *debt = Debt::default());
     }
 
-    /// `None` if there is no pace. So many bytes are `missing`, of a download of this `size`.
+    /// `None` if there is no pace. So many bytes are `missing`.
     pub(super) fn shortfall(
         &mut self,
         now: Time,
-        (missing, size): (f64, f64),
-        best_rate: f64,
+        missing: f64,
+        downlink: Downlink,
     ) -> Option<Shortfall> {
-        let by_deadline =
-            self.plan(now, missing, size).map(|Plan { start, schedule, lag, .. }| {
-                let at =
-                    |lag| schedule.shortfall((now - start).as_secs_f64() - lag, missing, best_rate);
-                Shortfall { for_peers: at(0.0), for_mirrors: at(lag) }
-            });
+        let by_deadline = self.by_deadline(now, missing, downlink);
         let by_rate = self.least_rate.as_mut().map(|(rate, debt)| {
             let slack = *rate * SLACK.0.as_secs_f64();
             let debt = debt.advance(now, missing, *rate, missing + slack);
@@ -193,18 +209,26 @@ impl Pace {
         })
     }
 
-    fn plan(&mut self, now: Time, missing: f64, size: f64) -> Option<Plan> {
+    fn by_deadline(&mut self, now: Time, missing: f64, downlink: Downlink) -> Option<Shortfall> {
         let deadline = self.own_deadline.into_iter().chain(self.signed_deadline).min()?;
-        if self.plan.is_none_or(|plan| plan.deadline != deadline) {
-            let share = missing / (missing + self.afterwards.bytes as f64).max(f64::MIN_POSITIVE);
-            let time = (deadline - now).mul_f64(share).saturating_sub(self.afterwards.time);
-            let span = Schedule::span_for(time.as_secs_f64(), size);
-            let lag = SLACK.0.min(time / SLACK.1).as_secs_f64().min(span);
-            let start = START.0.min(time / START.1);
-            let schedule = Schedule { amount: missing, span: span - lag - start.as_secs_f64() };
-            self.plan = Some(Plan { deadline, start: now + start, schedule, lag });
-        }
-        self.plan
+        self.plan.take_if(|plan| plan.deadline != deadline);
+        let plan = *self.plan.get_or_insert(Plan { deadline, made_at: now, missing });
+        let all = plan.missing + self.afterwards.bytes as f64;
+        let time = (deadline - plan.made_at).mul_f64(plan.missing / all.max(f64::MIN_POSITIVE));
+        let time = time.saturating_sub(self.afterwards.time);
+        let span = Schedule::span_for(time.as_secs_f64());
+        let lag = SLACK.0.min(time / SLACK.1).as_secs_f64().min(span);
+        let start = START.0.min(time / START.1);
+        let span = span - start.as_secs_f64() - if self.has_mirrors { lag } else { 0.0 };
+        let schedule = Schedule { amount: plan.missing, span };
+        let elapsed = (now - (plan.made_at + start)).as_secs_f64();
+        let at = |lag| schedule.shortfall(elapsed - lag, missing, downlink.best_rate);
+        // A line that must be nearly full to the end can make up nothing, so it does not start slowly.
+        let by_line = downlink.line.map(|line| schedule.beyond_the_line(elapsed, missing, line));
+        Some(Shortfall {
+            for_peers: by_line.into_iter().fold(at(0.0), f64::max),
+            for_mirrors: at(lag),
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use patchswarm_protocol::wire::{Address, Contact, Home, Message};
-use patchswarm_protocol::{Afterwards, Event, Goal, Input};
+use patchswarm_protocol::{Event, Goal, Input};
 
 use crate::HONEST as PLAYER;
 use crate::paced::{Holder, millis, player, run, seconds};
@@ -79,9 +79,6 @@ fn nor_does_it_keep_a_player_behind_its_pace() {
     run_full(&mut rig, seconds(4), &mut [&mut player, &mut origin]);
     // From here on the source alone would take 7 s, and the player two minutes.
     origin.block_time = millis(5);
-    rig.give(Input::Goal(
-        Goal { deadline: Some(seconds(12)), least_rate: None },
-        Afterwards::default(),
-    ));
+    rig.give(Input::Goal(Goal { deadline: Some(seconds(12)), least_rate: None }));
     assert!(run_full(&mut rig, seconds(12), &mut [&mut player, &mut origin]).is_some());
 }

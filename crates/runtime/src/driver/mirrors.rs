@@ -74,6 +74,7 @@ impl Mirrors {
     pub(super) fn set_urls(&mut self, urls: &[String]) {
         let urls = [urls, &self.own_urls].concat();
         self.planner.set_mirrors(&urls);
+        self.inputs.push(Input::Mirrors(!urls.is_empty()));
         self.known.retain(|url, _| urls.contains(url));
     }
 

@@ -75,7 +75,7 @@ pub(crate) struct Driver {
     links: Links,
     mirrors: Mirrors,
     /// The goal and what follows the download, as the node was last told them.
-    goal: Option<((Goal, Instant), Afterwards)>,
+    goal: Option<(Goal, Instant)>,
     workers: Workers,
     saving: Saving,
     keeper: Keeper,
@@ -317,6 +317,7 @@ impl Driver {
                 self.inputs.push(self.links.places(links, TICK));
             }
             self.saving.tick(self.machine.node());
+            self.expect_the_end();
             self.keeper.sent_bytes = self.sent_in_all();
             self.keeper.tick(now, || self.machine.node().contacts_to_keep());
             self.inputs.extend(self.keeper.proofs.scrub().await.map(Input::ProofLost));
@@ -362,20 +363,37 @@ impl Driver {
     }
 
     fn take_wishes(&mut self) {
-        let Wishes { limits, manners, goal, afterwards, unconfirmed, .. } =
-            *self.wishes.borrow_and_update();
+        let Wishes { limits, manners, goal, unconfirmed, .. } = *self.wishes.borrow_and_update();
         self.inputs.extend(unconfirmed.then_some(Input::Statements(Heard::GoOnUnconfirmed)));
         self.links.network().set_limits(limits.up, limits.down);
         self.links.network().set_playing(manners.playing);
-        if self.goal.replace((goal, afterwards)) != Some((goal, afterwards)) {
+        if self.goal.replace(goal) != Some(goal) {
             // It may have been set long before this peer started.
             let deadline = goal.0.deadline.map(|time| time.saturating_sub(goal.1.elapsed()));
-            self.inputs.push(Input::Goal(Goal { deadline, ..goal.0 }, afterwards));
+            self.inputs.push(Input::Goal(Goal { deadline, ..goal.0 }));
         }
+        self.tell_of_afterwards();
         self.limit_mirrors();
         let allow = self.allow();
         self.inputs.push(allow);
         self.inputs.extend(self.controls.take_wanted_proofs().into_iter().map(Input::FetchProof));
+    }
+
+    /// What a restart finds on the disk says nothing of how fast the rest will come.
+    fn expect_the_end(&mut self) {
+        let node = self.machine.node();
+        if self.role == Role::Player && self.saved_at.is_none() && node.unread_bytes() == 0 {
+            let missing =
+                self.saving.patch().wanted_bytes().saturating_sub(node.progress().held_bytes());
+            self.saving.expect_the_end(missing);
+            self.tell_of_afterwards();
+        }
+    }
+
+    fn tell_of_afterwards(&mut self) {
+        let Wishes { time_afterwards, bytes_afterwards: bytes, .. } = *self.wishes.borrow();
+        let time = time_afterwards.unwrap_or_default().saturating_add(self.saving.hashing_time);
+        self.inputs.push(Input::Afterwards(Afterwards { time, bytes }));
     }
 
     fn watch_for_stall(&mut self) {

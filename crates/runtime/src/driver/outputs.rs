@@ -124,7 +124,7 @@ impl Driver {
                 return Ok(());
             }
             Finished::Damaged(generations) => generations,
-            Finished::InPlace => return Ok(()),
+            Finished::Nothing => return Ok(()),
         };
         // Ahead of this turn's other inputs, any of which could lead to an `Unsave`.
         if self.saving.take_question() {
@@ -159,6 +159,7 @@ impl Driver {
             Event::Doubted { error_ms } => Some(Report::Doubted { error_ms }),
             Event::Abstaining { is_abstaining } => Some(Report::Abstaining { is_abstaining }),
             Event::Whole { generation } => {
+                self.saving.note_whole(generation);
                 let selected = self.saving.patch().selected.as_ref();
                 selected
                     .is_some_and(|it| it.has(generation))

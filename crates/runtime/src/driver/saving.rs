@@ -12,9 +12,9 @@ use tokio::task::JoinHandle;
 
 use super::chore::off_thread;
 use super::joined;
-use crate::Error;
 use crate::patch::{Attempt, Custody, Found, GiveUp, Patch, Verified};
 use crate::statements::Asker;
+use crate::{EarlyHashes, Error};
 
 /// So many of the generations that a source lacks are read again each second, in turn. The node
 /// does that itself only until a block has come, and the rest may never come.
@@ -36,6 +36,9 @@ pub(super) struct Saving {
     first_check: Option<Background<Option<Vec<u32>>>>,
     source_tick: Option<Background<Vec<Generation>>>,
     place_check: Option<Background<()>>,
+    early_hashing: Option<Background<()>>,
+    /// How long the save's hashing is expected to go on after the last byte.
+    pub(super) hashing_time: Duration,
     /// Where the next tick goes on reading.
     read_again_from: u32,
     /// Whether the machine waits for an answer.
@@ -59,8 +62,8 @@ pub(super) enum Finished {
     Damaged(Vec<u32>),
     /// An update has put these to use, and wants their room.
     ToFree(Vec<u32>),
-    /// A download is still where it was begun.
-    InPlace,
+    /// A download is still where it was begun, or has no early hash due.
+    Nothing,
 }
 
 /// Work on a thread of its own. Dropping this calls it off, and its result is never seen.
@@ -83,6 +86,8 @@ impl Saving {
             Background::start(move |give_up| Ok(asker.ask(Act::Save, give_up)))
         });
         Self {
+            hashing_time: custody.patch().expect_the_end(custody.patch().wanted_bytes()),
+            early_hashing: None,
             custody,
             asker,
             found: if let Found::Output(verified) = found { Some(verified) } else { None },
@@ -138,6 +143,24 @@ impl Saving {
         }
     }
 
+    /// This generation has been decoded, or found on the disk.
+    pub(super) fn note_whole(&self, generation: u32) {
+        self.patch().early.with(|hashes, now| hashes.finish(generation as usize, now));
+    }
+
+    /// For a player that has yet to save, about once a second.
+    pub(super) fn expect_the_end(&mut self, missing_bytes: u64) {
+        let patch = self.patch().clone();
+        self.hashing_time = patch.expect_the_end(missing_bytes);
+        let is_idle = self.save.is_none() && self.early_hashing.is_none() && !self.awaits_clearance;
+        if is_idle && patch.wanted_bytes() >= EarlyHashes::SIZE_MIN {
+            self.early_hashing = Some(Background::start(move |give_up| {
+                patch.hash_early(give_up);
+                Ok(())
+            }));
+        }
+    }
+
     /// Whether the machine is owed an answer, which the caller must now give.
     pub(super) fn take_question(&mut self) -> bool {
         std::mem::take(&mut self.asked)
@@ -152,7 +175,8 @@ impl Saving {
         let finished = tokio::select! {
                     Some(generations) = async { Some(selected?.to_free().await) } => Some(Finished::ToFree(generations)),
                     readable = Background::result(&mut self.source_tick) => Some(Finished::Readable(readable?)),
-                    checked = Background::result(&mut self.place_check) => Some(checked.map(|()| Finished::InPlace)?),
+                    checked = Background::result(&mut self.place_check) => Some(checked.map(|()| Finished::Nothing)?),
+                    hashed = Background::result(&mut self.early_hashing) => Some(hashed.map(|()| Finished::Nothing)?),
                     cleared = Background::result(&mut self.clearance) => cleared?.map(Finished::MayOverwrite),
                     attempt = Background::result(&mut self.save) => match attempt? {
                         Attempt::Saved(verified) => Some(Finished::Saved(verified)),
@@ -237,6 +261,7 @@ impl Saving {
 
     pub(super) fn give_up(&mut self) {
         (self.save, self.first_check, self.source_tick, self.clearance) = (None, None, None, None);
+        self.early_hashing = None;
     }
 
     /// To be called once no job runs any more.
@@ -254,6 +279,7 @@ impl Saving {
     }
 
     fn start(&mut self) {
+        self.early_hashing = None;
         let (custody, asker) = (self.custody.clone(), self.asker.clone());
         self.save = Some(Background::start(move |give_up| match custody {
             Custody::Download(download) => {

@@ -7,6 +7,7 @@ mod whole;
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -14,8 +15,10 @@ use patchswarm_trust::{Identity, Manifest, Ticket, UnlockKey};
 
 pub use crate::error::FileContext;
 pub use crate::paths::with_suffix;
+#[cfg(target_os = "linux")]
+pub use crate::platform::try_lease;
 pub use crate::platform::{
-    Access, Kind, Marks, is_executable, is_held, is_unreadable, marks_at, version_of,
+    Access, Kind, Marks, Watch, is_executable, is_held, is_unreadable, marks_at, version_of,
 };
 use crate::{Error, platform};
 pub(crate) use own::ensure_own;
@@ -152,6 +155,11 @@ pub(crate) fn create_folder_for(place: &Place) -> Result<(), Error> {
 /// they were safe. So call this before hashing what an earlier run wrote, and sync it as well.
 pub fn forget_cached(path: &Path) -> io::Result<()> {
     patiently(|| platform::forget_cached(path))
+}
+
+/// The same for a range of `file`, which is at `path`.
+pub fn forget_cached_range(path: &Path, file: &File, range: Range<u64>) -> io::Result<()> {
+    patiently(|| platform::forget_cached_range(path, file, range.clone()))
 }
 
 /// Has the disk begin on what was just written there, and does not wait for it.

@@ -131,6 +131,9 @@ impl Download {
     }
 
     fn make_ready(&self, in_place: bool, found: &Found) -> Result<(), Error> {
+        if !self.lent.holds_only_our_bytes() {
+            self.hash_nothing_early();
+        }
         if in_place || self.lent.holds_only_our_bytes() {
             self.lent.spool.clear();
         } else {
@@ -160,7 +163,7 @@ impl Download {
                 }
                 self.finish_writing()?
             };
-            match self.patch.scan(give_up, || file.sync())? {
+            match self.patch.scan_the_rest(give_up, |look| self.unwritable(give_up, look))? {
                 None => return Ok(Attempt::Abandoned),
                 Some(damaged) if !damaged.is_empty() => return Ok(Attempt::Damaged(damaged)),
                 Some(_) => {}
@@ -184,6 +187,17 @@ impl Download {
                 return Ok(Attempt::Saved(Verified(before.modified)));
             }
         }
+    }
+
+    fn unwritable(&self, give_up: GiveUp, look: impl FnOnce() -> bool) -> Result<bool, Error> {
+        let _stage = self.stage();
+        if give_up() {
+            return Ok(false);
+        }
+        self.patch.file.close_writers();
+        let seen = look();
+        self.patch.file.ensure_at(&self.names.partial)?;
+        self.patch.file.allow_writes(&self.names.partial).map(|()| seen)
     }
 
     /// Makes the output the player's own, unless it was written to since it was verified. To be
@@ -263,6 +277,7 @@ impl Download {
         let (file, Names { output, partial, .. }) = (&self.patch.file, &self.names);
         file.ensure_at(output)?;
         self.lent.beware();
+        self.hash_nothing_early();
         if exists(partial)? {
             self.patch.aside.take(partial, partial.file_name().unwrap_or_default().as_ref())?;
         }
@@ -273,6 +288,11 @@ impl Download {
         // Or a power cut could leave half a repair under the output's name.
         files::sync_folder_of(output)?;
         file.allow_writes(partial)
+    }
+
+    /// A repair's reads see the spool laid over the file, and the spool is written on to it unseen.
+    fn hash_nothing_early(&self) {
+        self.patch.early.with(|hashes, _| hashes.only_time_the_disk());
     }
 
     fn may_be_put_back(&self) -> bool {

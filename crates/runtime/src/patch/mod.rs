@@ -3,6 +3,7 @@
 mod aside;
 mod careful;
 mod download;
+mod early;
 mod file;
 mod folder;
 mod lent;
@@ -44,6 +45,8 @@ pub(crate) use storage::Storage;
 pub use storage::ensure_room;
 use write_back::WriteBack;
 
+use crate::EarlyReads;
+
 /// The file or folder, and the store that works on it.
 #[derive(Clone)]
 pub(crate) struct Patch {
@@ -53,6 +56,8 @@ pub(crate) struct Patch {
     /// Present if only some generations are wanted.
     pub(crate) selected: Option<Selected>,
     pub(crate) aside: Arc<Aside>,
+    /// Its parts are the generations.
+    pub(crate) early: Arc<EarlyReads>,
 }
 
 /// What one go at saving came to.
@@ -87,6 +92,11 @@ impl Patch {
         identity: &Identity,
     ) -> Self {
         let shared = Arc::new(manifest.clone());
+        let layout = manifest.layout();
+        let early = Arc::new(EarlyReads::new(
+            (0..layout.generations()).map(|it| layout.file_len(it) as u64),
+        ));
+        let disk = Arc::new(early::Voiding { disk, early: early.clone(), layout: layout.clone() });
         let disk = Arc::new(WriteBack::new(Arc::new(patient::Patient(disk))));
         let mut store = Store::new(shared, identity.clone(), disk, &mut rand::rng());
         if let Some(labels) = labels {
@@ -98,6 +108,7 @@ impl Patch {
             layout: manifest.layout().clone(),
             selected: None,
             aside,
+            early,
         }
     }
 

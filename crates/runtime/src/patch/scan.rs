@@ -28,8 +28,16 @@ impl Patch {
         give_up: GiveUp,
         meanwhile: impl FnOnce() -> Result<(), Error>,
     ) -> Result<Option<Vec<u32>>, Error> {
+        self.scan_among(&self.wanted_generations(), give_up, meanwhile)
+    }
+
+    pub(super) fn scan_among(
+        &self,
+        wanted: &[u32],
+        give_up: GiveUp,
+        meanwhile: impl FnOnce() -> Result<(), Error>,
+    ) -> Result<Option<Vec<u32>>, Error> {
         let threads = workers::cores().clamp(THREADS_MIN, THREADS_MAX);
-        let wanted = self.wanted_generations();
         let unread = Mutex::new(wanted.iter().copied());
         // The disk is asked for whole generations, in order. Left to the threads' reads, it would seek among them.
         let next = || {

@@ -27,7 +27,7 @@ const THREADS_MAX: u64 = 6;
 const BYTES_PER_THREAD_MIN: u64 = 1 << 20;
 
 /// Hashed at a time. It stays in the processor's cache.
-const BUFFER_LEN: usize = 128 << 10;
+pub(super) const BUFFER_LEN: usize = 128 << 10;
 
 /// A file's times move in steps, of up to 2 s on some file systems, so a write can hide in the step
 /// of the one before. A file that was changed this lately is hashed again to see if it has changed.
@@ -342,7 +342,7 @@ pub(super) fn hash_files(
     Ok(())
 }
 
-fn hash_piece(file: &File, range: Range<u64>, buffer: &mut [u8]) -> io::Result<Digest> {
+pub(super) fn hash_piece(file: &File, range: Range<u64>, buffer: &mut [u8]) -> io::Result<Digest> {
     let mut hasher = blake3::Hasher::new();
     for start in range.clone().step_by(BUFFER_LEN) {
         let part = &mut buffer[..BUFFER_LEN.min((range.end - start) as usize)];

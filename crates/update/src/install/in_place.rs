@@ -67,7 +67,7 @@ impl Job<'_> {
             }
         }
         match finished {
-            Ok(true) => self.judge_taken().map(|()| Outcome::Made(checked.into())),
+            Ok(true) => self.judge_taken().map(|()| Outcome::Made(checked.into(), None)),
             Ok(false) => self.judge_taken().map(|()| Outcome::Setback),
             // The paks are back in their places, so the game is as playable as it was.
             Err(error) if rewrite::is_refusal(&error) => self.turn_back().and(Err(error)),

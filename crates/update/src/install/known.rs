@@ -1,11 +1,12 @@
 //! What a survey may take as known, and so need not read.
 //!
 //! A plan needs no hashes from the disk: the record tells what is there, and each step checks what
-//! it makes. So the game is read once, after the download. An old file is hashed when it has been
+//! it makes. So the game is read once, as the download ends. An old file is hashed when it has been
 //! taken out, before it is deleted or rewritten.
 
 use patchswarm_trust::Digest;
 
+use super::early_check::Checked;
 use super::found::FoundFile;
 use super::state::Held;
 use super::survey::{Survey, files_of};
@@ -28,6 +29,8 @@ pub(super) struct Known<'a> {
     pub(super) record: Option<&'a Held>,
     /// The survey before, if nothing has gone wrong since.
     pub(super) last: Option<&'a Survey>,
+    /// What was hashed while the download ended, just now.
+    pub(super) early: Option<&'a Checked>,
 }
 
 impl Presume {
@@ -70,10 +73,19 @@ impl Known<'_> {
             && may_presume(entry.hashes())
         {
             (file.pieces, file.is_presumed) = (entry.hashes().into(), true);
+        } else if let Some(then) = self.early.and_then(|early| early.installed.get(path)) {
+            file.inherit(then);
         }
     }
 
     fn fill_staged(&self, path: &str, file: &mut FoundFile) {
+        if self
+            .early
+            .and_then(|early| early.staged.get(path))
+            .is_some_and(|then| file.inherit(then))
+        {
+            return;
+        }
         let Some(last) = self.last.filter(|last| last.is_recent()) else { return };
         match (last.rewritten.get(path), last.staged_file(path)) {
             (Some(unwritten), _) => file.pieces.clone_from(unwritten),

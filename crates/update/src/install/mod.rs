@@ -26,6 +26,7 @@ mod deadline;
 mod deleted;
 mod disk;
 mod download;
+mod early_check;
 mod faults;
 mod fetched;
 mod finding;
@@ -43,6 +44,7 @@ mod linked;
 mod litter;
 mod mapping;
 mod marks;
+mod meanwhile;
 mod measuring;
 mod memory;
 mod migrate;
@@ -93,6 +95,7 @@ pub(crate) use condition::recorded;
 pub use condition::{Condition, Installed, installed};
 pub(crate) use disk::Disk;
 pub(crate) use download::{Cleared, Download, News, Supply};
+use early_check::{Checked, EarlyCheck};
 use finding::Finding;
 pub(crate) use finishing::finish_mixed;
 pub(crate) use kept_manifest::kept_manifest;
@@ -174,8 +177,8 @@ pub(crate) struct Wishes {
 
 /// What came of a plan.
 enum Outcome {
-    /// With the survey that was last taken.
-    Made(Box<Survey>),
+    /// With the survey that was last taken, and what has been hashed since.
+    Made(Box<Survey>, Option<Checked>),
     /// A step came out wrong, or a file was not as the survey had it.
     Setback,
     /// A pause kept a rewrite from beginning, or the download must go another way.
@@ -240,10 +243,11 @@ impl<'a> Job<'a> {
         Download::drop_unfinished(self.disk, self.release.manifest(), self.pace)?;
         let has_faults = faults::are_noted(self.disk)?;
         let mut presume = self.begin(wishes, has_faults, supply)?;
-        let (mut plans, mut is_first_plan, mut last) = (0, true, None);
+        let (mut plans, mut is_first_plan, mut last, mut early) = (0, true, None, None);
         loop {
             found::settle_staged(self.disk)?;
-            let mut survey = self.survey_after(last.take().as_ref(), presume)?;
+            let mut survey =
+                self.survey_knowing((last.take().as_ref(), early.take().as_ref()), presume)?;
             let Some(finding) = self.take_stock(&survey)? else { continue };
             if matches!(self.record.state, State::Unrecorded(_)) {
                 self.check_kin(&self.earlier_builds(&survey), wishes)?;
@@ -294,7 +298,9 @@ impl<'a> Job<'a> {
                 }
             };
             match outcome {
-                Outcome::Made(survey) => last = Some(*survey).filter(|_| is_first_plan),
+                Outcome::Made(survey, checked) => {
+                    (last, early) = (Some(*survey).filter(|_| is_first_plan), checked)
+                }
                 Outcome::Setback => presume = Presume::Nothing,
                 Outcome::Paused => continue,
             }
@@ -362,13 +368,14 @@ impl<'a> Job<'a> {
         self.tell_plan(&fitted);
         let (disk, index) = (self.disk, self.release.index());
         disk.make_own_folder(&disk.stage())?;
-        let time = deadline::time_after_download(&fitted.plan, &survey, disk);
-        self.pace.controls.leave_time_after_download(time);
+        let estimate = deadline::Estimate::new(&fitted.plan, &survey, disk);
+        self.pace.controls.leave_time_after_download(estimate.by_now(None, 0));
         self.trim_staged(&fitted.plan, &survey)?;
         if fitted.download.held_max.is_some() && !self.drain(&fitted, supply)? {
             return Ok(Outcome::Setback);
         }
-        match self.stage(&fitted, presume, supply)? {
+        let check = EarlyCheck::new(disk, &index.build, &survey, presume == Presume::All);
+        match self.stage(&fitted, presume, (estimate, check.as_ref()), supply)? {
             Staged::All => {}
             Staged::SomeWrong => return Ok(Outcome::Setback),
             Staged::Starved => return Ok(Outcome::Paused),
@@ -376,11 +383,12 @@ impl<'a> Job<'a> {
         let Fitted { plan, schedule, download, rewrite_bytes, .. } = fitted;
         self.mark_staged(&plan)?;
         if plan.in_place.is_empty() {
-            return Ok(Outcome::Made(survey.into()));
+            let checked = check.map(|it| it.finish(&survey, self.pace)).transpose()?;
+            return Ok(Outcome::Made(survey.into(), checked));
         }
         let rewrite = rewrite::Rewrite::new(&plan, schedule, (&index.build, &survey), download);
         // It is large if the game has many files, and another survey is to come.
-        drop(plan);
+        drop((plan, check));
         self.rewrite((&rewrite, rewrite_bytes), (&survey, finding, presume), supply)
     }
 
@@ -418,16 +426,26 @@ impl<'a> Job<'a> {
     }
 
     fn survey_after(&self, last: Option<&Survey>, presume: Presume) -> Result<Survey, Error> {
+        self.survey_knowing((last, None), presume)
+    }
+
+    fn survey_knowing(
+        &self,
+        (last, early): (Option<&Survey>, Option<&Checked>),
+        presume: Presume,
+    ) -> Result<Survey, Error> {
         let builds = (&self.release.index().build, &self.known_builds()[..]);
         let record = if let State::Holds(held) = &self.record.state { Some(held) } else { None };
-        let known = Known { presume, record, last: last.filter(|it| !it.is_stale(self.pace)) };
+        let last = last.filter(|it| !it.is_stale(self.pace));
         Survey::take(
             self.disk,
             builds,
             &self.kept,
             |it| {
                 record.filter(|_| self.is_played).inspect(|held| it.leave_to_the_game(&held.kept));
-                known.fill_in(it, builds.0);
+                // Only now, since the survey has waited out any pause.
+                let early = early.filter(|it| !it.is_stale(self.pace));
+                Known { presume, record, last, early }.fill_in(it, builds.0);
             },
             self.pace,
         )

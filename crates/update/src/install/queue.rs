@@ -39,6 +39,13 @@ impl<'a> Queue<'a> {
         !self.ready.is_empty()
     }
 
+    /// The bytes of the steps that are ready, and of those that an earlier round holds up.
+    pub(super) fn bytes_held_up(&self) -> u64 {
+        let round = self.steps.get(self.ended).map_or(0, |it| it.round);
+        let later = &self.steps[self.steps.partition_point(|it| it.round <= round)..];
+        self.ready.iter().chain(later).map(|step| step.written_bytes()).sum()
+    }
+
     pub(super) fn next_ready(&mut self) -> Option<&'a Step> {
         self.ready.pop_front()
     }

@@ -214,7 +214,8 @@ impl Job<'_> {
     /// It reads only the files that have changed since they were verified.
     fn check_way_by_the_record(&self) -> Result<(), Error> {
         let State::Holds(held) = &self.record.state else { return Ok(()) };
-        let known = Known { presume: Presume::AllForAPlan, record: Some(held), last: None };
+        let known =
+            Known { presume: Presume::AllForAPlan, record: Some(held), last: None, early: None };
         let builds = (&self.release.index().build, &self.known_builds()[..]);
         let fill_in = |it: &mut Survey| {
             it.staged.clear();

@@ -8,9 +8,12 @@ use patchswarm_trust::Layout;
 
 use super::Job;
 use super::appliers::Appliers;
+use super::deadline::Estimate;
 use super::download::{Download, Supply};
+use super::early_check::EarlyCheck;
 use super::freeing::Readers;
 use super::known::Presume;
+use super::meanwhile::{Meanwhile, Unmade};
 use super::measuring::Fitted;
 use super::pace::{POLL, Phase};
 use super::plan::Plan;
@@ -73,6 +76,7 @@ impl Job<'_> {
         &mut self,
         fitted @ Fitted { plan, download, .. }: &Fitted,
         presume: Presume,
+        beside: (Estimate, Option<&EarlyCheck>),
         supply: &mut dyn Supply,
     ) -> Result<Staged, Error> {
         let (disk, layout) = (self.disk, self.release.manifest().layout());
@@ -97,7 +101,10 @@ impl Job<'_> {
         let (began, mut fetched) = (Instant::now(), 0);
         let mut failed = BTreeSet::new();
         let mut readers = Readers::of(plan, layout);
+        let unmade = Unmade::default();
         let is_starved = thread::scope(|scope| {
+            let mut meanwhile =
+                Meanwhile::start(scope, (disk, self.pace), beside, (plan, &steps), &unmade);
             let mut appliers = Appliers::start(scope, disk, plan);
             while !is_saved || queue.has_ready() || !appliers.are_idle() {
                 if !is_saved {
@@ -128,6 +135,7 @@ impl Job<'_> {
                 }
                 if let Some((step, _)) = ended {
                     queue.note_end(step);
+                    meanwhile.note_end(step, &queue);
                     readers.end(step).into_iter().for_each(|it| supply.applied(it));
                 }
                 let written = ended.map_or(0, |(step, _)| step.written_bytes());

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -155,23 +154,8 @@ fn refusing_a_lease(paths: Vec<&PathBuf>) -> Result<Vec<&PathBuf>, Error> {
     Ok(refusing)
 }
 
-#[allow(unsafe_code, reason = "neither the standard library nor rustix wraps leases")]
 pub(super) fn try_lease(file: &File) -> io::Result<()> {
-    const F_SETSIG: libc::c_int = 10;
-    // Whoever opens the file meanwhile sends us a signal. The usual one would end the process, and
-    // this one is ignored.
-    let steps = [
-        (F_SETSIG, libc::SIGURG),
-        (libc::F_SETLEASE, libc::F_WRLCK),
-        (libc::F_SETLEASE, libc::F_UNLCK),
-    ];
-    for (command, argument) in steps {
-        // SAFETY: these commands take one integer, and `file` keeps the descriptor open throughout.
-        if unsafe { libc::fcntl(file.as_raw_fd(), command, argument) } != 0 {
-            return Err(io::Error::last_os_error());
-        }
-    }
-    Ok(())
+    files::try_lease(file, libc::F_WRLCK)
 }
 
 #[cfg(test)]

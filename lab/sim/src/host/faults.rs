@@ -21,6 +21,7 @@ impl Host {
             }
             Action::Rot(_, seed) => {
                 if self.file.rot(seed) {
+                    self.process.iter_mut().for_each(|process| process.saving.disturb());
                     self.witness(Event::Rot { saved_output: self.state.saved });
                 }
             }

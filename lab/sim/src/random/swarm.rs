@@ -98,6 +98,7 @@ pub(super) fn plain_group(
         goal_s: None,
         min_mbit: None,
         disk_mb_s: None,
+        hashes_last: false,
         clock_offset_s: 0.0,
         nat: Nat::None,
         port_mapping: None,

@@ -89,6 +89,11 @@ impl Outlook {
         self.line = blocks * PAYLOAD_SHARE;
     }
 
+    /// Blocks a second, if the downlink has ever been full.
+    pub(super) fn line(&self) -> Option<f64> {
+        (self.line > 0.0).then_some(self.line)
+    }
+
     /// Blocks a second, if the downlink is known to be what limits us.
     pub(super) fn capacity(&self, now: Time) -> Option<f64> {
         self.capacity.filter(|_| self.was_full_within(now, CAPACITY_LIFE))

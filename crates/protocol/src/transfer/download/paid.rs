@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::Download;
 use crate::context::Context;
-use crate::transfer::pace::{Debt, Pace, time_to_deadline};
+use crate::transfer::pace::{Debt, Downlink, Pace, time_to_deadline};
 use crate::transfer::supplier::Supplier;
 use crate::transfer::{FULL, Gate, Inventory};
 use crate::{Role, Time};
@@ -117,7 +117,7 @@ impl Download {
         // In the simulator small blocks stand for large ones.
         let scale = cx.block_cost as f64 / layout.block_len() as f64;
         let generation = scale * layout.size().max(1) as f64 / f64::from(cx.generations().max(1));
-        let (block, size) = (generation / f64::from(FULL), generation * f64::from(cx.wanted));
+        let block = generation / f64::from(FULL);
         let missing = f64::from(inventory.missing().0) * block;
 
         let pace = &mut self.paid.pace;
@@ -125,7 +125,9 @@ impl Download {
             pace.restart();
         }
         pace.set_signed(cx.now, time_to_deadline(cx));
-        let shortfall = pace.shortfall(cx.now, (missing, size), self.outlook.speed_max * block);
+        let line = self.outlook.line().map(|it| it * block);
+        let downlink = Downlink { best_rate: self.outlook.speed_max * block, line };
+        let shortfall = pace.shortfall(cx.now, missing, downlink);
         self.paid.for_mirrors = shortfall.map_or(0.0, |it| it.for_mirrors.min(missing) / scale);
         self.paid.is_late = shortfall.is_some_and(|it| it.for_peers + it.for_mirrors > 0.0);
 

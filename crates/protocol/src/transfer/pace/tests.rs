@@ -10,6 +10,9 @@ fn a_schedule_starts_slowly_only_on_a_line_that_can_catch_up() {
 }
 
 const SIZE: f64 = 1e9;
+const FAST: Downlink = Downlink { best_rate: SIZE, line: None };
+/// What the runtime expects the last hashing of that size to take, until it has timed the disk.
+const HASHING: Afterwards = Afterwards { time: Duration::from_secs(1), bytes: 0 };
 const STEP_S: f64 = 0.1;
 const TEN_MB_A_SECOND: Goal = Goal { deadline: None, least_rate: Some(80_000_000) };
 
@@ -22,8 +25,8 @@ fn within(seconds: u64) -> Goal {
 }
 
 fn paced(goal: Goal) -> Pace {
-    let mut pace = Pace::default();
-    pace.set_goal(Time::ZERO, goal, Afterwards::default());
+    let mut pace = Pace { has_mirrors: true, afterwards: HASHING, ..Pace::default() };
+    pace.set_goal(Time::ZERO, goal);
     pace
 }
 
@@ -33,7 +36,7 @@ fn download(goal: Goal, swarm_rate: impl Fn(f64) -> f64) -> (f64, f64) {
     while missing >= 1.0 {
         seconds += STEP_S;
         missing = (missing - swarm_rate(seconds) * STEP_S).max(0.0);
-        let shortfall = pace.shortfall(at(seconds), (missing, SIZE), SIZE);
+        let shortfall = pace.shortfall(at(seconds), missing, FAST);
         let bytes = shortfall.map_or(0.0, |it| it.for_mirrors.ceil().clamp(0.0, missing));
         (missing, mirrored) = (missing - bytes, mirrored + bytes);
     }
@@ -73,7 +76,7 @@ fn seeders_that_keep_the_pace_leave_nothing_for_a_mirror() {
     for mut pace in [within(10), within(100), TEN_MB_A_SECOND].map(paced) {
         let (mut missing, mut seconds) = (SIZE, 0.0);
         while missing > 0.0 {
-            let shortfall = pace.shortfall(at(seconds), (missing, SIZE), SIZE).unwrap();
+            let shortfall = pace.shortfall(at(seconds), missing, FAST).unwrap();
             assert!(shortfall.for_mirrors <= 0.0, "at {seconds} s");
             (missing, seconds) = (missing - shortfall.for_peers.max(0.0), seconds + STEP_S);
         }
@@ -84,16 +87,16 @@ fn seeders_that_keep_the_pace_leave_nothing_for_a_mirror() {
 fn later_downloads_get_their_share_of_the_time() {
     let mut pace = Pace::default();
     let afterwards = Afterwards { time: Duration::ZERO, bytes: 9 * SIZE as u64 };
-    pace.set_goal(Time::ZERO, Goal::default(), afterwards);
+    pace.set_afterwards(afterwards);
     assert_eq!(is_behind(pace, [Some(1000), Some(940)]), Some(true));
 }
 
 /// Whether a download that began at 0 s, and has half of the patch at 60 s, is behind then.
 fn is_behind(mut pace: Pace, signed_s: [Option<u64>; 2]) -> Option<bool> {
     pace.set_signed(Time::ZERO, signed_s[0].map(Duration::from_secs));
-    pace.shortfall(Time::ZERO, (SIZE, SIZE), SIZE);
+    pace.shortfall(Time::ZERO, SIZE, FAST);
     pace.set_signed(at(60.0), signed_s[1].map(Duration::from_secs));
-    pace.shortfall(at(60.0), (SIZE / 2.0, SIZE), SIZE).map(|it| it.for_peers > 0.0)
+    pace.shortfall(at(60.0), SIZE / 2.0, FAST).map(|it| it.for_peers > 0.0)
 }
 
 #[test]
@@ -111,4 +114,39 @@ fn a_signed_deadline_that_has_passed_binds_only_those_who_missed_it() {
     assert_eq!(is_behind(Pace::default(), [Some(30), Some(0)]), Some(true));
     assert_eq!(is_behind(Pace::default(), [Some(0), Some(0)]), None);
     assert_eq!(is_behind(paced(within(u64::MAX)), [Some(u64::MAX); 2]), None);
+}
+
+/// When the last byte comes, if only paid sources send, and at most at this rate.
+fn paid_download(
+    pace: &mut Pace,
+    rate: f64,
+    downlink: Downlink,
+    mut at_50_s: impl FnMut(&mut Pace),
+) -> f64 {
+    let (mut missing, mut seconds) = (SIZE, 0.0);
+    while missing > 0.0 {
+        let shortfall = pace.shortfall(at(seconds), missing, downlink).unwrap();
+        missing -= shortfall.for_peers.clamp(0.0, rate * STEP_S);
+        seconds += STEP_S;
+        if seconds >= 50.0 {
+            at_50_s(pace);
+        }
+    }
+    seconds
+}
+
+#[test]
+fn a_line_that_barely_meets_the_deadline_is_not_held_back_on_the_word_of_its_best_second() {
+    let line = SIZE / 235.0;
+    let downlink = Downlink { best_rate: line * 1.3, line: Some(line) };
+    let seconds = paid_download(&mut paced(within(270)), line * 0.91, downlink, |_| ());
+    assert!(seconds < 262.0, "{seconds} s");
+}
+
+#[test]
+fn the_download_ends_sooner_once_the_disk_is_found_slow() {
+    let slow = Afterwards { time: Duration::from_secs(100), bytes: 0 };
+    let mut pace = Pace { has_mirrors: false, ..paced(within(400)) };
+    let seconds = paid_download(&mut pace, SIZE, FAST, |pace| pace.set_afterwards(slow));
+    assert!((295.0..297.0).contains(&seconds), "{seconds} s");
 }

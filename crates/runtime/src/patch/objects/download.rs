@@ -71,7 +71,7 @@ impl ObjectDownload {
             folder.finish_writing(SystemTime::now() - BACKDATING).ok();
             let before = folder.version()?;
             drop(lock);
-            match self.patch.scan(give_up, || folder.sync())? {
+            match self.patch.scan_the_rest(give_up, |look| Ok(look()))? {
                 None => return Ok(Attempt::Abandoned),
                 Some(damaged) if !damaged.is_empty() => return Ok(Attempt::Damaged(damaged)),
                 Some(_) => {}

@@ -11,7 +11,7 @@ use std::time::SystemTime;
 use patchswarm_protocol::store::Disk;
 
 use super::{Name, ObjectFolder, Owner};
-use crate::files::{self, Access, FileContext, Place};
+use crate::files::{self, Access, FileContext, Place, Watch};
 use crate::patch::aside::{Aside, Span};
 use crate::patch::storage::{self, Storage, Version};
 use crate::{Error, platform};
@@ -62,6 +62,15 @@ impl Storage for ObjectFolder {
     fn map(&self, offset: u64, len: usize) -> Option<platform::Mapping> {
         let (generation, in_file) = self.find(offset).ok()?;
         platform::Mapping::new(&*self.file(generation, false).ok()?, in_file, len)
+    }
+
+    fn watch(&self, offset: u64, _: usize, watch: &mut Watch) -> Option<()> {
+        let generation = self.find(offset).ok()?.0;
+        match self.file(generation, false) {
+            Ok(file) => watch.add(&file, &self.current(generation)),
+            // It has been applied and deleted, and the save will not ask for it.
+            Err(_) => (!self.is_wanted[generation as usize].load(Ordering::SeqCst)).then_some(()),
+        }
     }
 
     fn allow_writes(&self, path: &Path) -> Result<(), Error> {

@@ -1,5 +1,7 @@
 //! Downloads and repairs on a real disk, with the network left out: a run writes what a node would.
 
+#[cfg(target_os = "linux")]
+mod early;
 mod intruders;
 mod large;
 mod model;
