@@ -63,6 +63,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Fair waits, when downlinks differ](fair-waits.md)
 - [The slowest player on uneven lines](uneven-lines.md)
 - [Prices or forecasts: a second chooser, and what else sets the slowest wait](prices-or-forecasts.md)
+- [Full lines in a long download](long-waits-on-uneven-lines.md)
 - [Who waits longest on home networks](who-waits-longest.md)
 - [One loop that dials](one-dial-loop.md)
 - [Waits and news of culprits, with too few places at the sources](places-at-sources.md)

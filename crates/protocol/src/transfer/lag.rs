@@ -2,7 +2,7 @@
 //!
 //! Everyone should wait equally long, except those whose own downlinks make them wait longer. Each
 //! player forecasts its wait, and senders give more to those who are furthest past a fair one.
-//! `journal/fair-waits.md` has the measurements behind the figures.
+//! `journal/fair-waits.md` and `journal/long-waits-on-uneven-lines.md` have the measurements behind the figures.
 
 /// The rest of a download is expected to come this much faster than its start, while nothing is here.
 const SPEED_UP_FIRST: f64 = 1.6;
@@ -47,12 +47,16 @@ pub(super) const LIMITED_BELOW: f64 = 1.4;
 /// would leave the fast players nothing.
 const SLACK: (f64, f64) = (0.95, 1.33);
 
-/// Between those it follows this power of their part of the takers.
-const SLACK_POWER: i32 = 2;
+/// A short download spends much of that slack on its start. A long one gets at most this many times its solo
+/// wait, and so many seconds.
+const SLACK_WHEN_LONG: (f64, f64) = (1.22, 5.0);
+
+/// Between those it follows this power of their part of the takers, so that half of them still lose nothing.
+const SLACK_POWER: i32 = 3;
 
 /// Uplinks count as short once fewer than this part of the takers are within their slack. Fast players
 /// are then held back to a common wait, which costs them far more than a little slack costs the slow.
-const CONTENT_MIN: f64 = 0.4;
+const CONTENT_MIN: f64 = 0.3;
 
 /// One whose solo wait is this many times the usual wait never gives way. It would free little, and
 /// it is the last of its launch to finish.
@@ -80,7 +84,6 @@ pub struct Progress {
 impl Progress {
     /// The whole wait to expect, having `waited` so many seconds, if the player will then `linger`.
     pub fn expected_wait(self, waited: f64, linger: f64) -> f64 {
-        let between = |low: f64, high: f64, part: f64| low + (high - low) * part;
         let leaving = between(SPEED_UP_LAST.0, SPEED_UP_LAST.1, self.from_sources.powi(2));
         let stay = (linger * self.done / waited / STAY_IN_FULL).min(1.0);
         let last = between(leaving, SPEED_UP_STAYING, stay.powi(STAY_POWER));
@@ -114,8 +117,8 @@ pub struct Forecast {
 #[derive(Clone, Copy, Debug)]
 pub struct Usual {
     pub(super) wait: f64,
-    /// See [`SLACK`].
-    slack: f64,
+    /// How far those whom their downlinks limit give way, from 0 to 1. See [`SLACK`].
+    yielding: f64,
     /// The wait that the shortage of uplinks sets. It is zero while they are not short.
     common: f64,
     /// A wait over the fair one.
@@ -131,19 +134,18 @@ impl Usual {
             (!values.is_empty()).then(|| *values.select_nth_unstable_by(at, f64::total_cmp).1)
         };
         let limited = takers.iter().filter(|it| it.wait < it.solo * LIMITED_BELOW).count();
-        let part = (limited as f64 / takers.len() as f64).powi(SLACK_POWER);
-        let slack = SLACK.0 + (SLACK.1 - SLACK.0) * part;
+        let yielding = (limited as f64 / takers.len() as f64).powi(SLACK_POWER);
         let mut usual =
-            Self { wait: quantile(0.5, &|it| it.wait)?, slack, common: 0.0, stretch: 1.0 };
-        usual.common =
-            quantile(CONTENT_MIN, &|it| if it.wait < it.solo * slack { 0.0 } else { it.wait })?;
+            Self { wait: quantile(0.5, &|it| it.wait)?, yielding, common: 0.0, stretch: 1.0 };
+        let is_content = |it: Forecast| it.wait < with_slack(it.solo, yielding);
+        usual.common = quantile(CONTENT_MIN, &|it| if is_content(it) { 0.0 } else { it.wait })?;
         usual.stretch = quantile(0.5, &|it| it.wait / usual.fair_wait(it))?;
         Some(usual)
     }
 
     fn fair_wait(&self, taker: Forecast) -> f64 {
-        let slack = if taker.solo > self.wait * SLOWEST_FROM { SLACK.0 } else { self.slack };
-        (taker.solo * slack).max(self.common)
+        let yielding = if taker.solo > self.wait * SLOWEST_FROM { 0.0 } else { self.yielding };
+        with_slack(taker.solo, yielding).max(self.common)
     }
 
     /// How far a taker is behind, where 1 is the usual.
@@ -164,6 +166,16 @@ impl Usual {
         let share = lag.powi(POWER).min(SHARES.1 * self.wait_max(taker.solo) / taker.wait);
         share.clamp(SHARES.0, SHARES.1)
     }
+}
+
+/// The fair wait of one that its downlink limits, if such players give way so far.
+fn with_slack(solo: f64, yielding: f64) -> f64 {
+    let most = (solo * SLACK.1).min(solo * SLACK_WHEN_LONG.0 + SLACK_WHEN_LONG.1);
+    between(solo * SLACK.0, most, yielding)
+}
+
+fn between(low: f64, high: f64, part: f64) -> f64 {
+    low + (high - low) * part
 }
 
 #[cfg(test)]

@@ -24,6 +24,10 @@ const CAPACITY_LIFE: Duration = Duration::from_secs(9);
 /// The figure is at least this part of any recent second's rate.
 const CAPACITY_OF_SPEED: f64 = 0.8;
 
+/// And at most this many times the transport's figure. Blocks from many senders can end in a bunch, and a
+/// player that took that for its line's speed would be held back to the wait of faster ones.
+const CAPACITY_OF_LINE: f64 = 1.03;
+
 /// The part of a full packet that is not headers.
 const PAYLOAD_SHARE: f64 = 0.947;
 
@@ -80,8 +84,9 @@ impl Outlook {
             self.sampled = Some(rate.max(self.sampled.unwrap_or(0.0)));
             self.sample = Some((now, 0));
         }
-        self.capacity =
-            self.capacity.map(|it| it.max(self.speed.rate() * CAPACITY_OF_SPEED).max(self.line));
+        let least = self.line.max(self.speed.rate() * CAPACITY_OF_SPEED);
+        let most = if self.line > 0.0 { self.line * CAPACITY_OF_LINE } else { f64::MAX };
+        self.capacity = self.capacity.map(|it| it.max(least).min(most));
     }
 
     /// The downlink has carried so many blocks' worth of bytes a second, headers included.
@@ -163,6 +168,18 @@ mod tests {
             outlook.count_block(now, true);
         }
         assert_eq!(outlook.capacity(now + Duration::from_secs(5)).map(f64::round), Some(100.0));
+    }
+
+    #[test]
+    fn blocks_that_end_in_a_bunch_do_not_make_the_downlink_seem_faster() {
+        let (mut outlook, mut now) = (Outlook::new(), Time::ZERO);
+        outlook.set_line(100.0 / PAYLOAD_SHARE);
+        for rate in [100, 130, 80].into_iter().flat_map(|rate| [rate; 300]) {
+            now = now + Duration::from_secs(1) / rate;
+            outlook.full_at = Some(now);
+            outlook.count_block(now, true);
+        }
+        assert!(outlook.capacity(now).is_some_and(|it| (100.0..105.0).contains(&it)));
     }
 
     #[test]

@@ -110,3 +110,15 @@ fn an_absurd_wait_earns_the_least_share() {
     let share = |wait| usual(8, 2).share_for(Forecast { wait, solo: 0.0 });
     assert_eq!((share(18_000.0), share(9.0)), (SHARES.0, SHARES.0));
 }
+
+#[test]
+fn in_a_long_download_full_lines_give_less_way_and_none_until_they_are_the_majority() {
+    let long = |it: Forecast| Forecast { wait: it.wait * 10.0, solo: it.solo * 10.0 };
+    let slack = |fibres, cables| {
+        let takers = [vec![long(FIBRE); fibres], vec![long(CABLE); cables]].concat();
+        Usual::among(&takers).unwrap().fair_wait(long(CABLE)) / long(CABLE).solo
+    };
+    assert!(slack(1, 19) < 1.21 && slack(4, 16) < 1.11, "{} and {}", slack(1, 19), slack(4, 16));
+    let usual = Usual::among(&[[long(FIBRE); 10], [long(CABLE); 10]].concat()).unwrap();
+    assert!(with_slack(long(CABLE).solo, usual.yielding) < long(CABLE).solo);
+}
