@@ -774,6 +774,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A mode that could not be set was found out only after a rewrite in place](a-mode-was-found-out-after-the-rewrite.md) | new | mended |
 | S3 | [A move that stops at a retired origin says that nothing was written](a-move-stops-half-way-at-a-retired-origin.md) | new | mended |
 | S3 | [A neighbour that flooded a link with packets of no frame could come straight back](a-frameless-flood-was-not-banned.md) | K19c | mended |
+| S3 | [A new outside port silenced neighbours behind NATs](a-new-outside-port-silences-neighbours.md) | new | mended |
 | S3 | [A new seeder never serves an earlier release](a-new-seeder-never-serves-an-earlier-release.md) | new | mended |
 | S3 | [A pace held a slow line back until it could not meet the deadline](a-slow-line-was-held-back-past-its-deadline.md) | new | mended |
 | S3 | [A part that was fetched of a beta kept the live game out](a-fetched-betas-part-blocks-the-live-game.md) | new | mended |

@@ -223,6 +223,11 @@ impl Channel {
         self.ping();
     }
 
+    /// The answer to a challenge, if the next packet will carry one.
+    pub(crate) fn owed_response(&self) -> Option<u64> {
+        self.owes_response
+    }
+
     /// Asks the other end to acknowledge at once what has been sent.
     pub fn ping(&mut self) {
         self.owes_ping = true;

@@ -68,6 +68,8 @@ pub(crate) struct Neighbour {
     pub(crate) alpn: Vec<u8>,
     pub(crate) dialled: bool,
     pub(crate) by_udp: bool,
+    /// As in [`Address::home`](crate::Address::home), by its own word.
+    pub(crate) home: Option<u32>,
     /// Cancelled when the link has closed.
     pub(crate) closed: CancellationToken,
 }

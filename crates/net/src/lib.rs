@@ -35,6 +35,7 @@ mod panics;
 mod path;
 mod probe;
 mod relay;
+mod repair;
 mod room;
 mod route;
 pub mod router;

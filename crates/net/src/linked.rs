@@ -22,6 +22,7 @@ use crate::{
     lines::Line,
     pacer::Orders,
     path::{Key, Path},
+    repair,
     room::Room,
     route::Route,
     wire::DATAGRAM_MAX,
@@ -92,7 +93,14 @@ pub(crate) fn open(
     }
     neighbours.insert(
         link,
-        Neighbour { peer, alpn, dialled, by_udp: !path.is_tcp(), closed: CancellationToken::new() },
+        Neighbour {
+            peer,
+            alpn,
+            dialled,
+            by_udp: !path.is_tcp(),
+            home: None,
+            closed: CancellationToken::new(),
+        },
     );
     Some(Link { number: link, peer, path, place, last_flight, orders })
 }
@@ -108,6 +116,7 @@ impl Link {
             hearing = orders.closed => hearing.ok(),
             never = repeat_last_flight(host, link, &path, last_flight) => match never {},
             never = judge_udp(host, link, (&peer, &path), &orders.in_trouble), if uses_udp => match never {},
+            never = repair::after_each_move(host, link), if uses_udp => match never {},
             never = charge_if_silent(host, link, &mut extras) => match never {},
         };
         extras.filter(|_| hearing == Some(Hearing::Mute)).inspect(|it| it.on_silent_link());
@@ -152,14 +161,14 @@ async fn charge_if_silent(host: &Host, link: u64, extras: &mut Option<&Extras>) 
 
 /// Counts the link as a sign that UDP works, except while it is mute. A handshake is no such sign,
 /// since a firewall may pass only those. The link is looked at until it has been heard, and again
-/// whenever it gets `in_trouble`, since a firewall can come on at any time.
+/// whenever it gets `in_trouble`, since a firewall can come on at any time, or our outside port change.
 async fn judge_udp(
     host: &Host,
     link: u64,
     (peer, path): (&Key, &Path),
     in_trouble: &Notify,
 ) -> Infallible {
-    let mut direct = None;
+    let (mut direct, mut has_doubted) = (None, false);
     sleep(FIRST_LOOK).await;
     loop {
         let look = |channel: &Channel| (channel.hearing(), channel.is_unanswered());
@@ -168,9 +177,14 @@ async fn judge_udp(
         direct = counts.then(|| direct.unwrap_or_else(|| host.nat.count_direct_link()));
         if seen == Some((Hearing::Heard, true)) {
             host.nat.on_silence(path.udp_address());
+            if !std::mem::replace(&mut has_doubted, true) {
+                host.nat.moves.doubt();
+            }
         } else if seen == Some((Hearing::Heard, false)) {
             host.nat.on_udp_worked(peer);
             in_trouble.notified().await;
+            has_doubted = true;
+            host.nat.moves.doubt();
         }
         sleep(MUTE_AFTER).await;
     }

@@ -21,6 +21,7 @@ pub(crate) async fn watch(host: Arc<Host>) {
             tracing::debug!(?known, "this machine's addresses have changed");
             host.transport.clients.reopen_all();
             Line::ALL.into_iter().for_each(|line| host.pacer_on(line).ping_all());
+            host.nat.moves.doubt();
             host.nat.ask_origins_soon();
         }
     }

@@ -2,6 +2,7 @@
 
 use std::{
     convert::Infallible,
+    net::SocketAddr,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -50,10 +51,10 @@ pub(crate) async fn locate(
     };
     match (address.home.map(Introducer::of_home), tries_tcp) {
         (None, false) => at.map(Path::udp),
-        (Some(home), false) => meet(nat, &peer, address, home).await,
+        (Some(home), false) => meet(nat, &peer, (address.direct, home), true).await,
         // A source behind a cloud's address mapping names a home, and yet its TCP port answers.
         (Some(home), true) if tries_udp => tokio::select! {
-            Some(path) = meet(nat, &peer, address, home) => Some(path),
+            Some(path) = meet(nat, &peer, (address.direct, home), true) => Some(path),
             Some(path) = race() => Some(path),
             else => None,
         },
@@ -61,11 +62,21 @@ pub(crate) async fn locate(
     }
 }
 
+/// A path by UDP to a neighbour whose link has lost its own.
+pub(crate) async fn meet_again(nat: &Arc<Nat>, peer: &Key, home: u32) -> Option<Path> {
+    meet(nat, peer, (None, Introducer::of_home(home)), false).await
+}
+
 /// Tries each way in turn, from the cheapest.
-async fn meet(nat: &Arc<Nat>, peer: &Key, address: Address, mut home: Introducer) -> Option<Path> {
+async fn meet(
+    nat: &Arc<Nat>,
+    peer: &Key,
+    (last_seen, mut home): (Option<SocketAddr>, Introducer),
+    may_relay: bool,
+) -> Option<Path> {
     let mut least = Way::Punch;
     // Its NAT may let strangers in, or still be open from our last link. That needs no origin.
-    let mut known = Vec::from_iter(address.direct.map(Path::udp));
+    let mut known = Vec::from_iter(last_seen.map(Path::udp));
     nat.await_tracking_test().await;
     loop {
         let spare = nat.spare_socket();
@@ -79,6 +90,7 @@ async fn meet(nat: &Arc<Nat>, peer: &Key, address: Address, mut home: Introducer
             terms: Terms {
                 least,
                 may_scan: Side::Caller.may_scan(nat),
+                may_relay,
                 spare: spare.map(|it| it.port),
             },
         };
@@ -92,11 +104,12 @@ async fn meet(nat: &Arc<Nat>, peer: &Key, address: Address, mut home: Introducer
             Heard::Path(path) => return Some(path),
             Heard::Permit(from, permit) => (from, permit),
         };
+        (may_relay || permit.way != Way::Relay).then_some(())?;
         if let Some(path) = attempt.permitted(home, permit, Side::Caller).await {
             return Some(path);
         }
         known.clear();
-        let is_needy = nat.direct_links.load(Relaxed) < DIRECT_LINKS_ENOUGH;
+        let is_needy = may_relay && nat.direct_links.load(Relaxed) < DIRECT_LINKS_ENOUGH;
         least = match permit.way {
             Way::Punch if least == Way::Punch => Way::Scan,
             Way::Scan | Way::Busy if least < Way::Relay && is_needy => Way::Relay,

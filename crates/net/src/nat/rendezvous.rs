@@ -242,7 +242,7 @@ impl Rendezvous {
         now: Instant,
         nonce: Nonce,
         [caller, callee]: [Party; 2],
-        Terms { least, may_scan, .. }: Terms,
+        Terms { least, may_scan, may_relay, .. }: Terms,
     ) -> Answer {
         self.rations.take(now, caller.subscriber(), Cost::Small).then_some(())?;
         if !self.calls.contains_key(&nonce) && self.calls.len() < self.keeper.calls_max() {
@@ -259,11 +259,18 @@ impl Rendezvous {
             {
                 way = Way::Busy;
             }
+            if way == Way::Relay && !may_relay {
+                way = Way::Busy;
+            }
             let is_replied = way == Way::Busy;
             self.calls.insert(nonce, Call { caller, callee, way, is_replied, at: now });
         }
         // A caller repeats itself when a datagram is lost, and so do we.
-        let call = self.calls.get(&nonce).filter(|call| call.caller.route == caller.route)?;
+        let call = self.calls.get_mut(&nonce).filter(|call| call.caller.route == caller.route)?;
+        // The callee may have moved, and have registered again since the first offer.
+        if !call.is_replied && call.callee.key == callee.key {
+            call.callee = callee;
+        }
         Some(if call.is_replied { call.permit(nonce) } else { call.offer(nonce) })
     }
 

@@ -81,6 +81,8 @@ pub(super) struct Terms {
     pub(super) least: Way,
     /// Whether its budget has room.
     pub(super) may_scan: bool,
+    /// A link that is up cannot move to a relay.
+    pub(super) may_relay: bool,
     /// The port that it will meet from, if its NAT [tracks](super::tracking) strangers.
     pub(super) spare: Option<u16>,
 }

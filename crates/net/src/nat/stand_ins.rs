@@ -85,6 +85,8 @@ async fn register_until(nat: &Nat, stand_in: Introducer, key: Key, end: impl Fut
 async fn stay(nat: &Nat, stand_in: Introducer, is_registered: &mut bool) -> Infallible {
     let introducers = &nat.introducers;
     let (mut news, mut pause) = (introducers.news(), RETRY);
+    let (mut doubted, mut moved) = (nat.moves.doubted.subscribe(), nat.moves.watch());
+    let mut place = None;
     loop {
         let told = introducers.reach();
         // A call to a symmetric NAT takes a scan or a relay, and a player can give neither.
@@ -100,9 +102,21 @@ async fn stay(nat: &Nat, stand_in: Introducer, is_registered: &mut bool) -> Infa
         loop {
             let news = tokio::select! {
                 () = sleep_until(due) => break,
+                Ok(()) = moved.changed() => break,
+                Ok(()) = doubted.changed() => match *nat.is_unanswered.borrow() {
+                    true => break,
+                    false => continue,
+                },
                 Ok(news) = news.recv() => news,
             };
             let is_ours = news.from == stand_in;
+            // With no home, nobody else can tell us that we have moved.
+            if let Some(seen) = introducers.seen_by(stand_in).filter(|_| is_ours)
+                && place.replace(seen).is_some_and(|old| old != seen)
+                && *nat.is_unanswered.borrow()
+            {
+                nat.moves.found_by_stand_in();
+            }
             if is_ours && news.renew.is_some() && !std::mem::replace(is_registered, true) {
                 nat.stand_ins.fetch_add(1, Relaxed);
             }

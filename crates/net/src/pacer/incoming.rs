@@ -48,7 +48,7 @@ impl Pacer {
         packets: impl Iterator<Item = &'a mut [u8]>,
         now: Instant,
     ) {
-        let Some(Link { channel, route, room, .. }) = self.links.get_mut(&link) else { return };
+        let Some(Link { channel, room, .. }) = self.links.get_mut(&link) else { return };
         let mut throttle = self.shared.throttle.lock().unwrap_or_else(PoisonError::into_inner);
         let lowest = throttle.lowest_lane(now);
         if lowest != Some(Lane::Bulk) {
@@ -66,13 +66,8 @@ impl Pacer {
         let wait = throttle.admit(bytes as usize, now);
         let limit = throttle.state(now);
         drop(throttle);
-        if outcome == Ok(true)
-            && let Some(token) = route.on_packet(from, now)
-        {
-            let parts = Part::Challenge(token).to_vec();
-            let (batch, path) = (channel.write_raw(&parts, now), from.clone().into());
-            self.written.extend(batch.map(|batch| Outgoing { link, path, batch }));
-            self.ring();
+        if outcome == Ok(true) {
+            self.challenge(link, from, now);
         }
         if from.is_tcp() {
             self.count_tcp(count);
@@ -85,6 +80,24 @@ impl Pacer {
             Err(misuse) => self.on_misuse(link, &misuse),
         }
         self.keep_within_memory();
+    }
+
+    /// Pings the neighbour, and has the link take this path if that is new and proves to lead there.
+    pub(crate) fn try_path(&mut self, link: u64, path: &Path, now: Instant) {
+        self.challenge(link, path, now);
+        self.change(link, |state| state.channel.ping());
+    }
+
+    /// Does nothing for the path in use. If both ends have moved, that is dead both ways, so a response
+    /// that we owe goes along.
+    fn challenge(&mut self, link: u64, path: &Path, now: Instant) {
+        let Some(Link { channel, route, .. }) = self.links.get_mut(&link) else { return };
+        let Some(token) = route.on_packet(path, now) else { return };
+        let mut parts = Part::Challenge(token).to_vec();
+        channel.owed_response().inspect(|&it| Part::Response(it).encode(&mut parts));
+        let (batch, path) = (channel.write_raw(&parts, now), path.clone().into());
+        self.written.extend(batch.map(|batch| Outgoing { link, path, batch }));
+        self.ring();
     }
 
     /// `throttled` is the wait under the configured limit, and [`Throttle::state`].

@@ -24,7 +24,7 @@ fn set_hops(internet: &Internet, number: u8, (before, beyond): (u8, u8)) {
     internet.at_edge(number, &format!("nft 'table netdev hops {{ chain out {{ {egress} }}; }}'"));
 }
 
-async fn tracked(
+pub(crate) async fn tracked(
     internet: &mut Internet,
     number: u8,
     (nat, hops): (Nat, (u8, u8)),

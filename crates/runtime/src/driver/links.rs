@@ -301,6 +301,20 @@ impl Links {
         }
     }
 
+    fn tell_the_network(&self, link: u64, message: &Message) {
+        let set_home =
+            |home: Option<wire::Home>| self.network.set_home(link, home.map(|it| it.server));
+        match message {
+            Message::Shortfall { blocks, .. } => self.network.expect(link, -isize::from(*blocks)),
+            Message::Hello(hello) => {
+                set_home(hello.home);
+                self.met(link, hello);
+            }
+            Message::Status(status) => set_home(status.home),
+            _ => {}
+        }
+    }
+
     /// A neighbour that we have dialled may put our calls through when the origins cannot.
     fn met(&self, link: u64, hello: &wire::Hello) {
         let dialled = self.network.connection(link).filter(|it| it.dialled);
@@ -329,12 +343,7 @@ impl Links {
                 }
                 match Message::decode_shared(LANES[lane as usize], &bytes) {
                     Ok(message) => {
-                        if let Message::Shortfall { blocks, .. } = message {
-                            self.network.expect(link, -isize::from(blocks));
-                        }
-                        if let Message::Hello(hello) = &message {
-                            self.met(link, hello);
-                        }
+                        self.tell_the_network(link, &message);
                         Input::Message(LinkId(link), message)
                     }
                     Err(wire::Malformed) => Input::Garbage(LinkId(link)),

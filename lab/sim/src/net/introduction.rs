@@ -5,8 +5,27 @@ use patchswarm_scenario::PeerIndex;
 use patchswarm_trust::PeerId;
 
 pub(super) enum Signal {
-    Offer { number: LinkId, callee: PeerId, home: u32, may_scan: bool, stand_ins: Vec<PeerIndex> },
-    Permit { number: LinkId, home: u32, way: Way },
+    Offer {
+        number: LinkId,
+        callee: PeerId,
+        home: u32,
+        may_scan: bool,
+        stand_ins: Vec<PeerIndex>,
+    },
+    Permit {
+        number: LinkId,
+        home: u32,
+        way: Way,
+    },
+    /// The same two for a link whose caller has a new port. The numbers are the receiver's and the sender's.
+    Repair {
+        links: [LinkId; 2],
+        may_scan: bool,
+    },
+    Repaired {
+        link: LinkId,
+        way: Way,
+    },
 }
 
 #[derive(Clone, Copy)]

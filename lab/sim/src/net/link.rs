@@ -37,6 +37,8 @@ pub(super) struct Link {
     /// When a packet last came, or the handshake began.
     pub(super) heard: Nanos,
     pub(super) opened: Nanos,
+    /// When we last learnt the other end's outside port.
+    pub(super) met: Nanos,
     pub(super) our_port: Port,
     /// Only on a path that is narrow, or that reorders.
     pub(super) learnt: Option<Box<Learnt>>,
@@ -64,9 +66,9 @@ pub(super) struct Learnt {
 pub(super) enum Port {
     #[default]
     Known,
-    /// It has changed, and we have sent nothing since.
+    /// It has changed, and nothing of ours has got through since.
     New,
-    /// A packet has shown it, and the challenge will have been answered by then.
+    /// A packet or a repair has shown it, and the challenge will have been answered by then.
     KnownFrom(Nanos),
 }
 
@@ -82,6 +84,7 @@ impl Link {
             dialled: state == State::Calling,
             heard: now,
             opened: now,
+            met: now,
             our_port: Port::Known,
             learnt: None,
             outgoing: Default::default(),

@@ -15,9 +15,9 @@ use rand::RngExt;
 use super::connect::Route;
 use super::introduction::{Signal, Way};
 use super::line::Line;
-use super::link::State;
+use super::link::{Port, State};
 use super::map::LISTED;
-use super::packet::Body;
+use super::packet::{self, Body, HEADERS_LEN};
 use super::{Due, Net};
 use crate::time::{MILLISECOND, Nanos, SECOND};
 
@@ -131,7 +131,48 @@ impl Net {
                 let held_up = self.pay_for_probes(from, way, Side::Caller, now);
                 self.agenda.add(now + after + held_up, Due::Met(number, route));
             }
+            Signal::Repair { links, may_scan } => self.take_repair(from, links, may_scan, now)?,
+            Signal::Repaired { link, way } => {
+                let held_up = self.pay_for_probes(from, way, Side::Caller, now);
+                // A probe, the first packet and its challenge take three round trips.
+                let then =
+                    now + held_up + time_to_hit(way)? + 6 * self.map.path(self.host, from).delay;
+                self.links.get_mut(&link)?.on_repaired(now, then);
+            }
         }
+        Some(())
+    }
+
+    /// Calls each neighbour whose NAT has not seen our new port.
+    pub(super) fn repair_links(&mut self, now: Nanos) {
+        let moved =
+            self.links.iter().filter(|(_, it)| matches!(it.our_port, Port::New) && !it.relayed);
+        for (id, host, remote) in Vec::from_iter(moved.map(|(&id, it)| (id, it.host, it.remote))) {
+            self.signal(id, packet::Signal::Ping, HEADERS_LEN, now);
+            let [we, they] = [self.host, host].map(|host| &self.map.plan.peers[host]);
+            if !(they.takes_calls() || (we.ipv6 && they.ipv6)) {
+                let may_scan = self.may_scan(Side::Caller, now);
+                let call = Signal::Repair { links: [remote, id], may_scan };
+                self.transmit(host, Body::Meeting(Box::new(call)), SIGNAL_LEN, 0, now);
+            }
+        }
+    }
+
+    fn take_repair(
+        &mut self,
+        from: PeerIndex,
+        [ours, link]: [LinkId; 2],
+        may_scan: bool,
+        now: Nanos,
+    ) -> Option<()> {
+        let detour = self.map.detour(from, self.home_relay?, self.host, now)?;
+        let way = self.way_to(from, may_scan, now);
+        let held_up = self.pay_for_probes(from, way, Side::Callee, now);
+        if let Some(span) = time_to_hit(way) {
+            self.links.get_mut(&ours)?.on_repaired(now, now + span);
+        }
+        let permit = Body::Meeting(Box::new(Signal::Repaired { link, way }));
+        self.transmit(from, permit, SIGNAL_LEN, 2 * detour + held_up, now);
         Some(())
     }
 
@@ -273,6 +314,15 @@ impl Meetings {
 
     pub(super) fn forget(&mut self, peer: PeerId) {
         self.calls.retain(|_, meeting| meeting.peer != peer);
+    }
+}
+
+/// From the permit until a probe gets through, if one does.
+fn time_to_hit(way: Way) -> Option<Nanos> {
+    match way {
+        Way::Punch => Some(0),
+        Way::Scan(hit) => hit.map(time_for_probes),
+        Way::Closed | Way::Busy | Way::Relay => None,
     }
 }
 

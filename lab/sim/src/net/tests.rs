@@ -174,7 +174,7 @@ fn a_policed_player_that_has_dialled_a_source_turns_to_tcp() {
 }
 
 #[test]
-fn after_a_new_port_only_a_public_neighbour_gets_through() {
+fn after_a_new_port_every_neighbour_gets_through() {
     let fault = "[[fault]]\nat_s = 9\nkind = 'new_port'\ngroup = 'p'";
     let mut bench = Bench::new(10.0, &format!("nat = 'cone'\n{fault}"));
     let links = [(0, None), (2, Some(0))].map(|(to, home)| {
@@ -188,7 +188,7 @@ fn after_a_new_port_only_a_public_neighbour_gets_through() {
         bench.nets[from].send(link, Frame { lane: Lane::Control, len: 9, message }, bench.now);
     }
     bench.run_for(20 * SECOND);
-    assert_eq!((bench.received(1).0, bench.closed()), (vec![0], 2));
+    assert_eq!((bench.received(1).0, bench.closed()), (vec![0, 2], 0));
 }
 
 #[test]

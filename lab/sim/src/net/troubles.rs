@@ -5,14 +5,14 @@
 
 use patchswarm_pacing::{PacketSize, Reordering, Shape};
 use patchswarm_protocol::LinkId;
-use patchswarm_scenario::{Line, Peer, Pie, Policer, Verdict};
+use patchswarm_scenario::{Line, Pie, Policer, Verdict};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use super::link::{Learnt, Link, Port, State};
 use super::packet::{HEADERS_LEN, PACKET_LEN, Signal};
 use super::{Due, Net};
-use crate::time::{Nanos, nanos, seconds};
+use crate::time::{MILLISECOND, Nanos, nanos, seconds};
 
 /// What a packet takes on the wire besides its UDP payload, and besides its IP packet.
 const AROUND_PAYLOAD: usize = 42;
@@ -55,6 +55,12 @@ impl Gates {
     }
 }
 
+/// From a packet that gets no answer until two servers have said where we are. The product waits out three
+/// timeouts. The servers are taken to be as far off as the neighbour, which is this `delay` away.
+pub(super) fn time_to_notice(delay: Nanos) -> Nanos {
+    3 * (3 * delay + 25 * MILLISECOND) + 4 * delay
+}
+
 /// What the acknowledgements will tell a sender, a round trip later.
 pub(super) enum News {
     /// A probe has tried the path.
@@ -64,6 +70,11 @@ pub(super) enum News {
 }
 
 impl Link {
+    /// A meeting has shown each end the other's port. Ours is followed from `then` on.
+    pub(super) fn on_repaired(&mut self, now: Nanos, then: Nanos) {
+        (self.met, self.our_port) = (now, Port::KnownFrom(then));
+    }
+
     /// `wire_len` of a chunk that was `sent` then did not arrive.
     pub(super) fn on_chunk_lost(&mut self, wire_len: usize, sent: Nanos, now: Nanos) {
         if let Some(Learnt { size, .. }) = self.learnt.as_deref_mut() {
@@ -159,6 +170,7 @@ impl Net {
     pub(crate) fn change_port(&mut self) {
         let open = self.links.values_mut().filter(|link| link.state == State::Open);
         open.for_each(|link| link.our_port = Port::New);
+        self.is_move_unnoticed = true;
     }
 
     /// Whether a change of port at either end keeps this link's packet from us.
@@ -171,12 +183,11 @@ impl Net {
             return false;
         }
         // A NAT lets in nothing from a port that it has not written to.
-        let is_refused = |by: &Peer, has_moved: bool| has_moved && !by.takes_calls();
-        is_refused(we, self.map.has_new_port(link.host, link.opened..sent))
+        (!we.takes_calls() && self.map.has_new_port(link.host, link.met..sent.max(link.met)))
             || match link.our_port {
                 Port::Known => false,
                 Port::New => true,
-                Port::KnownFrom(then) => is_refused(they, true) || at < then,
+                Port::KnownFrom(then) => at < then,
             }
     }
 }

@@ -44,7 +44,7 @@ impl Player {
 
     fn call(&self, callee: &Self, nonce: Nonce) -> Request {
         let (caller, callee, reach) = (self.key(), callee.key(), self.reach);
-        let terms = Terms { least: Way::Punch, may_scan: true, spare: None };
+        let terms = Terms { least: Way::Punch, may_scan: true, may_relay: true, spare: None };
         Request::Call { nonce, caller, callee, reach, terms }
     }
 }
@@ -197,6 +197,18 @@ fn callers_cannot_drain_the_ration_of_a_callee_that_declines_them() {
         rig.ask(&victim, Request::Reply { nonce, accepted: false, spare: None });
     }
     assert_eq!(rig.meet(&player(200, 200, Kind::Cone), &victim), Some(Way::Scan));
+}
+
+#[test]
+fn a_repeated_call_finds_a_callee_that_has_moved_meanwhile() {
+    let mut rig = Rig::new();
+    let [callee, caller] = [1, 2].map(|number| player(number, number, Kind::Cone));
+    let moved = Player { route: player(1, 3, Kind::Cone).route, ..callee };
+    for place in [callee, moved] {
+        rig.register(&place);
+        let offer = rig.ask(&caller, caller.call(&callee, [1; 8]));
+        assert!(matches!(offer, Some((to, Signal::Offer { .. })) if to == place.route));
+    }
 }
 
 #[test]
