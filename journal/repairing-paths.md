@@ -20,3 +20,21 @@ Five players behind such NATs took 5.4 copies from the origins and waited 46 s. 
 
 **The hop limit.** The usual advice is 2, which does not pass a container's or a virtual machine's NAT and a router behind it. A ladder of limits would need both ends in step. We take half of the hops to the home, from 2 to 6.
 That is a guess about real networks, and is tested only on imitated distances.
+
+## IPv6 under origins that have none
+
+**The problem.** To keep [a caller from aiming probes at a stranger](bugs/a-caller-aims-probes-at-any-ipv6-address.md), a home passed on only IPv6 addresses that had answered it. So under origins with only IPv4,
+two homes behind carriers' NATs were left with the relay.
+
+With no third party that has IPv6, one of the two must send to an address that nobody has seen. We weighed three ways, and built the last.
+
+| option | why not |
+| --- | --- |
+| Another player as the witness | Players' IPv6 is behind firewalls, so the first pair has the same problem. |
+| Both ends probe, within a ration | Any stranger can call, so it could again make any player send. |
+| **The callee sends an opener, and only the caller sends probes** | A player that answers calls can still name a bystander. |
+
+A stranger who calls draws one opener, which expires within six hops. One who is called draws three probes of 66 bytes for each reply of 76, and only from peers that chose to dial it. Each home also rations the /48.
+Homes that have IPv6 prove addresses as before, and pairs that can punch by IPv4 are told none.
+
+**The limit.** If the callee's firewall lies beyond its opener's reach, the meeting fails after 2 s, and goes on to a scan or the relay.

@@ -14,4 +14,4 @@ A ration for each named prefix was weighed too. It would keep IPv6 for players w
 
 **Test.** `a_permit_names_an_ipv6_address_only_if_that_has_answered`. In the reproduction the bystander now gets nothing. Its claim was given the new field, filled with the caller's IPv4 cookie, since the call would otherwise be dropped as malformed.
 
-**Cost.** IPv6 joins two players only if the callee's home has IPv6 too. Otherwise they meet as their NATs allow, which for two symmetric ones is the relay. That narrows N1. The lab therefore gives the servers IPv6 in a scenario whose homes have it, as in `ipv6_joins_them`, whose limits and judgement are unchanged. A player with IPv6 sends one more datagram at each renewal, and its first call at another's home takes one more round trip.
+**Cost.** At first IPv6 joined two players only if the callee's home had IPv6 too. A home with none now [passes on unproved addresses, within bounds](../repairing-paths.md#ipv6-under-origins-that-have-none), which narrows N2 and no longer N1. The lab gives the servers IPv6 in a scenario whose homes have it, as in `ipv6_joins_them`, whose limits and judgement are unchanged. A player with IPv6 sends one more datagram at each renewal, and its first call at another's home takes one more round trip.

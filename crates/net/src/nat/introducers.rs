@@ -5,7 +5,7 @@ mod asking;
 
 use std::{
     mem::discriminant,
-    net::{SocketAddr, SocketAddrV4},
+    net::{SocketAddr, SocketAddrV4, SocketAddrV6},
     sync::Mutex,
     time::{Duration, Instant},
 };
@@ -294,10 +294,16 @@ impl Introducers {
         Reach { mapped: state.forwarded.filter(is_outermost).map(|it| it.port()), ..state.reach }
     }
 
-    /// The same with the IPv6 address that this introducer has seen, if any.
+    /// The same with the IPv6 address that this introducer will pass on, if any.
     pub(super) fn reach_at(&self, id: Introducer) -> Reach {
         let (reach, mut state) = (self.reach(), lock(&self.state));
         Reach { ipv6: reach.ipv6.and_then(|_| state.entry(id)?.ipv6.claim()), ..reach }
+    }
+
+    /// Takes our IPv6 address if this introducer has none, and so cannot see ours.
+    pub(super) fn set_unproved_ipv6(&self, id: Introducer, own: Option<SocketAddrV6>) {
+        let own = own.filter(|_| id.as_home().is_some());
+        lock(&self.state).entry(id).into_iter().for_each(|it| it.ipv6.set_unproved(own));
     }
 
     /// Only a home's permits name an IPv6 address.

@@ -2,8 +2,12 @@
 //!
 //! Others probe the addresses that a permit names, so a home passes on only those that have answered it.
 //! Its sighting says where it listens by IPv6. We ask there for another, and show that one's cookie.
+//! A home with no IPv6 takes our word, for permits that allow very few probes.
 
-use std::time::{Duration, Instant};
+use std::{
+    net::SocketAddrV6,
+    time::{Duration, Instant},
+};
 
 use super::signal::Ipv6Claim;
 
@@ -18,11 +22,21 @@ pub(super) struct Ipv6Proof {
     claim: Option<Ipv6Claim>,
     looked_at: Option<Instant>,
     is_awaited: bool,
+    /// Our address, while the home names none of its own.
+    unproved: Option<Ipv6Claim>,
 }
 
 impl Ipv6Proof {
     pub(super) fn claim(&self) -> Option<Ipv6Claim> {
-        self.claim
+        self.unproved.or(self.claim)
+    }
+
+    pub(super) fn has_worked(&self) -> bool {
+        self.claim.is_some()
+    }
+
+    pub(super) fn set_unproved(&mut self, own: Option<SocketAddrV6>) {
+        self.unproved = own.map(Into::into);
     }
 
     /// Whether we may ask for a sighting now. If so, that is then awaited.

@@ -52,6 +52,10 @@ const CALLER_FIRST: Duration = Duration::from_millis(800);
 /// How long such a NAT's scan, as the callee's, waits for the caller's openers.
 const OPENERS_FIRST: Duration = Duration::from_millis(400);
 
+/// An IPv6 address that nobody has proved may be a bystander's. In this time it gets three probes, which
+/// are under three times the size of the reply that has drawn them.
+const UNPROVED_FOR: Duration = Duration::from_millis(500);
+
 /// Who waits for news of each attempt.
 #[derive(Default)]
 pub(super) struct Attempts(Mutex<HashMap<Nonce, mpsc::Sender<Heard>>>);
@@ -121,6 +125,11 @@ impl Attempt {
             Way::Punch if spare.is_some() && side == Side::Callee => send(nat, &outside, &probe),
             _ => {}
         }
+        let unproved = ipv6_path(nat, &permit).filter(|_| permit.is_ipv6_unproved);
+        unproved
+            .iter()
+            .filter(|_| side == Side::Callee)
+            .for_each(|it| send_opener(nat, it, &probe));
         async move {
             let Self { nat, heard, reservation, .. } = &mut self;
             let (paths, patience) = match permit.way {
@@ -137,6 +146,11 @@ impl Attempt {
                 }
                 let outside = Some(outside).filter(|_| permit.way != Way::Relay);
                 repeat(nat, outside.as_slice(), &probe).await
+            };
+            let to_unproved = async {
+                let paths = unproved.filter(|_| side == Side::Caller);
+                timeout(UNPROVED_FOR, repeat(nat, paths.as_slice(), &probe)).await.ok();
+                pending().await
             };
             let scanned = async {
                 let has_leave = async || match from {
@@ -158,6 +172,7 @@ impl Attempt {
                 path = timeout(patience, first_path(heard)) => path.ok()?,
                 never = repeat(nat, &paths, &probe) => match never {},
                 never = to_their_nat => match never {},
+                path = to_unproved => path,
                 path = scanned => path,
             }
         }
@@ -197,15 +212,20 @@ fn through_nat(spare: Option<Spare>, remote: SocketAddr) -> Path {
     spare.map_or(Path::udp(remote), |it| Path::Scanned { socket: it.socket, remote })
 }
 
-/// Those besides `seen`. Only that and the IPv6 address are the origin's word. The rest is the peer's own, so it may
+/// Those besides `seen`. Only that and a proved IPv6 address are the origin's word. The rest is the peer's own, so it may
 /// name only another port there, and a private address if it shares our router.
 fn known_paths(nat: &Nat, permit: &Permit) -> Vec<Path> {
-    let (theirs, ours) = (permit.reach, nat.introducers.reach());
+    let theirs = permit.reach;
     let local = theirs.local.filter(|local| local.ip().is_private()).map(SocketAddr::V4);
-    let ipv6 = theirs.ipv6.map(|it| it.address);
-    let ipv6 = ipv6.filter(|it| ours.ipv6.is_some() && is_global(it.ip())).map(SocketAddr::V6);
+    let ipv6 = ipv6_path(nat, permit).filter(|_| !permit.is_ipv6_unproved);
     let mapped = theirs.mapped.map(|port| SocketAddr::new(permit.seen.ip(), port));
-    [local, ipv6, mapped].into_iter().flatten().map(Path::udp).collect()
+    [local.map(Path::udp), ipv6, mapped.map(Path::udp)].into_iter().flatten().collect()
+}
+
+fn ipv6_path(nat: &Nat, permit: &Permit) -> Option<Path> {
+    let theirs = permit.reach.ipv6?.address;
+    (nat.introducers.reach().ipv6.is_some() && is_global(theirs.ip()))
+        .then(|| Path::udp(theirs.into()))
 }
 
 fn relayed(nat: &Nat, from: Introducer, peer: &Key) -> Option<Path> {

@@ -15,7 +15,7 @@ mod tests;
 
 use std::{
     collections::HashMap,
-    net::{IpAddr, SocketAddr, SocketAddrV6},
+    net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV6},
     time::{Duration, Instant},
 };
 
@@ -52,6 +52,9 @@ const COOKIE_PERIOD: Duration = Duration::from_secs(120);
 /// How often the dead are cleared out of the tables.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(4);
 
+/// Services listen below this, and players do not.
+const UNPROVED_PORT_MIN: u16 = 1024;
+
 /// Whose register this is.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Keeper {
@@ -77,6 +80,8 @@ pub(super) struct Rendezvous {
     /// What is given by [leave](super::leave), and how many seeders give that for each address.
     leaves: Rations,
     keepers: usize,
+    /// For each /48 in which unproved addresses lie.
+    unproved: Rations,
 }
 
 /// The two ends of a datagram's path. An origin with several addresses must answer from the one
@@ -97,6 +102,8 @@ struct Party {
     is_at_home: bool,
     /// The port that it has named for one meeting.
     spare: Option<u16>,
+    /// An IPv6 address that we have no means to prove. It is not in `reach`.
+    unproved: Option<SocketAddrV6>,
 }
 
 struct Call {
@@ -123,6 +130,7 @@ impl Rendezvous {
             calls: HashMap::new(),
             rations: Rations::new(keeper.entries_max() * 2),
             leaves: Rations::new(keeper.entries_max() * 2),
+            unproved: Rations::new(keeper.entries_max() * 2),
             keepers: if keeper == Keeper::Origin { 1 } else { KEEPERS },
         }
     }
@@ -158,23 +166,16 @@ impl Rendezvous {
             Request::Register { key, reach, signature, is_home } => {
                 let signed = Registration { server: self.name, token, cookie, reach, is_home };
                 let is_signed = || signed.is_signed(&key, &signature);
-                let reach = self.proved(reach, now);
-                let party = Party { key, route, token, reach, is_at_home: is_home, spare: None };
+                let party =
+                    Party { is_at_home: is_home, ..self.party(key, (route, token), reach, now) };
                 let is_in = allow(key) && self.register(now, party, is_signed).is_some();
                 let renew_s = (self.entries.len() / RENEWALS_PER_S).clamp(RENEW_S.0, RENEW_S.1);
                 sighting(is_in.then_some(renew_s as u8))
             }
             Request::Call { nonce, caller, callee, reach, terms } => {
                 let callee = self.entries.get(&callee).filter(|_| allow(callee))?.0;
-                let reach = self.proved(reach, now);
-                let caller = Party {
-                    key: caller,
-                    route,
-                    token,
-                    reach,
-                    is_at_home: false,
-                    spare: terms.spare,
-                };
+                let caller =
+                    Party { spare: terms.spare, ..self.party(caller, (route, token), reach, now) };
                 self.call(now, nonce, [caller, callee], terms)
             }
             Request::Reply { nonce, accepted, spare } => {
@@ -190,11 +191,35 @@ impl Rendezvous {
         }
     }
 
-    /// Leaves out an IPv6 address that has not answered us.
-    fn proved(&self, reach: Reach, now: Instant) -> Reach {
+    /// Where we have IPv6 ourselves, we leave out such an address that has not answered us.
+    fn party(&self, key: Key, (route, token): (Route, Token), reach: Reach, now: Instant) -> Party {
         let has_answered =
             |it: &Ipv6Claim| self.cookies.is_ours(it.cookie, it.address.into(), 0, now);
-        Reach { ipv6: reach.ipv6.filter(has_answered).map(|it| it.address.into()), ..reach }
+        let ipv6 = reach.ipv6.filter(has_answered).map(|it| it.address.into());
+        let can_prove = ipv6.is_some() || self.ipv6.is_some() || route.remote.is_ipv6();
+        let unproved = reach
+            .ipv6
+            .map(|it| it.address)
+            .filter(|it| !can_prove && it.port() >= UNPROVED_PORT_MIN);
+        let reach = Reach { ipv6, ..reach };
+        Party { key, route, token, reach, is_at_home: false, spare: None, unproved }
+    }
+
+    /// Gives both their unproved IPv6 addresses, if nothing else spares them a scan or the relay. Each may be
+    /// a bystander's, and so is charged for, whoever names it.
+    fn with_unproved(&mut self, now: Instant, ends: [Party; 2], least: Way) -> Option<[Party; 2]> {
+        let way = Way::between(ends.map(|it| (it.route.remote.ip(), it.reach)), least);
+        let addresses = [ends[0].unproved?, ends[1].unproved?];
+        let site = |it: &SocketAddrV6| Ipv6Addr::from_bits(it.ip().to_bits() >> 80 << 80).into();
+        let mut is_paid = |it| self.unproved.take(now, site(it), Cost::Small);
+        (least == Way::Punch && way != Way::Punch && addresses.iter().all(&mut is_paid)).then(
+            || {
+                ends.map(|it| Party {
+                    reach: Reach { ipv6: it.unproved.map(Into::into), ..it.reach },
+                    ..it
+                })
+            },
+        )
     }
 
     fn register(&mut self, now: Instant, party: Party, is_signed: impl Fn() -> bool) -> Option<()> {
@@ -246,6 +271,10 @@ impl Rendezvous {
     ) -> Answer {
         self.rations.take(now, caller.subscriber(), Cost::Small).then_some(())?;
         if !self.calls.contains_key(&nonce) && self.calls.len() < self.keeper.calls_max() {
+            let both = [caller, callee];
+            let is_home = self.keeper == Keeper::Origin || callee.is_at_home;
+            let [caller, callee] =
+                is_home.then(|| self.with_unproved(now, both, least)).flatten().unwrap_or(both);
             let ends = [caller, callee].map(|party| (party.route.remote.ip(), party.reach));
             let mut way = Way::between(ends, least);
             if way != Way::Punch && self.keeper == Keeper::Player {
@@ -269,7 +298,7 @@ impl Rendezvous {
         let call = self.calls.get_mut(&nonce).filter(|call| call.caller.route == caller.route)?;
         // The callee may have moved, and have registered again since the first offer.
         if !call.is_replied && call.callee.key == callee.key {
-            call.callee = callee;
+            (call.callee.route, call.callee.token) = (callee.route, callee.token);
         }
         Some(if call.is_replied { call.permit(nonce) } else { call.offer(nonce) })
     }
@@ -338,7 +367,15 @@ impl Party {
         let reach = Reach { local: self.reach.local.filter(|_| shares_router), ..self.reach };
         let mut seen = self.route.remote;
         self.spare.inspect(|&port| seen.set_port(port));
-        Permit { nonce, way, peer: self.key, seen, reach, tracks: self.spare.is_some() }
+        Permit {
+            nonce,
+            way,
+            peer: self.key,
+            seen,
+            reach,
+            tracks: self.spare.is_some(),
+            is_ipv6_unproved: self.unproved.is_some(),
+        }
     }
 }
 

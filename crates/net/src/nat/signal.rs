@@ -99,6 +99,8 @@ pub(super) struct Permit {
     pub(super) reach: Reach,
     /// It has named one, which no probe may reach before it has sent from there.
     pub(super) tracks: bool,
+    /// The origin has no IPv6, and has only the other end's word for that address.
+    pub(super) is_ipv6_unproved: bool,
 }
 
 /// How two peers try to meet, cheapest first.
@@ -129,7 +131,7 @@ pub(super) struct Reach {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Ipv6Claim {
     pub(super) address: SocketAddrV6,
-    /// In a request, the one that this origin has sent to that address. Elsewhere, zeros.
+    /// In a request, the one that this origin has sent to that address, if any. Elsewhere, zeros.
     pub(super) cookie: Cookie,
 }
 

@@ -102,6 +102,11 @@ impl Switchboard {
                         &Signal::Request { token, cookie, request },
                     );
                 }
+                if seen.is_ipv4() {
+                    let beside = nat.transport.sockets.bound().get(1).copied();
+                    let own = beside.filter(|_| ipv6.is_none()).and_then(global_ipv6);
+                    nat.introducers.set_unproved_ipv6(from, own);
+                }
                 nat.introducers.sighted(
                     from,
                     &nat.transport.sockets.bound(),

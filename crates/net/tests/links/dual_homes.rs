@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use crate::{
     internet::{Internet, Nat, PORT, Power},
-    nat::{member, serving},
+    nat::{member, origin, serving},
     peer::Peer,
 };
 
@@ -15,7 +15,7 @@ fn at_home(internet: &Internet, number: u8, script: &str) {
     internet.at_home(number, || assert!(crate::internet::shell(script)));
 }
 
-/// Returns once the origin has seen its IPv6 address.
+/// Returns once the origin has its IPv6 address.
 async fn dual_home(internet: &mut Internet, number: u8) -> (Peer, Power) {
     internet.add(number, Nat::Symmetric);
     let wall = "type filter hook forward priority 0; iifname wan ct state new drop;";
@@ -34,7 +34,9 @@ async fn dual_home(internet: &mut Internet, number: u8) -> (Peer, Power) {
     );
     at_home(internet, number, &format!("ip addr add 2001:db8:{number}::2/64 dev eth0 nodad"));
     at_home(internet, number, &format!("ip route add default via 2001:db8:{number}::1"));
-    internet.at_edge(1, &format!("ip route add 2001:db8:{number}::/64 via 2001:db8::{number}"));
+    let route =
+        format!("ip route add 2001:db8:{number}::/64 via 2001:db8::{number} dev wan onlink");
+    internet.at_edge(1, &route);
     let (mut peer, power) = internet.start_beside(number, PORT, member(number)).await;
     peer.wait(|it| matches!(it, Event::HomeChanged(Some(home)) if home.ipv6).then_some(())).await;
     (peer, power)
@@ -59,4 +61,23 @@ async fn a_home_is_called_at_the_ipv6_address_that_it_has_now() {
     let link = caller.linked().await;
     let reached = caller.network.connection(link).unwrap().udp_address.map(|it| it.ip());
     assert_eq!(reached, "2001:db8:3::77".parse::<IpAddr>().ok());
+}
+
+/// A callee's own probes would reach a bystander whom the caller names, so it sends none that far.
+#[tokio::test]
+async fn two_homes_meet_by_ipv6_though_their_origin_has_none() {
+    let Some(mut internet) = Internet::new() else { return };
+    let _origin = origin(&mut internet, 1, true).await;
+    let (callee, _power) = dual_home(&mut internet, 3).await;
+    let (mut caller, _caller_power) = dual_home(&mut internet, 4).await;
+    let probes = "udp length 26 ip6 hoplimit > 6 @th,64,16 0x0b04 counter";
+    let count = format!("type filter hook forward priority -1; iifname lan {probes};");
+    internet.at_edge(3, &format!("nft 'table ip6 count {{ chain out {{ {count} }}; }}'"));
+    // A new address answers no neighbour for a moment.
+    sleep(Duration::from_secs(2)).await;
+    caller.network.dial(callee.network.id(), Address { direct: None, home: Some(0) });
+    let link = caller.linked().await;
+    let reached = caller.network.connection(link).unwrap().udp_address.map(|it| it.ip());
+    assert_eq!(reached, "2001:db8:3::2".parse::<IpAddr>().ok());
+    assert!(internet.at_edge(3, "nft list table ip6 count").contains("packets 0 "));
 }

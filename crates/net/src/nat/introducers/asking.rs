@@ -56,7 +56,7 @@ pub(in crate::nat) async fn await_ipv6_proof(nat: &Nat, id: Introducer) {
     let mut news = nat.introducers.news();
     let awaited_until = || {
         let mut state = lock(&nat.introducers.state);
-        let has_worked = state.list.iter().any(|it| it.ipv6.claim().is_some());
+        let has_worked = state.list.iter().any(|it| it.ipv6.has_worked());
         state.reach.ipv6.filter(|_| has_worked)?;
         state.entry(id)?.ipv6.awaited_until()
     };

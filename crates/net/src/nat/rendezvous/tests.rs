@@ -152,6 +152,34 @@ fn a_permit_names_an_ipv6_address_only_if_that_has_answered() {
     }
 }
 
+/// Each callee has another key, another IPv4 address and another part of the bystander's /48.
+#[test]
+fn an_unproved_address_is_named_only_at_need_and_within_its_sites_ration() {
+    let named = |server: Option<SocketAddrV6>, kind, calls: u16| {
+        let mut rig = Rig::new();
+        rig.rendezvous.ipv6 = server;
+        let claiming = |number, site| {
+            let mut party = player(number, number, kind);
+            let ip = [0x2001, 0xdb8, site, number, 0, 0, 0, 1].into();
+            party.reach.ipv6 = Some(SocketAddrV6::new(ip, 7000, 0, 0).into());
+            party
+        };
+        let is_named = |&number: &u16| {
+            let (caller, callee) = (claiming(number, number), claiming(10_000 + number, 0));
+            let nonce = rand::random();
+            rig.register(&callee);
+            rig.ask(&caller, caller.call(&callee, nonce));
+            let answer = rig.ask(&callee, Request::Reply { nonce, accepted: true, spare: None });
+            let Some((_, Signal::Permit { permit, .. })) = answer else { panic!("{answer:?}") };
+            permit.reach.ipv6.inspect(|_| assert!(permit.is_ipv6_unproved)).is_some()
+        };
+        (1..=calls).filter(is_named).count()
+    };
+    assert_eq!(named(None, Kind::Symmetric, 2_000), 24_000 / 16);
+    assert_eq!(named(None, Kind::Cone, 1), 0);
+    assert_eq!(named("[2001:db8::1]:1".parse().ok(), Kind::Symmetric, 1), 0);
+}
+
 #[test]
 fn a_caller_gets_no_permit_until_the_callee_itself_has_agreed() {
     let mut rig = Rig::new();

@@ -69,8 +69,15 @@ impl Rig {
         let (seen, mut cost) = (target.local_addr().unwrap(), 0);
         let reach = Reach { kind: Kind::Cone, mapped: Some(seen.port()), ..Reach::default() };
         for _ in 0..100 {
-            let permit =
-                Permit { nonce: rand::random(), way, peer: [0; 32], seen, reach, tracks: false };
+            let permit = Permit {
+                nonce: rand::random(),
+                way,
+                peer: [0; 32],
+                seen,
+                reach,
+                tracks: false,
+                is_ipv6_unproved: false,
+            };
             let offer = Signal::Offer { token: self.token, permit }.encode();
             cost = self.seeder.send_to(&offer, self.player.local_addr()).await.unwrap();
         }
