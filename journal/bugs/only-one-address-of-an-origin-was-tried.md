@@ -8,18 +8,18 @@ Found as new. Severity S2. Mended.
 
 **Cause.** Every dial, probe and signal went to the first address in the family of the player's socket.
 
-**Fix.** Dials take the addresses in turn, signals move on from one that does not answer, and a probe tries four. The first of the tester's players now saves.
+**Fix.** Dials and signals [race the addresses](../repairing-paths.md#dead-addresses-of-a-name), which at first they took in turn, and a probe tries four. The first of the tester's players now saves.
 For the others, every peer at `0.0.0.0` now listens on IPv6 as well if an origin has a name, a source by TCP too. A name's IPv6 addresses are used if it has no IPv4 address that the machine has a route to.
 
 A route for IPv4 may also lead nowhere. So while an origin whose name has both stays silent, a peer calls both by TCP every 30 s, and uses IPv6 for as long as only that answers. Plain turns would not do:
 after any failed dial a player would be known by an address that most others cannot call. The calls of a last look or of `withdraw` make no address known, so they simply try both.
 
-**Test.** `a_dead_address_under_an_origins_name_stalls_nobody` in `crates/cli/tests/commands/stalls.rs`, and `the_addresses_of_a_name_are_tried_in_turn_until_one_answers` in `crates/net/src/nat/introducers.rs`.
+**Test.** `a_dead_address_under_an_origins_name_stalls_nobody` in `crates/cli/tests/commands/stalls.rs`, and `the_first_address_to_answer_is_kept_until_it_falls_silent` in `crates/net/src/nat/places.rs`.
 For IPv6, the tests in `crates/net/tests/links/families.rs`, and `an_origin_whose_name_has_only_an_ipv6_address_is_in_reach` in `crates/runtime/src/driver/addresses.rs`. Those were run without the fix, and failed.
 For a dead route, `an_origins_ipv6_address_gets_a_turn_beside_a_dead_ipv4_one` in `stalls.rs`. With IPv4 dropped, a real player saved in 14 s, with UDP or without, and before the fix not in 90 s.
 One whose origin was merely down for 12 s sent it no datagram over IPv6.
 
-**Cost.** After a link to a live address has ended, the next dial may go to a dead one. Sources whose origins have names have an IPv6 port open.
+**Cost.** Sources whose origins have names have an IPv6 port open.
 A player with only IPv6 has no path to peers that are known by IPv4 alone.
 A peer with both that hears nothing from an origin by UDP makes two or three requests by TCP every 30 s.
 

@@ -12,7 +12,7 @@ use std::{
 use patchswarm_pacing::Claim;
 use tokio::time::{sleep, timeout};
 
-use super::{HANDSHAKE_WAIT_MAX, calling::call, racing, returning, room_for_handshake};
+use super::{HANDSHAKE_WAIT_MAX, calling::call, racing, returning, room_for_handshake, staggering};
 use crate::{
     Address, Event,
     handshake::{self, Agreement, LastFlight},
@@ -32,20 +32,24 @@ const ROOM_CHECK: Duration = Duration::from_millis(25);
 /// A handshake by UDP has had two tries by now. One that we depend on is then tried by TCP as well.
 const TCP_BESIDE_AFTER: Duration = Duration::from_secs(1);
 
-pub(crate) async fn dial(host: Arc<Host>, swarm: usize, peer: [u8; 32], address: Address) {
-    let dial = Dial { host: &host, swarm, id: peer, address };
+pub(crate) async fn dial(host: Arc<Host>, swarm: usize, peer: [u8; 32], addresses: Vec<Address>) {
+    let open = async |address: Address| {
+        let dial = Dial { host: &host, swarm, id: peer, address };
+        let opened = host.nat.dial(address.direct, || dial.open()).await?;
+        Some((dial, opened))
+    };
     // A peer that is cut off dials again and again. When the path returns, all those dials would
     // get through together and fill its uplink with handshakes, so the first ends the rest.
     let mut answered = host.answered.subscribe();
     let overtaken = async { while answered.recv().await != Ok((swarm, peer)) {} };
     let connected = tokio::select! {
         // Boxed, or this task would keep room for the dial all through the link's life.
-        connected = Box::pin(host.nat.dial(address.direct, || dial.open())) => connected,
+        connected = Box::pin(staggering::first(&host.nat, addresses, open)) => connected,
         () = overtaken => None,
     };
     drop(answered);
-    let Some((path, link)) =
-        connected.and_then(|it| Some((it.path.clone(), linked::open(&host, it)?)))
+    let Some((dial, path, link)) =
+        connected.and_then(|(dial, it)| Some((dial, it.path.clone(), linked::open(&host, it)?)))
     else {
         return host.reporter.report_to(swarm, Event::DialFailed { peer });
     };

@@ -17,6 +17,7 @@ use super::{
     families::Family,
     ipv6::Ipv6Proof,
     lock,
+    places::Places,
     signal::{Cookie, Ipv6Claim, Nonce, Reach, Token},
     surroundings,
 };
@@ -68,10 +69,9 @@ struct Entry {
     name: String,
     /// An origin is known here only by its name.
     key: Option<Key>,
-    /// With the time of the lookup.
-    address: Option<(SocketAddr, Instant)>,
-    /// All that the lookup found, and whether the one in use has answered since.
-    found: Vec<SocketAddr>,
+    places: Places,
+    /// When the name was last looked up, and whether it has answered since.
+    found_at: Option<Instant>,
     has_answered: bool,
     family: Family,
     token: Token,
@@ -119,13 +119,13 @@ impl Introducer {
 impl Entry {
     fn new(id: Introducer, name: String, key: Option<Key>) -> Self {
         let (token, cookie) = (rand::random(), Cookie::default());
-        let (address, found, has_answered, family, ipv6) = Default::default();
+        let (places, found_at, has_answered, family, ipv6) = Default::default();
         Self {
             id,
             name,
             key,
-            address,
-            found,
+            places,
+            found_at,
             has_answered,
             family,
             token,
@@ -133,19 +133,6 @@ impl Entry {
             seen: None,
             ipv6,
         }
-    }
-
-    /// Takes a lookup. A name may have dead addresses, so one that has not answered gives way to the next.
-    fn choose(&mut self, mut found: Vec<SocketAddr>) {
-        let old = self.address.map(|(address, _)| address);
-        let first = found.first().copied();
-        found.sort_unstable();
-        found.dedup();
-        let step = usize::from(!std::mem::take(&mut self.has_answered));
-        let place = found.iter().position(|&it| Some(it) == old);
-        let chosen = place.map(|at| found[(at + step) % found.len()]).or(first).or(old);
-        self.address = chosen.map(|address| (address, Instant::now()));
-        self.found = found;
     }
 }
 
@@ -267,14 +254,26 @@ impl Introducers {
         }
     }
 
+    /// Waits until one of these addresses answers as an origin's, unless one has done so already.
+    pub(crate) async fn answering_among(&self, addresses: &[SocketAddr]) -> SocketAddr {
+        let mut news = self.news();
+        loop {
+            let is_among = |it: &Entry| it.places.answering().filter(|it| addresses.contains(it));
+            if let Some(address) = lock(&self.state).list.iter().find_map(is_among) {
+                return address;
+            }
+            news.recv().await.ok();
+        }
+    }
+
     pub(super) fn has_origin_at(&self, address: SocketAddr) -> bool {
-        lock(&self.state).list.iter().any(|it| it.id.is_origin() && it.found.contains(&address))
+        lock(&self.state).list.iter().any(|it| it.id.is_origin() && it.places.has(&address))
     }
 
     pub(super) fn relay(&self, id: Introducer) -> Option<RelayAddress> {
         lock(&self.state)
             .entry(id)
-            .and_then(|it| Some(RelayAddress { at: it.address?.0, owner: it.key }))
+            .and_then(|it| Some(RelayAddress { at: it.places.chosen()?, owner: it.key }))
     }
 
     /// The one that we gave this token to.
@@ -330,7 +329,7 @@ impl Introducers {
     /// Takes a sighting. `sockets` are the addresses that we have bound.
     pub(super) fn sighted(
         &self,
-        from: Introducer,
+        (from, sender): (Introducer, SocketAddr),
         sockets: &[SocketAddr],
         (cookie, seen, renew_s): (Cookie, SocketAddr, Option<u8>),
     ) -> Option<()> {
@@ -339,7 +338,7 @@ impl Introducers {
         let (is_believed, is_stranger) =
             (from.is_origin() || state.home == Some(from), state.is_stranger(from));
         let entry = state.entry(from)?;
-        let asked = entry.address?.0;
+        let asked = entry.places.chosen()?;
         if let SocketAddr::V6(address) = seen
             && seen.ip().to_canonical().is_ipv6()
         {
@@ -349,6 +348,7 @@ impl Introducers {
                 return was_awaited.then(|| _ = self.news.send(news));
             }
         }
+        entry.places.on_answer(sender).then_some(())?;
         let is_new_cookie = std::mem::replace(&mut entry.cookie, cookie) != cookie;
         entry.has_answered = true;
         // If our router has forgotten us, what the others saw may no longer be true.
@@ -378,26 +378,14 @@ mod tests {
         introducers.set_candidates((1..=3).map(Introducer::Listed).collect());
         for (number, seen) in (1..).zip([lie, truth, truth, lie, lie]) {
             let mut entry = Entry::new(Introducer::Listed(number), String::new(), None);
-            entry.choose(vec![socket]);
+            entry.places.set(vec![socket]);
             lock(&introducers.state).list.push(entry);
             introducers.sighted(
-                Introducer::Listed(number),
+                (Introducer::Listed(number), socket),
                 &[socket],
                 (Cookie::default(), seen, None),
             );
         }
         assert_eq!(introducers.reach().kind, super::super::signal::Kind::Cone);
-    }
-
-    #[test]
-    fn the_addresses_of_a_name_are_tried_in_turn_until_one_answers() {
-        let mut entry = Entry::new(Introducer::Origin(0), "origin:1".into(), None);
-        let found = [3, 1, 2].map(|host| SocketAddr::from(([192, 0, 2, host], 1)));
-        let chosen = [false, false, true, false].map(|has_answered| {
-            entry.has_answered = has_answered;
-            entry.choose(found.to_vec());
-            entry.address.unwrap().0
-        });
-        assert_eq!(chosen, [0, 1, 1, 2].map(|at| found[at]));
     }
 }

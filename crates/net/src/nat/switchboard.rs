@@ -108,7 +108,7 @@ impl Switchboard {
                     nat.introducers.set_unproved_ipv6(from, own);
                 }
                 nat.introducers.sighted(
-                    from,
+                    (from, path.udp_address()?),
                     &nat.transport.sockets.bound(),
                     (cookie, seen, renew_s),
                 );

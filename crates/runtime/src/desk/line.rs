@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use patchswarm_net::{Address, Config, Event, Events, Lane, Network};
+use patchswarm_net::{Config, Event, Events, Lane, Network};
 use patchswarm_trust::Origin;
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, Notify, watch};
@@ -97,7 +97,7 @@ pub(super) async fn keep_linked(
     }
 }
 
-/// Dials every address of the origin's name at once, in rounds, until one answers.
+/// Dials the origin, in rounds, until one answers.
 async fn dial(
     origin: &Origin,
     network: &Network,
@@ -107,11 +107,9 @@ async fn dial(
     loop {
         let found = patchswarm_net::look_up(&origin.address).await;
         let addresses = network.choose_addresses(&origin.address, found);
-        for &address in &addresses {
-            network.dial(origin.key.0, Address { direct: Some(address), home: None });
-        }
+        network.dial_any(origin.key.0, &addresses);
         let linked = tokio::select! {
-            linked = first_link(events, addresses.len()) => linked,
+            linked = first_link(events) => linked,
             never = give_up_after(all_refuse(&addresses), reach) => match never {},
         };
         match linked {
@@ -125,15 +123,14 @@ async fn dial(
     }
 }
 
-async fn first_link(events: &mut Events, mut dials: usize) -> Option<u64> {
-    while dials > 0 {
+async fn first_link(events: &mut Events) -> Option<u64> {
+    loop {
         match events.recv().await? {
             Event::Linked { link, dialled: true, .. } => return Some(link),
-            Event::DialFailed { .. } => dials -= 1,
+            Event::DialFailed { .. } => return None,
             _ => {}
         }
     }
-    None
 }
 
 /// Never ends unless each address refuses a connection by TCP.

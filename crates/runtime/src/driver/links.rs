@@ -46,8 +46,8 @@ pub(crate) struct Links {
     manifest: Manifest,
     /// Held back until the events that came before them are on record.
     actions: Vec<Action>,
-    /// Each ends in the origin's key and, if its name resolved, its address.
-    lookups: JoinSet<(PeerId, net::Address)>,
+    /// Each ends in the origin's key and its name's addresses.
+    lookups: JoinSet<(PeerId, Vec<SocketAddr>)>,
     /// How each origin has been dialled.
     origin_dials: BTreeMap<PeerId, Dials>,
     /// Origins and seeders only.
@@ -189,8 +189,8 @@ impl Links {
                     return self.translate(event.expect("we hold the network"));
                 }
                 Some(lookup) = self.lookups.join_next() => match joined(lookup) {
-                    (origin, net::Address { direct: None, .. }) => return Input::DialFailed(origin),
-                    (origin, address) => self.network.dial(origin.0, address),
+                    (origin, found) if found.is_empty() => return Input::DialFailed(origin),
+                    (origin, found) => self.network.dial_any(origin.0, &found),
                 }
             }
         }
@@ -274,10 +274,10 @@ impl Links {
                     let origins = &self.manifest.terms().origins;
                     let Some(origin) = origins.get(usize::from(index)) else { continue };
                     let dials = self.origin_dials.entry(origin.key).or_default();
-                    let (turn, former_turn) = dials.next(tokio::time::Instant::now());
-                    let former = former_place(&self.manifest, origin).cloned().zip(former_turn);
-                    for (place, turn) in [(origin.clone(), turn)].into_iter().chain(former) {
-                        self.lookups.spawn(look_up(place, self.network.clone(), turn));
+                    let is_former_due = dials.next(tokio::time::Instant::now());
+                    let former = former_place(&self.manifest, origin).filter(|_| is_former_due);
+                    for place in [origin].into_iter().chain(former) {
+                        self.lookups.spawn(look_up(place.clone(), self.network.clone()));
                     }
                 }
                 Action::Send(link, lane, frame) => {

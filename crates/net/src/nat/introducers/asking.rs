@@ -1,6 +1,9 @@
 //! Requests to an introducer.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
 
 use tokio::time::timeout_at;
 
@@ -36,6 +39,11 @@ pub(in crate::nat) async fn ask(
     let (server, token, cookie) =
         lock(&nat.introducers.state).entry(id).map(|it| (it.key, it.token, it.cookie))?;
     let request = request(&Registration { server, token, cookie, reach, is_home });
+    if matches!(request, Request::Look | Request::Register { .. }) {
+        let others = lock(&nat.introducers.state).entry(id)?.places.on_asked(Instant::now());
+        let look = Signal::Request { token, cookie, request: Request::Look };
+        others.into_iter().for_each(|it| send(nat, &Path::udp(it), &look));
+    }
     let is_call = matches!(request, Request::Call { .. });
     let (path, signal) = (Path::udp(address), Signal::Request { token, cookie, request });
     match is_call {
@@ -68,20 +76,22 @@ pub(in crate::nat) async fn await_ipv6_proof(nat: &Nat, id: Introducer) {
 /// Looks the introducer's name up, unless we have lately done so.
 async fn address_of(nat: &Nat, id: Introducer) -> Option<SocketAddr> {
     let state = &nat.introducers.state;
-    let (name, known) = lock(state).entry(id).map(|it| (it.name.clone(), it.address))?;
-    if let Some((address, _)) = known.filter(|(_, found_at)| found_at.elapsed() < LOOKUP_LIFE) {
-        return Some(address);
+    let (name, known) = lock(state).entry(id).map(|it| (it.name.clone(), it.found_at))?;
+    if known.is_some_and(|found_at| found_at.elapsed() < LOOKUP_LIFE) {
+        return lock(state).entry(id)?.places.chosen();
     }
     let found = look_up(&name).await;
     let mut state = lock(state);
     let entry = state.entry(id).filter(|entry| entry.name == name)?;
     // Another request may have looked it up meanwhile.
-    if entry.address == known {
+    if entry.found_at == known {
         // An origin asks the others nothing, and may have no way to its own outside address.
         if known.is_some() && !nat.config.is_origin() {
             entry.family.review(&found, nat.config.listen, entry.has_answered);
         }
-        entry.choose(entry.family.choose(found, nat.config.listen));
+        entry.places.set(entry.family.choose(found, nat.config.listen));
+        (entry.found_at, entry.has_answered) =
+            (entry.places.chosen().map(|_| Instant::now()), false);
     }
-    Some(entry.address?.0)
+    entry.places.chosen()
 }
