@@ -2,6 +2,33 @@
 
 Troubles from other tools' public reports were tried on the real programs, in network namespaces. This page is about those that concern paths. [The specification](../docs/protocol/nat.md) has the rules.
 
+## A new outside port
+
+**The problem.** A carrier gave a player another port in the middle of a download. Its neighbour's NAT dropped all that came from there, and the line was idle for 16 s, until the link had timed out and a new one was dialled.
+
+| option | why not |
+| --- | --- |
+| A shorter timeout | Links on satellites and swamped lines would end for nothing, and a new link loses what was asked for on the old. |
+| Either end calls when a link falls silent | Most silent neighbours have crashed. Each would cost every neighbour a call, and a hostile one could have us scan again and again. |
+| The neighbour's home tells it where we have gone | It would have to know our links. |
+| **The end that has moved calls, and the link is kept** | It must first learn that it has moved. |
+
+We built only the last. Silence costs one renewal at the home, and only a changed sighting starts any calls. Before it calls, the player asks a second server, since with one sighting a cone that has a new port looks symmetric,
+and would scan for every neighbour. The same trial now shows one slow second, with real processes.
+
+**Wrong guesses.** We had thought that following a new address needed no change. But a response went only by the usual path, which is dead if both ends have moved, so it now also goes beside a challenge.
+And a link that fell silent in its first second never raised the doubt, which a test with no origins showed as a repair after 12 s.
+
+**The limit.** A busy link takes three timeouts to notice, two round trips to the servers, one and a half for the call, and about two for the probe and the challenge. An idle player learns of its move only when it sends something,
+which each link does every 5 s. Behind a symmetric NAT each repair is a scan, and the router's budget allows about ten.
+
+## Dead addresses of a name
+
+**The problem.** Addresses were sorted and tried in turn, so every player began at the same dead one. With a round trip of 30 ms, a wait of 0.4 s became 6.2 s beside two dead addresses, and 14.7 s beside five.
+
+Handshakes are staggered by 250 ms, as in RFC 8305. That alone would cost a player 0.6 s on average beside five dead addresses. But a `Look` is 48 bytes, so it goes to all addresses at once, and the dial takes up whichever answers.
+IPv4 and IPv6 are still not raced against each other. A player that reached its origin by IPv6 would be known by an address that most others cannot call.
+
 ## NATs that track strangers
 
 **The problem.** Every router in the lab dropped strangers' packets before it had made a record of them. A plain Linux NAT has no such rule, and an early probe takes the port that its answer needs.
