@@ -9,6 +9,7 @@ Found as K14. Severity S2. No fix is possible.
 **How it showed.** In stress seed 7300024 two players behind NATs were told of a peer that did not answer, and dialled it once. A partition lasted from 8 s to 28.5 s. When it ended, that peer was the only
 holder of some proofs in their reach, and they did not dial it again.
 Seed 77002397 seems to be of the same kind. A player with no link left was never told the address of its one way out, which others knew, and expelled after 2.8 key intervals.
+Seed 5101650 is the one launch that stays late at a key interval of 5 s and on real lines, under two salts of four: `so_does_one_whose_only_way_out_is_hearsay` in `lab/sim/tests/real_lines.rs`.
 
 **Cause.** Promise 4 conflicts with the promise that nobody can aim the swarm at a third party ([N2](../../docs/promise-list.md)). Take two histories. In one, an honest neighbour names a peer and goes, and a cut
 hides that peer for some time. In the other, a liar names a victim's address and goes. Until a dial is answered, the player and all in its reach see the same in both. The cut may end at any moment,

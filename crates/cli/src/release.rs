@@ -139,6 +139,12 @@ pub(crate) fn print_summary(summary: &Summary, advice: &str) -> Result<(), Failu
             HumanBytes(summary.base_bytes)
         ))?;
     }
+    let too_short =
+        if summary.culprits_at_once == 0 { "; give a longer --key-interval" } else { "" };
+    answer(format_args!(
+        "culprits   the key interval allows for {} at once behind a 2 Mbit/s uplink{too_short}",
+        summary.culprits_at_once
+    ))?;
     let (named, rest) = summary.drops.split_at(summary.drops.len().min(DROPS_SHOWN));
     for Dropped { path, bytes } in named {
         answer(format_args!("drops      {path} ({})", HumanBytes(*bytes)))?;

@@ -282,9 +282,10 @@ impl Proofs {
         cx: &mut Context,
         culprits: &Culprits,
         routes: &Routes,
-        (patience, is_downlink_full): (Duration, bool),
+        (patience, is_downlink_full, is_uplink_busy): (Duration, bool, bool),
     ) {
         self.fetcher.is_downlink_full = is_downlink_full;
+        self.collectors.is_uplink_busy = is_uplink_busy;
         self.run_proxy_fetches(cx, culprits, routes);
         let wanted = &self.wanted;
         for (link, names) in self.fetcher.poll(cx, patience, |it| is_needed(wanted, culprits, it)) {

@@ -76,6 +76,10 @@ pub(crate) struct Needs {
     pub(crate) relays: bool,
     /// Its neighbours bring it no stamps, or no proofs.
     pub(crate) route: bool,
+    /// They bring it stamps, and keep back the logs that those name.
+    pub(crate) logs: bool,
+    /// Its seals go unanswered.
+    pub(crate) stamps: bool,
     /// It has had no stamp since it started.
     pub(crate) first_stamp: bool,
     /// It has no route, and only an origin can say whether its clock is wrong or its neighbours'.
@@ -106,8 +110,8 @@ pub(super) struct Dialler {
     /// For this long we count on a dial. It is about twice what our handshakes take.
     pub(super) patience: Duration,
     pace: Allowance,
-    /// We are isolated, and lack a route.
-    is_cut_off: bool,
+    /// How hard we look for a route, if we lack one.
+    search: Option<Urgency>,
     turn: usize,
     /// The swarm is small, we lack players, and we know of none to dial. A peer that is far from the
     /// origins cannot call one behind a NAT, so we may be its only way in, and keep calling it.
@@ -123,7 +127,7 @@ impl Dialler {
             pending: BTreeMap::new(),
             patience: PATIENCE_MIN * 2,
             pace: Allowance::default(),
-            is_cut_off: false,
+            search: None,
             turn: 0,
             is_lonely: false,
             full_seeders: FullSeeders::default(),
@@ -212,9 +216,7 @@ impl Mesh {
         needs: Needs,
         expelled: impl Fn(&PeerId) -> bool,
     ) {
-        if needs.key {
-            self.give_up_origins_if_deaf(cx);
-        }
+        self.give_up_silent_origins(cx, needs);
         while let Some((origin, index)) = self.next_origin(cx, needs) {
             self.dialler.pending.insert(origin, (None, cx.now));
             cx.outputs.push_back(Output::DialOrigin(index));
@@ -239,10 +241,10 @@ impl Mesh {
         let is_cut_off = urgency == Urgency::Isolated && needs.route;
         let span = gap(cx, is_cut_off) * burst;
         // The debt of a calm peer's larger burst would hold the search up for most of an interval.
-        if is_cut_off && !self.dialler.is_cut_off {
+        let search = Some(urgency).filter(|_| needs.route);
+        if search > std::mem::replace(&mut self.dialler.search, search) {
             self.dialler.pace.forgive_beyond(cx.now, span);
         }
-        self.dialler.is_cut_off = is_cut_off;
         let (mut is_short, mut passes) = (false, 0);
         while passes < TURNS.len() && self.dialler.pace.has(cx.now, burst, span) {
             // An isolated peer dials everyone for a route, which brings it the other links as well.
@@ -346,8 +348,10 @@ impl Mesh {
             self.links.values().filter(stands).map(|link| link.peer).collect();
         let chosen =
             |is_near| self.admitted().filter(|(_, it)| it.chosen && it.is_near == is_near).count();
-        let is_sated =
-            self.is_crowded(cx) && chosen(false) + chosen(true).min(NEAR_NAMED) >= CHOSEN_ENOUGH;
+        // Unless its neighbours are shown to be colluders.
+        let is_sated = !needs.logs
+            && self.is_crowded(cx)
+            && chosen(false) + chosen(true).min(NEAR_NAMED) >= CHOSEN_ENOUGH;
         let may_relay = match want {
             // A route through an origin's relay is no better than our link to an origin.
             Want::Route => !self.admitted().any(|(_, link)| link.role == Some(Role::Origin)),

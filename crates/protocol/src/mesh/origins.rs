@@ -111,7 +111,8 @@ impl Mesh {
     ///
     /// One that has found everyone full is no better off. It hears of no culprit until it has a neighbour.
     pub(super) fn is_isolated(&self, cx: &Context) -> bool {
-        let is_live_origin = |link: &Link| link.role == Some(Role::Origin) && link.is_live(cx);
+        let is_live_origin =
+            |link: &Link| link.role == Some(Role::Origin) && link.is_live(cx) && !link.is_given_up;
         let origins = cx.manifest.terms().origins.iter();
         let has_tried =
             self.origins.first_answer_at.is_some_and(|at| cx.now - at > cx.interval / 2);
@@ -121,15 +122,20 @@ impl Mesh {
             && !origins.flat_map(|it| self.links_to(&it.key)).any(|(_, link)| is_live_origin(link))
     }
 
-    /// A key is overdue. If nobody beyond our router is heard either, a firewall may have come on,
-    /// and only a new dial finds the way by TCP. An origin that is merely late still sends stamps, or
-    /// our neighbours speak. And only the few that have a place at an origin dial for this reason.
-    pub(super) fn give_up_origins_if_deaf(&mut self, cx: &Context) {
+    /// An origin that is merely late still sends stamps. One that leaves our seals unanswered and says nothing
+    /// may lie beyond a cut, and we must look for a way round at once.
+    ///
+    /// If a key is overdue and nobody beyond our router is heard either, a firewall may have come on, and only a
+    /// new dial finds the way by TCP. Only the few that have a place at an origin dial for these reasons.
+    pub(super) fn give_up_silent_origins(&mut self, cx: &Context, needs: Needs) {
         let is_heard = |it: &Link| !it.is_local && cx.now - it.heard_at < cx.interval / 5;
-        if !self.links.values().any(is_heard) {
-            let origins = self.links.values_mut().filter(|it| it.role == Some(Role::Origin));
-            origins.for_each(|it| it.is_given_up |= cx.now - it.heard_at >= cx.interval / 5);
-        }
+        let silence_max = match () {
+            () if needs.key && !self.links.values().any(is_heard) => cx.interval / 5,
+            () if needs.stamps => cx.interval / 2,
+            () => return,
+        };
+        let origins = self.links.values_mut().filter(|it| it.role == Some(Role::Origin));
+        origins.for_each(|it| it.is_given_up |= cx.now - it.heard_at >= silence_max);
     }
 
     /// The origin to dial now, if we lack one and it is due.

@@ -121,7 +121,7 @@ impl Node {
             Message::GetProofs(names) => self.on_ask_proofs(link, &names, false),
             Message::HurryProofs(names) => self.on_ask_proofs(link, &names, true),
             Message::CollectProofs(names) if self.may_upload => {
-                proofs.wished_for(cx, link, &names, culprits, self.upload.is_busy());
+                proofs.wished_for(cx, link, &names, culprits);
             }
             Message::LackProofs(names) => proofs.refused(cx, link, &names),
             Message::Proof(proof) | Message::UrgentProof(proof) => self.on_proof(link, *proof),

@@ -2,6 +2,7 @@
 
 pub(crate) mod bases;
 mod inherited;
+mod sizing;
 mod summary;
 
 use std::fs;

@@ -7,6 +7,8 @@ use patchswarm_update::format::{Index, Kind};
 use patchswarm_update::{Recipe, Release};
 use serde::Serialize;
 
+use super::sizing::culprits_at_once;
+
 /// The figures of a new release. In JSON this is the event `released`.
 #[derive(Clone, Debug, Serialize)]
 #[serde(tag = "event", rename = "released")]
@@ -37,6 +39,8 @@ pub struct Summary {
     pub deltas: Vec<Delta>,
     /// The files that players of the last release and of the old builds will lose, largest first.
     pub drops: Vec<Dropped>,
+    /// How many culprits at once, behind one line of 2 Mbit/s, the key interval leaves time to expel.
+    pub culprits_at_once: u32,
 }
 
 /// The way from one older build.
@@ -82,6 +86,7 @@ impl Summary {
             base_bytes,
             deltas: (1..index.payloads.len()).map(delta).collect(),
             drops: drops(index, recipe),
+            culprits_at_once: culprits_at_once(manifest.terms().key_interval),
         }
     }
 }

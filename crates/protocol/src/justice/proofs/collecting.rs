@@ -23,7 +23,7 @@ use crate::{LinkId, Time};
 /// free, so are proofs, and they must not fill its disk.
 const COLLECTED_MAX: usize = 16_384;
 
-/// Proofs that may be asked for eagerly: so many at once, and one more for each interval. That is
+/// Proofs that may be collected eagerly: so many at once, and one more for each interval. That is
 /// whether or not the downlink is full, of an origin first, and again of another after a quarter of an interval.
 const EAGER_MAX: u32 = 32;
 
@@ -69,7 +69,17 @@ impl Collection {
         cx.now < self.eager_until && self.eager.has(cx.now, EAGER_MAX, cx.interval * EAGER_MAX)
     }
 
-    pub(super) fn received(&mut self, link: LinkId, culprit: PeerId) {
+    /// Only a proof that has come counts as eager, or colluders could use that up by sending none.
+    pub(super) fn received(
+        &mut self,
+        cx: &Context,
+        link: LinkId,
+        culprit: PeerId,
+        is_collected: bool,
+    ) {
+        if is_collected && self.is_eager(cx) {
+            self.eager.charge(cx.now, cx.interval);
+        }
         self.is_answered |= self.asked == Some((link, culprit));
     }
 }
@@ -84,7 +94,7 @@ impl Proofs {
         is_idle: bool,
     ) {
         let is_eager = self.collection.is_eager(cx);
-        let Collection { lacked, ask_at, asked, is_answered, misses, informant, eager, .. } =
+        let Collection { lacked, ask_at, asked, is_answered, misses, informant, .. } =
             &mut self.collection;
         let is_due = cx.now >= *ask_at || (*is_answered && self.wanted.is_empty());
         if !(is_due && (is_eager || is_idle)) || culprits.count_proven() >= COLLECTED_MAX {
@@ -100,7 +110,6 @@ impl Proofs {
                 }
             }
         };
-        eager.charge(cx.now, cx.interval * u32::from(is_eager));
         let last_asked = asked.map(|(link, _)| link);
         let giver = last_asked.filter(|_| std::mem::take(is_answered));
         // Sources have every proof, but seeders may be colluders, and an origin may be busy.

@@ -22,7 +22,7 @@ const SPARE_PER_INTERVAL: u32 = 16;
 /// them, over so many intervals. That makes a burst of an eighth of an interval.
 const SAVED: (u32, u32) = (64, 8);
 
-/// The same at a source, which may have the only copy when its word goes out.
+/// The same at a source with no block to send. It may have the only copy when its word goes out.
 const SAVED_AT_SOURCE: (u32, u32) = (8, 1);
 
 #[derive(Default)]
@@ -33,6 +33,7 @@ pub(super) struct Collectors {
     last_sent: Option<(LinkId, PeerId)>,
     spare: Allowance,
     saved: Allowance,
+    pub(super) is_uplink_busy: bool,
     /// Until then proofs that are waited for may be on the line, so it has nothing to spare.
     needed_until: Time,
 }
@@ -67,7 +68,8 @@ impl Collectors {
 
     fn spend_savings(&mut self, cx: &Context, times: u32) -> bool {
         let Some(time) = cx.upload_time(PROOF_LEN) else { return false };
-        let (parts, intervals) = if cx.is_source() { SAVED_AT_SOURCE } else { SAVED };
+        let is_free = cx.is_source() && !self.is_uplink_busy;
+        let (parts, intervals) = if is_free { SAVED_AT_SOURCE } else { SAVED };
         self.saved.spend(cx.now, time * parts, cx.interval * intervals * times)
     }
 
@@ -85,12 +87,12 @@ impl Proofs {
         link: LinkId,
         names: &[PeerId],
         culprits: &Culprits,
-        is_uplink_busy: bool,
     ) {
         let Some(&name) = names.iter().find(|it| culprits.is_proven(it)) else { return };
         let collectors = &mut self.collectors;
-        let is_idle =
-            !is_uplink_busy && self.to_send.is_empty() && cx.now >= collectors.needed_until;
+        let is_idle = !collectors.is_uplink_busy
+            && self.to_send.is_empty()
+            && cx.now >= collectors.needed_until;
         // The last proof has crossed, so the next makes no queue on however slow a line.
         let has_crossed = collectors.last_sent.is_some_and(|(to, last)| to == link && last != name);
         if has_crossed && is_idle && collectors.spare.take(cx.now, SPARE_PER_INTERVAL, cx.interval)

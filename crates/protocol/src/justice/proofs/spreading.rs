@@ -42,7 +42,7 @@ impl Proofs {
                 informed.push(link);
             }
         }
-        self.obtained(cx, culprit, from);
+        self.obtained(cx, culprit, from, is_listed);
         if is_listed {
             return;
         }
@@ -71,9 +71,14 @@ impl Proofs {
     }
 
     /// We now have this proof, and offer it to those who wait for it.
-    fn obtained(&mut self, cx: &Context, culprit: PeerId, from: Option<LinkId>) {
+    fn obtained(&mut self, cx: &Context, culprit: PeerId, from: Option<LinkId>, is_listed: bool) {
         if let Some(link) = from {
-            self.collection.received(link, culprit);
+            self.collection.received(
+                cx,
+                link,
+                culprit,
+                is_listed && !self.wanted.contains_key(&culprit),
+            );
             self.links.entry(link).and_modify(|it| it.has_helped = true);
         }
         self.wanted.remove(&culprit);
