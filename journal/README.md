@@ -49,6 +49,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Everyone finishes](everyone-finishes.md)
 - [Whose word on the time counts](whose-word-on-the-time.md)
 - [Judging clocks by true time](clocks-by-true-time.md), which replaces [Judging clocks by round trips](clocks-by-round-trip.md) and [Noticing a wrong clock](noticing-a-wrong-clock.md)
+- [Proofs and blocks on a busy line](proofs-on-a-busy-line.md)
 - [What a free key buys](what-a-free-key-buys.md)
 - [What a ticket buys](what-a-ticket-buys.md)
 - [Tickets for a game](tickets-for-a-game.md)

@@ -34,7 +34,7 @@ needs only the manifest to verify. A witness on a slow uplink sends a sketch and
 ## 4. Expulsions spread as a signed log, and proofs are fetched on demand
 
 When every peer fetched every proof, that was 5% of all that a player received in a launch of 10,000, and expulsions were late.
-Origins now sign the culprits' ids into logs, at 32 bytes each. A player fetches a proof at once only if that culprit calls it, and [collects the others slowly](bugs/a-partition-let-a-culprit-back-in.md). This
+Origins now sign the culprits' ids into logs, at 32 bytes each. A player fetches a proof at once only if that culprit calls it, and [collects the others](bugs/a-partition-let-a-culprit-back-in.md) only [while they are new or it is idle](proofs-on-a-busy-line.md). This
 replaced twelve ways of spreading an expulsion with two.
 
 [One log of culprits](one-log-of-culprits.md)

@@ -48,5 +48,7 @@ A second tester found the bound of six as strict as it first was, while the test
 **Noticing sooner.** A key is due each `T`, so that could gain a quarter of an interval at most, and the expected failure's peer has known for four intervals. Its 48 dials are 432 KB where the line carries 250 KB in `2T`.
 Taking an origin for lost after nine eighths of an interval changed nothing in the first 10 s of seed 7302452, under twelve streams, none of which was late. We dropped it.
 
-**Still open.** A player that is cut off from the swarm can be late to expel a polluter, if it knows so many dead addresses that it cannot dial the one live address in time. Each dial takes 9 KB, which limits a slow line, and a peer takes 1.25 key intervals to notice that it is cut off. Noticing sooner did not help.
+A peer now [gives up an origin that leaves its seals unanswered](../proofs-on-a-busy-line.md#a-gate-on-real-lines), which did help another launch.
+
+**Still open.** A player that is cut off from the swarm can be late to expel a polluter, if it knows so many dead addresses that it cannot dial the one live address in time. Each dial takes 9 KB, which limits a slow line, and a peer may take 1.25 key intervals to notice that it is cut off.
 The expected failure is `so_does_one_whose_line_cannot_carry_the_dials`.

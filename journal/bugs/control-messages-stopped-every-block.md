@@ -25,5 +25,7 @@ With either, with both, or with smaller shares for audits and proofs as well, no
 
 **Independent check.** On real processes, an origin with 1 Mbit/s, 3,000 proofs and four callers a second kept to its limit and went on sending blocks, about 0.5 MiB in 80 s (2 runs). It did the same without the fix, so that load shows neither harm nor gain, and the simulated seed was not run again.
 
+**Since then.** [Control messages owe blocks an eighth of the line, and few unrequested blocks are judged](../proofs-on-a-busy-line.md). Seed 90007491 now finishes. The expected failure's players still do not, in its 50 s.
+
 **Still open.** If most peers are attackers who return as soon as they are expelled, a lone origin with under 1 Mbit/s has only about a tenth of its line left for blocks. Downloads then take several times as long. Neither longer entries in its log of culprits nor a larger share for blocks mended that.
 Expected failure: `somebody_finishes_though_most_peers_are_attackers_who_return` in `lab/sim/tests/late_expulsions.rs`.

@@ -12,7 +12,7 @@ Found as B16, B87. Severity S2. Partly mended.
 Without processor time no line is ever full, so collecting took the little that there was.
 In the simulator, starved players also read each message up to 11 s late, and banned its sender for the silence.
 
-**Fix.** A peer counts as starved when a timer is late, or when most neighbours' statuses are seconds old as it reads them. It then collects only within the small share.
+**Fix.** A peer counts as starved when a timer is late, or when most neighbours' statuses are seconds old as it reads them. It then collects [only eagerly](../proofs-on-a-busy-line.md).
 That time does not count as a sender's silence, unless no block at all has come for a minute. Forty simulated players that were starved for 90 s had cut 264 honest links. In two runs with the fix they cut one and five, and all finished.
 
 **Test.** `culprits_without_end_take_little_of_a_starved_processor`, `silence_is_excused_for_a_minute_while_our_own_timers_are_late` and `starved_players_keep_nearly_all_their_honest_links_and_finish`.

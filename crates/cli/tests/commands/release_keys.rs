@@ -165,6 +165,19 @@ fn a_job_with_the_keys_alone_binds_them_by_the_channel_whatever_the_order_of_its
 }
 
 #[test]
+fn release_says_how_many_culprits_its_key_interval_allows_for() {
+    let launch = studio("localhost:1");
+    let line = "release v1 --origin localhost:1 --publisher-key r1/publisher.key";
+    let said = launch.succeed(&format!("{line} --out usual"));
+    assert!(said.contains("allows for 83 at once behind a 2 Mbit/s uplink\n"), "{said}");
+    let said = launch.succeed(&format!("{line} --out short --product short --key-interval 1s"));
+    assert!(
+        said.contains("allows for 0 at once") && said.contains("longer --key-interval"),
+        "{said}"
+    );
+}
+
+#[test]
 fn release_prints_the_games_pin_and_its_key_apart() {
     let launch = studio("localhost:1");
     let line = "release v1 --origin localhost:1 --publisher-key r1/publisher.key";

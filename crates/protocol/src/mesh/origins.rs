@@ -131,7 +131,7 @@ impl Mesh {
         let is_heard = |it: &Link| !it.is_local && cx.now - it.heard_at < cx.interval / 5;
         let silence_max = match () {
             () if needs.key && !self.links.values().any(is_heard) => cx.interval / 5,
-            () if needs.stamps => cx.interval / 2,
+            () if needs.stamps && !cx.lacks_processor() => cx.interval / 2,
             () => return,
         };
         let origins = self.links.values_mut().filter(|it| it.role == Some(Role::Origin));

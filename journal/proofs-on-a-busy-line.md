@@ -1,0 +1,74 @@
+# Proofs and blocks on a busy line
+
+## The problem
+
+Three things took a slow line from its blocks.
+
+- **Control messages owed blocks nothing.** The scheduler paid blocks only out of the evidence lane's turns. In seed 90007491, two relays of 1.45 Mbit/s sent 450 messages a second each, and nobody behind them finished.
+- **A new key cost the swarm a proof, and its owner nothing.** Twelve attackers in that seed push one bad block, are expelled, and return: 5.7 culprits a second.
+- **Every player collected every proof,** on a 32nd of a busy line. That is 36 MB and 12,500 signature checks in a full launch.
+
+All launches here are simulated. `T` is the key interval.
+
+## A share for blocks, and an allowance for unrequested ones
+
+Seed 90007491, one run each at salt 0. Single runs of it differ by half.
+
+| control owes blocks | unrequested blocks | last wait | slowest expulsion | culprits | 3b |
+| --- | --- | --- | --- | --- | --- |
+| nothing | all judged | never | 2.7 to 3.3 `T` | | holds |
+| a seventh of its bytes | all judged | 155 s | 6.5 `T` | 576 | holds |
+| a seventh | 8 in 64 `T`, and the usual ban of `2T` for the others | 74 s | 3.4 `T` | 254 | holds |
+| **a seventh** | **the same, and a ban of `16T`** | 55 s | 3.4 `T` | 117 | holds |
+| a third | the same | 82 s | 6.2 `T` | 95 | breaks |
+| nothing | the same | 50 s | 2.7 `T` | 122 | holds |
+
+So the allowance is the gain, and the share costs a little. We keep the share, as small as it is, since promise 5a has no bound without it. More blocks bring more tag pages and audits, which is why a third does harm.
+
+Promise 4e lets only a sender's first unrequested block go unjudged. The long ban is what makes that worth having: with the usual one, the second block comes two intervals later.
+A sender that was ever asked for a block is always judged, since its block may pass for a late answer.
+
+A fixed count was wrong for a seeder, where hundreds may turn at once and the line has room. The allowance is now one block for each MiB that the uplink could carry, which is about the same on those relays.
+
+## Collecting
+
+A player now asks for one proof at a time, while it is eager or idle. Idle means that no block has come for an interval, and not merely that the downlink has room: in a swarm that is short of uplink, most downlinks never fill.
+
+The measure is how many proofs are lacking when the harness calls for them, in four streams of seed 1003330, with 41 to 67 culprits.
+
+| rule | lacking |
+| --- | --- |
+| a 32nd of a busy line, as before | 83 |
+| only eager or idle | 95 |
+| **and only a proof that comes uses up the eagerness** | 84 |
+
+Colluders had used up the eager allowance by sending nothing, and the share had hidden that.
+
+**A source's savings were a share of a busy line too:** an eighth of its uplink, for collectors and for players that it would otherwise put off. The launch is `RETURNING_ATTACKERS` in `lab/sim/tests/late_expulsions.rs`, with one origin of 1 Mbit/s and `T` of 0.5 s.
+
+| rule | salts | slowest expulsion in the first 20 s, in `T` |
+| --- | --- | --- |
+| an eighth | 4 | 4.6 to 6.9 |
+| a 64th for collectors, but an eighth for those who wait | 6 | 5.0 to 6.8 |
+| **a 64th for both, while the source has blocks to send** | 6 | 3.5 to 4.5 |
+| that, and tripwires held to a 32nd of the uplink (dropped) | 6 | 3.4 to 4.5 |
+| that, and proofs on the control lane held to a 16th of it (dropped) | 6 | 3.9 to 10.4 |
+
+We first blamed the collectors. The load was the copies for players whom a culprit had called, and who would have had the proof from each other half an interval later.
+
+## A gate on real lines
+
+The stress family draws intervals from 0.5 s and lines from 0.5 Mbit/s, where some launches will always be late, so a red seed says little. `lab/sim/tests/real_lines.rs` runs the launches that the journal and the tests name as late, at 5 s and on lines of at least 2 and 20 Mbit/s.
+The 22 late launches of [an earlier sweep](clocks-by-true-time.md#results) are missing, since their seeds were not kept. Each must take at most 1.5 `T` under four salts. Three did not, and two of those showed faults that the usual 2 `T` had hidden.
+
+| change | 90009400 | 5103109 |
+| --- | --- | --- |
+| none | 1.61 | 1.84 |
+| A peer that needs a route dials without the debt of its calm dials. One whose neighbours keep back the logs dials old neighbours again, though it has links enough. | 1.67 | 1.21 |
+| **and it gives up an origin that has left two seals unanswered and been silent for `T/2`,** where it waited `5T/4` | 0.67 | 1.21 |
+
+Those are the slowest of four salts. The third, 5101650, needs [an address that the player was never told](bugs/a-path-known-only-by-hearsay.md), and is an expected failure.
+
+## What stands in the way
+
+- **Seed 96006670 cannot meet its deadline.** Eleven players behind symmetric NATs have one lasting supplier, of 3.2 Mbit/s. Their copies alone take 161 s of it with the packets' headers, and the deadline is 189 s, with the last arriving at about 13 s. Blocks have 2.0 Mbit/s. Holding tripwires to a 128th of the line did not help.
