@@ -53,7 +53,7 @@ With a list in each, 500 fresh stress launches kept every promise. Of 120 with `
 ## What is left
 
 - **The allotment is for each region.** Nothing ties a ticket to one. Leeches that called all of three took about 22%.
-- Leeches still get whatever uplink nobody else wants, so the allotment protects waits and not the bill.
+- Leeches still get whatever uplink nobody else wants, so the allotment protects waits and not the bill. [An allowance](an-allowance-for-each-ticket.md) has since bounded both this and the point above.
 - Colluding seeders that let one entry of the log through in every `T/3` are not noticed.
 - Only a newcomer waits at random before it calls the origins. Players who lose their route call at once, since promise 4 has no time for more.
 - A running peer does not read a new list. The flow model ignores the list, and the simulator models neither rations nor hostile homes.

@@ -63,6 +63,8 @@ pub enum Input {
     Recalled(LinkId, usize),
     /// A link's round trip has been measured, or has changed by a quarter.
     RoundTrip(LinkId, Duration),
+    /// One packet's round trip on this link was shorter than any before.
+    ShorterTrip(LinkId, Duration),
     /// How many neighbours our machine and uplink can serve, if not [`crate::Role::links_max`]. If it
     /// falls, those that we have may stay.
     Places(usize),

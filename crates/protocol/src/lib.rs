@@ -3,6 +3,7 @@
 //! A driver gives a [`Node`] each [`Input`] with the time, and carries out its [`Output`]s. The
 //! runtime and the simulator are two such drivers. docs/protocol.md explains the protocol.
 
+mod billing;
 mod census;
 mod conduct;
 mod context;

@@ -14,6 +14,7 @@ pub(crate) enum Kind {
     Survey,
     Answer,
     Statement,
+    Voucher,
 }
 
 /// What is signed for a whole game.
@@ -53,6 +54,7 @@ impl Kind {
             Self::Survey => b"patchswarm survey\n",
             Self::Answer => b"patchswarm answer\n",
             Self::Statement => b"patchswarm statement\n",
+            Self::Voucher => b"patchswarm voucher\n",
         }
     }
 }
@@ -182,7 +184,9 @@ mod tests {
         let mut messages = Vec::new();
         for patch in [PatchId([1; 32]), PatchId([2; 32])] {
             use Kind::*;
-            for kind in [Ticket, Block, TagPage, Tripwire, Stamp, Log, Survey, Answer, Statement] {
+            for kind in
+                [Ticket, Block, TagPage, Tripwire, Stamp, Log, Survey, Answer, Statement, Voucher]
+            {
                 messages.push(Message::new(kind, patch).field([7; 32]));
             }
             messages.push(Message::manifest(&patch.0).field([7; 32]));

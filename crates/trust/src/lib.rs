@@ -53,6 +53,7 @@ mod ticket;
 mod time;
 mod tree;
 mod tripwire;
+mod voucher;
 mod web_url;
 
 pub use audit::{Audit, AuditId, Blend, CHUNK_COLUMNS, Review, Scope, first_difference};
@@ -95,4 +96,5 @@ pub use ticket::{GameGrant, Grant, Ticket};
 pub use time::{OriginTimes, TimeBounds};
 pub use tree::Opening;
 pub use tripwire::{TRIPWIRES, Tripwire, TripwireRelease, TripwireTags};
+pub use voucher::{Giver, Voucher};
 pub use web_url::{UrlError, WebUrl};

@@ -4,10 +4,12 @@ use arbitrary::Arbitrary;
 use patchswarm_coding::Coefficients;
 use patchswarm_protocol::Input;
 use patchswarm_protocol::wire::{
-    Address, CloseReason, Contact, Hello, Lane, Message, Request, Status, Suspect, Tally,
+    Address, CloseReason, Contact, Filing, Finding, Hello, Lane, Message, Request, SHARDS, Status,
+    Suspect, Tally, Way,
 };
 use patchswarm_trust::{
-    Blend, Block, ChainId, ChangeId, ChannelState, Digest, Draft, Ledger, PatchId, PeerId, Review,
+    Blend, Block, ChainId, ChangeId, ChannelState, Digest, Draft, Giver, Ledger, PatchId, PeerId,
+    Review, Voucher,
 };
 
 use crate::rig::{Flaw, LOG, Name, ORIGIN, OWN_PEER, PUBLISHER, Rig, id, identity, rng};
@@ -100,6 +102,29 @@ pub(super) enum Words {
     LedgerPart(u8),
     GetLedger(u32),
     GetReceipt,
+    GetVoucher(Option<Count>),
+    Voucher(Count),
+    Bookkeepers(u32, u8),
+    /// With or without the taker's ticket, from an outsider or not, and by this path.
+    Filing(Count, bool, bool, Vec<u8>),
+    Finding(Who, Vec<Count>, Vec<u8>),
+}
+
+/// A voucher. The node itself stands in for a signer or a giver that is left out.
+#[derive(Debug, Arbitrary)]
+pub(super) struct Count {
+    signer: Option<Who>,
+    giver: Option<Who>,
+    is_source: bool,
+    blocks: u32,
+}
+
+impl Count {
+    fn signed(&self, rig: &Rig) -> Voucher {
+        let [signer, giver] = [self.signer, self.giver].map(|it| it.map_or(OWN_PEER, Who::name));
+        let giver = Giver::new(&id(giver), self.is_source);
+        Voucher::sign(&rig.launch.manifest, &identity(signer), giver, self.blocks)
+    }
 }
 
 #[derive(Debug, Arbitrary)]
@@ -263,6 +288,25 @@ impl Words {
             }
             Self::GetLedger(offset) => Message::GetLedger { offset },
             Self::GetReceipt => Message::GetReceipt,
+            Self::GetVoucher(last) => Message::GetVoucher(last.map(|it| it.signed(rig))),
+            Self::Voucher(count) => Message::Voucher(count.signed(rig)),
+            Self::Bookkeepers(lot, hops) => Message::Bookkeepers(vec![Way { lot, hops }; SHARDS]),
+            Self::Filing(count, has_ticket, wants_clearing, path) => {
+                let taker = count.signer?.name();
+                Message::Filing(Box::new(Filing {
+                    taker: id(taker),
+                    voucher: count.signed(rig),
+                    ticket: has_ticket.then(|| rig.launch.ticket(taker)),
+                    sharers: 0,
+                    wants_clearing,
+                    path: path.into_iter().map(u64::from).collect(),
+                }))
+            }
+            Self::Finding(taker, counts, path) => Message::Finding(Box::new(Finding {
+                taker: id(taker.name()),
+                evidence: counts.iter().map(|it| it.signed(rig)).collect(),
+                path: path.into_iter().map(u64::from).collect(),
+            })),
             Self::GetLog(from) => Message::GetLog(LOG, from),
             Self::Log(names) => {
                 let mut names: Vec<_> = names.iter().map(|who| who.name()).collect();

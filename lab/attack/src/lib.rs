@@ -19,6 +19,7 @@ mod server;
 mod stage;
 mod sybil;
 mod tactics;
+mod vouching;
 
 pub use abuse::Abuse;
 pub use attacker::Attacker;

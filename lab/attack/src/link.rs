@@ -8,6 +8,7 @@ use patchswarm_protocol::wire::Tally;
 use patchswarm_trust::PeerId;
 
 use crate::Abuse;
+use crate::vouching::Takings;
 
 /// Who is at the other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +49,8 @@ pub(crate) struct Link {
     pub(crate) last_block: Option<(u32, Coefficients)>,
     /// Waits for the driver.
     pub(crate) abuse: Option<Abuse>,
+    /// Counted only where the attacker leeches.
+    pub(crate) takings: Takings,
 }
 
 impl Link {
@@ -58,6 +61,7 @@ impl Link {
             since,
             whim,
             adopted: false,
+            takings: Takings::default(),
             hello_sent: false,
             hello_heard: false,
             has_all: false,

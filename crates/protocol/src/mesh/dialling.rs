@@ -27,7 +27,7 @@ pub(crate) const SEEDERS_WANTED: usize = 4;
 /// While seeders have fewer takers than this, chance leaves some of them idle. A player whose
 /// downlink has room then dials more, up to the limit. With more takers it would only crowd others.
 const FEW_TAKERS: u8 = 6;
-pub(super) const SEEDERS_MAX: usize = 28;
+pub(crate) const SEEDERS_MAX: usize = 28;
 
 /// Players that a downloading peer dials, usually and while it is starved. As many again dial it,
 /// unless it is among the last to come, so it dials more until it has [`Needs::takers`] in all.

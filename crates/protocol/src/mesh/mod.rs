@@ -29,7 +29,7 @@ use patchswarm_trust::{PeerId, Ticket};
 
 use self::book::Book;
 use self::dialling::Dialler;
-pub(crate) use self::dialling::{Needs, SEEDERS_WANTED};
+pub(crate) use self::dialling::{Needs, SEEDERS_MAX, SEEDERS_WANTED};
 use self::directory::Directory;
 pub(crate) use self::full_seeders::Shortage;
 use self::line::Line;
@@ -177,11 +177,15 @@ impl Mesh {
     }
 
     pub(crate) fn set_round_trip(&mut self, link: LinkId, time: Duration) {
+        self.update(link, |link| link.round_trip = time);
+        self.shorten_trip(link, time);
+    }
+
+    pub(crate) fn shorten_trip(&mut self, link: LinkId, time: Duration) {
         if let Some(link) = self.links.get(&link) {
             self.listed.set_round_trip(&link.peer, time);
         }
         self.update(link, |link| {
-            link.round_trip = time;
             if link.shortest_trip.is_zero() || time < link.shortest_trip {
                 link.shortest_trip = time;
             }

@@ -1,6 +1,6 @@
 //! Hands each message to the part that it is for.
 
-use patchswarm_trust::{Block, ChainId, KeyRelease, PeerId, TripwireRelease};
+use patchswarm_trust::{Block, ChainId, KeyRelease, PeerId, TripwireRelease, Voucher};
 
 use super::Node;
 use super::evidence::Evidence;
@@ -87,6 +87,11 @@ impl Node {
                 self.download.fell_short(cx, link, generation, blocks, &mut self.inventory);
             }
             Message::Block(block) => self.on_block(link, neighbour, block),
+            Message::GetVoucher(last) => self.billing.signing.asked(cx, (link, neighbour), last),
+            Message::Voucher(voucher) => self.on_voucher(link, voucher),
+            Message::Bookkeepers(ways) => self.billing.heard_ways(cx, link, ways),
+            Message::Filing(it) => self.billing.heard_filing(cx, (link, neighbour), *it),
+            Message::Finding(it) => self.billing.heard_finding(cx, (link, neighbour), *it),
 
             Message::Seal(seal) => self.seals.forward(link, seal),
             Message::Stamp(reply) => self.on_stamp(link, &reply),
@@ -105,10 +110,7 @@ impl Node {
                 self.on_wrong_chunk(link, (signer, salt), chunk);
             }
             Message::GetSuspect(signer) => self.on_ask_suspect(link, signer),
-            Message::HaveSuspect(signer) => {
-                self.evidence.accusations.acknowledged(link, signer);
-                self.send_accusations();
-            }
+            Message::HaveSuspect(signer) => self.on_have_suspect(link, signer),
             Message::Excerpt(excerpt) => self.on_excerpt(link, neighbour.peer, *excerpt),
             Message::Audit { audit, hops_left } => self.on_audit(link, *audit, hops_left),
             Message::Review { audit, review } => self.on_review(link, audit, *review),
@@ -146,6 +148,7 @@ impl Node {
         }
         self.download.linked(&self.cx, link, neighbour);
         self.upload.linked(&mut self.cx, link, neighbour.peer, neighbour.rank);
+        self.billing.linked(&mut self.cx, link, neighbour);
         self.routes.linked(link, neighbour);
         self.announcer.greet(&mut self.cx, link, &self.inventory);
         self.send_status_on(link, self.status());
@@ -171,6 +174,15 @@ impl Node {
     fn on_ask_suspect(&mut self, link: LinkId, signer: PeerId) {
         self.evidence.accusations.block_wanted(link, signer, self.routes.is_origin(link));
         self.send_accusations();
+    }
+
+    fn on_have_suspect(&mut self, link: LinkId, signer: PeerId) {
+        self.evidence.accusations.acknowledged(link, signer);
+        self.send_accusations();
+    }
+
+    fn on_voucher(&mut self, link: LinkId, voucher: Voucher) {
+        self.billing.accounts.heard_voucher(&mut self.cx, link, voucher, self.mesh.ticket_of(link));
     }
 
     fn on_peers(&mut self, link: LinkId, contacts: Vec<Contact>) {
@@ -236,6 +248,9 @@ impl Node {
         let is_from_a_server = neighbour.role != Role::Player || neighbour.relayed;
         self.surveys.intake.count_block(cx, block.generation, is_from_a_server);
         let asked = self.download.delivered(cx, link, block.generation, &mut self.inventory);
+        if is_from_a_server && asked.is_some() {
+            self.billing.signing.received(cx, link, neighbour);
+        }
         let useless = self.gate.arrive(cx, sender, block, asked.is_some(), &mut self.inventory);
         match (asked, useless) {
             (None, _) => cx.blame(link, Fault::Flood),

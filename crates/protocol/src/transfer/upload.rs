@@ -191,13 +191,19 @@ impl Upload {
         rotted
     }
 
-    /// Mixes for every link that is about to run out, or has it queue.
-    pub(crate) fn advance(&mut self, cx: &mut Context, serving: bool, inventory: &Inventory) {
+    /// Mixes for every link that is about to run out, or has it queue. None has more loaded than it is `allowed`.
+    pub(crate) fn advance(
+        &mut self,
+        cx: &mut Context,
+        serving: bool,
+        inventory: &Inventory,
+        allowed: impl Fn(&Context, LinkId) -> u32,
+    ) {
         // A player has few links, so its rounds are short even with whole batches.
         let least = if cx.is_source() { 1 } else { BATCH_WANTED };
         for link in std::mem::take(&mut self.stirred) {
             if self.queue.len() == 0 && self.may_mix(cx, least) {
-                self.feed(cx, link, u32::MAX, serving, inventory);
+                self.feed(cx, link, (u32::MAX, allowed(cx, link)), serving, inventory);
             } else if self.outlets.get(&link).is_some_and(|it| it.is_running_out(self.assured(cx)))
             {
                 self.queue.join(link, self.shares.share(link));
@@ -209,7 +215,7 @@ impl Upload {
             && let Some(link) = self.queue.next()
         {
             let before = self.loaded;
-            self.feed(cx, link, batch, serving, inventory);
+            self.feed(cx, link, (batch, allowed(cx, link)), serving, inventory);
             self.queue.charge(link, self.loaded - before, self.shares.share(link));
         }
     }
@@ -236,19 +242,19 @@ impl Upload {
         budget.saturating_sub(self.loaded)
     }
 
-    /// Mixes up to `most` blocks for a link that is about to run out.
+    /// Mixes up to `most` blocks for a link that is about to run out, and is `allowed` so many in all.
     fn feed(
         &mut self,
         cx: &mut Context,
         link: LinkId,
-        most: u32,
+        (most, allowed): (u32, u32),
         serving: bool,
         inventory: &Inventory,
     ) {
         let (room, assured) = (self.room(cx).min(most), self.assured(cx));
         let Some(outlet) = self.outlets.get_mut(&link) else { return };
         let link_max = cx.blocks_in_mib(LOADED_MIB.2);
-        let most = (outlet.loaded() + room).min(link_max).max(assured);
+        let most = (outlet.loaded() + room).min(link_max).max(assured).min(allowed);
         while outlet.is_running_out(assured) {
             if let Some(order) = outlet.next_batch(most.saturating_sub(outlet.loaded()), link_max) {
                 self.loaded += order.weights.len() as u32;

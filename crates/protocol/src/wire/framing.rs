@@ -8,7 +8,8 @@ use patchswarm_trust::{
 };
 use serde::Serialize;
 
-use super::{LedgerPart, Message};
+use super::{LedgerPart, Message, SHARDS};
+use crate::billing::{HOPS_MAX, VOUCHERS_MAX};
 use crate::transfer::{WANTED_MAX, WARM_MAX};
 
 /// The most entries in any list. Longer lists are split, so that no frame holds up its lane.
@@ -92,6 +93,8 @@ impl Message {
             | Self::Proof(_)
             | Self::HaveProofs(_)
             | Self::Log(_)
+            | Self::Filing(_)
+            | Self::Finding(_)
             | Self::Pages(_) => Lane::Evidence,
             _ => Lane::Control,
         }
@@ -185,6 +188,11 @@ impl Message {
             },
             Self::Review { .. } => self.encoded_len() <= HEADER_MAX,
             Self::Stamp(reply) => reply.path.steps.len() <= NONCE_STEPS_MAX,
+            Self::Bookkeepers(ways) => ways.len() == SHARDS,
+            Self::Filing(it) => it.path.len() < HOPS_MAX.into(),
+            Self::Finding(it) => {
+                it.path.len() < HOPS_MAX.into() && it.evidence.len() <= VOUCHERS_MAX
+            }
             Self::Warm(generations) => generations.len() <= WARM_MAX,
             Self::Wanted(generations) => generations.len() <= WANTED_MAX,
             Self::Have(ranks) => {

@@ -9,7 +9,7 @@ use patchswarm_coding::Coefficients;
 use patchswarm_trust::{
     Answer, Audit, AuditId, Block, ChainId, Digest, Excerpt, Grounds, KeyRelease, LedgerHead,
     LogId, LogPart, NoncePath, PeerId, Proof, Review, Sketch, Stamp, Statement, Survey, TagPage,
-    Ticket, TripwireRelease,
+    Ticket, TripwireRelease, Voucher,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,9 @@ pub(crate) const AUDIT_HOPS: u8 = 8;
 
 /// Answers that one of them may hand back for each audit.
 pub(crate) const REVIEWS_MAX: usize = 3;
+
+/// Keys are divided among so many bookkeepers.
+pub const SHARDS: usize = 32;
 
 /// One frame on a link.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -186,6 +189,53 @@ pub enum Message {
     Wanted(Vec<u32>),
     /// From a seeder to an origin on its private network: players reach it there.
     PublicAddress(SocketAddr),
+    /// From a source, or through a relay: asks for a [`Message::Voucher`] that goes on from the last one.
+    GetVoucher(Option<Voucher>),
+    /// All the blocks that the sender has had from the receiver.
+    Voucher(Voucher),
+    /// Between sources: the sender's way to the bookkeeper of each shard.
+    Bookkeepers(Vec<Way>),
+    /// A voucher on its way to its signer's bookkeeper.
+    Filing(Box<Filing>),
+    /// That bookkeeper's answer, on its way back.
+    Finding(Box<Finding>),
+}
+
+/// See [`Message::Bookkeepers`]. The lowest is the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Way {
+    /// The bookkeeper's lot for this shard.
+    pub lot: u32,
+    /// How far it is from the receiver.
+    pub hops: u8,
+}
+
+/// See [`Message::Filing`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Filing {
+    /// Who signed the voucher.
+    pub taker: PeerId,
+    /// The latest that the giver has.
+    pub voucher: Voucher,
+    /// The taker's, if a player sends this.
+    pub ticket: Option<Ticket>,
+    /// Among how many givers the last finding divided the slow rate, or 0 if none has shown an overdraft.
+    pub sharers: u8,
+    /// The taker is an outsider to the giver, which needs a finding even if all is well.
+    pub wants_clearing: bool,
+    /// The link that it came by at each source on its way, by that source's own numbers.
+    pub path: Vec<u64>,
+}
+
+/// See [`Message::Finding`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Finding {
+    /// The filing's.
+    pub taker: PeerId,
+    /// All its vouchers in the order of their givers, if they exceed its allowance.
+    pub evidence: Vec<Voucher>,
+    /// What is left of the filing's.
+    pub path: Vec<u64>,
 }
 
 /// See [`Message::LedgerPart`].

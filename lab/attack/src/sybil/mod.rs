@@ -21,6 +21,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::calls::Calls;
 use crate::stage::Deed;
+use crate::vouching::Takings;
 use crate::{Coven, Note};
 
 const TICK: Duration = Duration::from_millis(20);
@@ -76,6 +77,7 @@ struct Link {
     sip: Option<(Time, u32)>,
     /// The blocks that a leech has asked for and not had.
     owed: u8,
+    takings: Takings,
 }
 
 impl Sybil {
@@ -155,8 +157,8 @@ impl Sybil {
 
     fn greet(&mut self, id: LinkId, own: PeerId, peer: PeerId, dialled: bool) {
         let now = self.now.monotonic;
-        self.links
-            .insert(id, Link { own, peer, hang_up_at: None, fed_at: now, sip: None, owed: 0 });
+        let (hang_up_at, sip, owed, takings) = Default::default();
+        self.links.insert(id, Link { own, peer, hang_up_at, fed_at: now, sip, owed, takings });
         self.calls.linked(now, own, peer);
         let ticket = Some(Ticket::issue(&self.plot.manifest, &own, &self.plot.admission));
         let isolated = self.says_it_is_remote(&own);

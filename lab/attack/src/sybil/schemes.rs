@@ -45,6 +45,9 @@ impl Sybil {
     pub(super) fn hear(&mut self, id: LinkId, message: &Message) {
         // It may be called before its time, while the checker still counts it as honest.
         let has_turned = self.now.monotonic >= self.plot.from;
+        if self.plot.kind == Leech {
+            self.vouch(id, message);
+        }
         match (self.plot.kind, message) {
             (Hoard | HoardAll, Message::Hello(_)) => self.count("hoard: place asked for"),
             (Hoard | HoardAll, Message::Status(_)) => self.sip(id),
@@ -83,6 +86,14 @@ impl Sybil {
         if link.owed <= GULP {
             link.owed += GULP;
             self.send(id, Message::Request(Request { generation, blocks: GULP, gaps: Vec::new() }));
+        }
+    }
+
+    fn vouch(&mut self, id: LinkId, message: &Message) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        let own = (&*self.plot.manifest, &self.keys[&link.own]);
+        if let Some(voucher) = link.takings.hear(own, &link.peer, message) {
+            self.send(id, voucher);
         }
     }
 

@@ -87,9 +87,14 @@ impl Tactic for Flood {
         if conduct(&stage.links[&id]) != Conduct::Leech {
             return Some(message);
         }
+        let link = stage.links.get_mut(&id)?;
+        let own = (&*stage.manifest, &stage.identity);
+        if let Some(voucher) = link.takings.hear(own, &link.peer, &message) {
+            stage.send(id, voucher);
+        }
         match message {
             Message::Block(_) => leech(stage, id, 1),
-            Message::Shortfall { .. } => None,
+            Message::Shortfall { .. } | Message::GetVoucher(_) => None,
             Message::Status(_) => {
                 leech(stage, id, 8);
                 Some(message)

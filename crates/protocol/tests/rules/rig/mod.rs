@@ -57,6 +57,9 @@ pub(crate) struct Rig {
     /// Jobs finish at once, unless they are held.
     pub(crate) holds_jobs: bool,
     pub(crate) jobs: Vec<Job>,
+    /// What a neighbour vouches for when it is asked, of the blocks that have left for it.
+    pub(crate) admits: fn(u32) -> u32,
+    blocks_left: BTreeMap<Name, u32>,
     /// Whether the node has asked for a save, and not taken that back.
     pub(crate) saving: bool,
     pub(crate) referee: Referee,
@@ -131,6 +134,8 @@ impl Rig {
             log: Vec::new(),
             holds_jobs: false,
             jobs: Vec::new(),
+            admits: |blocks| blocks,
+            blocks_left: BTreeMap::new(),
             saving: false,
             referee: Referee::default(),
             chain: Chain::new(&launch.manifest, 0, 64, &mut rng),
@@ -225,10 +230,12 @@ impl Rig {
     }
 
     fn handle(&mut self, input: Input) {
-        let mut unsynced = Vec::new();
+        let (mut unsynced, mut vouchers) = (Vec::new(), Vec::new());
+        self.count_leaving(&input);
         self.node.handle(self.now, input);
         while let Some(output) = self.node.poll() {
             match output {
+                Output::Send(link, Message::GetVoucher(_)) => vouchers.extend(self.vouch(link)),
                 Output::Send(link, message) => self.post(link, message),
                 Output::SendProof(link, culprit) => {
                     self.post(link, Message::Proof(Box::new(self.proofs[&culprit].clone())));
@@ -279,6 +286,7 @@ impl Rig {
             }
         }
         unsynced.into_iter().for_each(|culprit| self.handle(Input::ProofSynced(culprit)));
+        vouchers.into_iter().for_each(|voucher| self.handle(voucher));
     }
 
     fn post(&mut self, link: LinkId, message: Message) {

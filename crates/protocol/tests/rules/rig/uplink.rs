@@ -4,11 +4,29 @@ use std::time::Duration;
 
 use patchswarm_pacing::{Lane, Sent};
 use patchswarm_protocol::wire::{Message, Request};
-use patchswarm_protocol::{Input, LinkId};
+use patchswarm_protocol::{Input, LinkId, Role};
+use patchswarm_trust::{Giver, Voucher};
 
-use super::{Name, Rig};
+use super::{Name, Rig, identity};
 
 impl Rig {
+    pub(super) fn count_leaving(&mut self, input: &Input) {
+        if let Input::BlockLeft(link) = input
+            && let Some(&name) = self.links.get(link)
+        {
+            *self.blocks_left.entry(name).or_default() += 1;
+        }
+    }
+
+    /// A neighbour's answer when it is asked for a voucher.
+    pub(super) fn vouch(&self, link: LinkId) -> Option<Input> {
+        let name = *self.links.get(&link)?;
+        let giver = Giver::new(&self.settings.identity.id(), self.settings.role != Role::Player);
+        let blocks = (self.admits)(*self.blocks_left.get(&name)?);
+        let voucher = Voucher::sign(&self.launch.manifest, &identity(name), giver, blocks);
+        Some(Input::Message(link, Message::Voucher(voucher)))
+    }
+
     pub(crate) fn ask(&mut self, name: Name, blocks: u8) {
         self.say(name, Message::Request(Request { generation: 0, blocks, gaps: Vec::new() }));
     }

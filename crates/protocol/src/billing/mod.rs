@@ -1,0 +1,135 @@
+//! What one key may take at the studio's cost: from all origins and seeders together, and through relays.
+//!
+//! Each of those **givers** has its takers sign vouchers, and files them with the taker's **bookkeeper**, a
+//! source that adds them up. If they come to more than the allowance, it sends them back as evidence, and
+//! the giver slows that taker. No step needs an origin, and one that fails leaves each giver with its own count.
+//! `journal/an-allowance-for-each-ticket.md` has the designs that lost.
+
+mod accounts;
+mod allowance;
+mod books;
+mod post;
+mod signing;
+mod ways;
+
+use patchswarm_trust::Voucher;
+
+use self::accounts::Accounts;
+use self::books::Books;
+pub(crate) use self::books::VOUCHERS_MAX;
+use self::post::Post;
+pub(crate) use self::signing::Signing;
+pub(crate) use self::ways::HOPS_MAX;
+use self::ways::Ways;
+use crate::context::Context;
+use crate::mesh::Neighbour;
+use crate::wire::{Filing, Finding, Message, Way};
+use crate::{Fault, LinkId, Role};
+
+#[derive(Default)]
+pub(crate) struct Billing {
+    pub(crate) accounts: Accounts,
+    pub(crate) signing: Signing,
+    books: Books,
+    ways: Ways,
+    post: Post,
+}
+
+impl Billing {
+    pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId, neighbour: Neighbour) {
+        self.accounts.linked(cx, link, neighbour);
+        if is_source(cx, neighbour) {
+            self.ways.linked(cx, link);
+        }
+    }
+
+    pub(crate) fn unlinked(&mut self, link: LinkId) {
+        self.accounts.unlinked(link);
+        self.ways.unlinked(link);
+        self.post.unlinked(link);
+    }
+
+    /// Sends off the filings that are due.
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        for filing in self.accounts.take_filings(cx) {
+            self.file(cx, filing);
+        }
+        self.ways.tick(cx);
+    }
+
+    pub(crate) fn heard_ways(&mut self, cx: &mut Context, link: LinkId, ways: Vec<Way>) {
+        self.ways.heard(cx, link, ways);
+    }
+
+    pub(crate) fn heard_filing(
+        &mut self,
+        cx: &mut Context,
+        (link, neighbour): (LinkId, Neighbour),
+        mut filing: Filing,
+    ) {
+        if !cx.is_source() || cx.manifest.terms().open {
+            return;
+        }
+        if is_source(cx, neighbour) {
+            self.post.received(cx, link, 1);
+        } else if !self.post.takes_from_a_player(cx, link) {
+            return;
+        } else if !is_fit_from_a_player(cx, neighbour, &filing) {
+            return cx.blame(link, Fault::Forgery);
+        }
+        filing.ticket = None;
+        filing.path.push(link.0);
+        self.file(cx, filing);
+    }
+
+    pub(crate) fn heard_finding(
+        &mut self,
+        cx: &mut Context,
+        (link, neighbour): (LinkId, Neighbour),
+        finding: Finding,
+    ) {
+        if is_source(cx, neighbour) {
+            self.post.received(cx, link, finding.evidence.len());
+            self.hand_back(cx, finding);
+        }
+    }
+
+    fn file(&mut self, cx: &mut Context, filing: Filing) {
+        match self.ways.towards(cx, &filing.taker) {
+            Some(_) if filing.path.len() >= HOPS_MAX.into() => {}
+            Some(link) => self.post.send(cx, link, 1, Message::Filing(Box::new(filing))),
+            None if filing.wants_clearing && !self.ways.is_settled(cx) => {}
+            None if cx.is_source() => {
+                let Some(evidence) = self.books.enter(cx, &filing) else { return };
+                self.hand_back(cx, Finding { taker: filing.taker, evidence, path: filing.path });
+            }
+            None => {}
+        }
+    }
+
+    fn hand_back(&mut self, cx: &mut Context, mut finding: Finding) {
+        match finding.path.pop().map(LinkId) {
+            None => self.accounts.found(cx, &finding),
+            // Only a link that a filing came by, so that no source can have us write to any other.
+            Some(link) if self.post.has_received_from(link) => {
+                let vouchers = finding.evidence.len();
+                self.post.send(cx, link, vouchers, Message::Finding(Box::new(finding)));
+            }
+            Some(_) => {}
+        }
+    }
+}
+
+/// On an open patch anybody can say that it is a seeder, and nothing is filed.
+fn is_source(cx: &Context, neighbour: Neighbour) -> bool {
+    neighbour.role != Role::Player && !cx.manifest.terms().open
+}
+
+/// A player files only what it gave itself. Without the taker's ticket, it could fill the books with invented keys.
+fn is_fit_from_a_player(cx: &Context, from: Neighbour, filing: &Filing) -> bool {
+    let Filing { taker, voucher: voucher @ Voucher { giver, .. }, ticket, path, .. } = filing;
+    *giver == signing::giver_of(from)
+        && path.is_empty()
+        && ticket.as_ref().is_some_and(|it| it.verify(&cx.manifest, taker).is_ok())
+        && voucher.verify(&cx.manifest, taker).is_ok()
+}
