@@ -143,6 +143,8 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [When to turn to a web mirror](web-mirrors.md)
 - [Players first, and a pace](the-bill.md)
 - [Meeting a signed deadline, and no sooner](meeting-a-deadline.md)
+- [An allowance for each ticket](an-allowance-for-each-ticket.md)
+- [Nothing from across an ocean](nothing-from-across-an-ocean.md)
 - [Mirrors behind real proxies, caches and CDNs](mirrors-behind-real-paths.md)
 - [Windows, and folders of many files](windows.md)
 - [Changing a launch after it has begun](statements.md)

@@ -161,6 +161,11 @@ impl Channel {
         self.flight.round_trip
     }
 
+    /// The shortest round trip of any packet.
+    pub(crate) fn shortest_trip(&self) -> Duration {
+        self.flight.shortest
+    }
+
     /// Queues a frame, given in two parts, or hands it back if the lane is full.
     pub fn push(&mut self, lane: Lane, frame: [Bytes; 2]) -> Result<(), [Bytes; 2]> {
         self.outboxes[lane as usize].push(frame)

@@ -90,6 +90,14 @@ pub enum Event {
         /// The time, queues included.
         time: Duration,
     },
+    /// A packet has had a shorter round trip than those before it. A link that opens while the lines are full
+    /// shows how near it is only by such packets.
+    ShorterTrip {
+        /// The link.
+        link: u64,
+        /// That packet's.
+        time: Duration,
+    },
     /// Our downlink carries all that it can. Comes about every 50 ms while that is so.
     DownlinkFull,
     /// How this peer can now be reached, if it is behind a NAT.
@@ -233,6 +241,7 @@ impl Reporter {
             | Event::Flooded { link }
             | Event::Recalled { link, .. }
             | Event::RoundTrip { link, .. }
+            | Event::ShorterTrip { link, .. }
             | Event::Closed { link }
             | Event::Local { link }
             | Event::Relayed { link, .. } => self.send(swarm_of(link), (event, (room, None))),

@@ -119,6 +119,7 @@ struct Told {
     /// Received bytes and missed packets, for the downlink's controller.
     received: (u64, u64),
     round_trip: Duration,
+    shortest_trip: Option<Duration>,
     round_trip_at: Option<Instant>,
 }
 

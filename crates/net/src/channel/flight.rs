@@ -84,6 +84,8 @@ pub(super) struct Flight {
     latest: Duration,
     pub(super) round_trip: Duration,
     deviation: Duration,
+    /// The shortest of any packet. The delay that the other end claims is not taken off, or it could seem near.
+    pub(super) shortest: Duration,
     /// The number after the highest that has been acknowledged.
     acked_end: u32,
     /// Probes since the last acknowledgement.
@@ -106,6 +108,7 @@ impl Flight {
             latest,
             round_trip,
             deviation,
+            shortest: round_trip,
             acked_end,
             probes,
         }
@@ -175,6 +178,7 @@ impl Flight {
         kept.into_iter().rev().for_each(|record| self.records.push_front(record));
         self.acked_end = self.acked_end.max(end);
         if let Some(sent_at) = newest {
+            self.shortest = self.shortest.min(now - sent_at);
             self.measure((now - sent_at).checked_sub(ack.delay).unwrap_or(now - sent_at));
         }
         if let Some(sent_at) = oldest_late {

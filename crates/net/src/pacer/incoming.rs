@@ -19,6 +19,8 @@ use crate::{
 const WITNESSES: usize = 2;
 /// How often a busy link's round trip is looked up.
 const ROUND_TRIP_EVERY: Duration = Duration::from_millis(200);
+/// A shorter round trip is news if it is shorter by this much.
+const SHORTER_TRIP: Duration = Duration::from_millis(5);
 /// A sender may excuse this many milliseconds of a note's wait as its own uplink's.
 const OWN_QUEUE_MAX: u8 = 60;
 
@@ -204,6 +206,11 @@ impl Pacer {
         if time.abs_diff(told.round_trip) > told.round_trip / 4 {
             told.round_trip = time;
             self.shared.reporter.report(Event::RoundTrip { link, time });
+        }
+        let time = channel.shortest_trip();
+        if time + SHORTER_TRIP < *told.shortest_trip.get_or_insert(told.round_trip) {
+            told.shortest_trip = Some(time);
+            self.shared.reporter.report(Event::ShorterTrip { link, time });
         }
     }
 

@@ -115,7 +115,8 @@ async fn a_handshakes_datagrams_do_nothing_to_a_link_that_is_up() {
         linked.caller.socket.send(datagram).unwrap();
     }
     linked.send(&Part::Close);
-    let is_news = |event: &Event| !matches!(event, Event::RoundTrip { .. });
+    let is_news =
+        |event: &Event| !matches!(event, Event::RoundTrip { .. } | Event::ShorterTrip { .. });
     assert_eq!(victim.wait(|it| Some(it).filter(is_news)).await, Event::Closed { link });
     sleep(Duration::from_millis(200)).await;
     assert_eq!(victim.events.try_recv(), None);

@@ -23,7 +23,9 @@ async fn assert_closed_for(packets: &[Vec<u8>]) {
     let (mut a, mut b) = (Peer::start(config(1)).await, Peer::start(config(2)).await);
     let (link, theirs) = a.link(&mut b).await;
     packets.iter().for_each(|parts| a.network.send_raw(link, parts));
-    let is_news = |event: &Event| !matches!(event, Event::DownlinkFull | Event::RoundTrip { .. });
+    let is_news = |event: &Event| {
+        !matches!(event, Event::DownlinkFull | Event::RoundTrip { .. } | Event::ShorterTrip { .. })
+    };
     let next = b.wait(|event| Some(event).filter(is_news));
     assert_eq!(next.await, Event::Closed { link: theirs });
 }

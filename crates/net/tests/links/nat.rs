@@ -219,8 +219,12 @@ async fn a_key_that_is_not_allowed_gets_no_relay() {
     let (mut b, _, _b_power) = player(&mut internet, 4, Nat::Cone, &mut origin).await;
     let peer = b.network.id();
     a.network.dial(peer, Address { direct: None, home: Some(0) });
-    let is_about_a_link =
-        |event: &Event| !matches!(event, Event::HomeChanged(_) | Event::RoundTrip { .. });
+    let is_about_a_link = |event: &Event| {
+        !matches!(
+            event,
+            Event::HomeChanged(_) | Event::RoundTrip { .. } | Event::ShorterTrip { .. }
+        )
+    };
     assert_eq!(a.wait(|it| Some(it).filter(is_about_a_link)).await, Event::DialFailed { peer });
     assert_eq!(std::iter::from_fn(|| b.events.try_recv()).find(is_about_a_link), None);
 }

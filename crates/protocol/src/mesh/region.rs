@@ -18,6 +18,10 @@ use crate::{LinkId, Role, Time};
 /// Round trips within a region differ by less than this, and an ocean adds more.
 const REGION_SPAN: Duration = Duration::from_millis(40);
 
+/// A link that opens while our lines are full seems further than it is, until some packet has met no queue.
+/// So for this long it is let off the queue that our nearest link has.
+const SETTLING: Duration = Duration::from_secs(10);
+
 /// At least one neighbour in so many counts as near, or a few attackers next door would be the only ones.
 const NEAR_ONE_IN: usize = 5;
 
@@ -66,8 +70,12 @@ impl Mesh {
         self.region.housemates = (self.count() - trips.len()).min(HOUSEMATES_MAX);
 
         let edge = edge_from(trips.len() / NEAR_ONE_IN);
+        let nearest = self.admitted().map(|(_, link)| link).min_by_key(|it| it.shortest_trip);
+        let queue =
+            nearest.map_or(Duration::ZERO, |it| it.round_trip.saturating_sub(it.shortest_trip));
         for (&id, link) in self.links.iter_mut().filter(|(_, link)| link.role.is_some()) {
-            let is_far = link.shortest_trip > edge && !link.is_local;
+            let doubt = if cx.now - link.opened_at < SETTLING { queue } else { Duration::ZERO };
+            let is_far = link.shortest_trip.saturating_sub(doubt) > edge && !link.is_local;
             if std::mem::replace(&mut link.is_far, is_far) != is_far {
                 tell(id, is_far);
             }

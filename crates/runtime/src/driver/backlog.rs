@@ -95,6 +95,7 @@ fn link_of(input: &Input) -> Option<LinkId> {
         | Input::BlockLeft(link)
         | Input::Recalled(link, _)
         | Input::RoundTrip(link, _)
+        | Input::ShorterTrip(link, _)
         | Input::Closed(link)
         | Input::Local(link)
         | Input::Relayed(link, _) => Some(link),

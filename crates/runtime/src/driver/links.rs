@@ -355,6 +355,7 @@ impl Links {
             net::Event::Local { link } => Input::Local(LinkId(link)),
             net::Event::Relayed { link, relayed } => Input::Relayed(LinkId(link), relayed),
             net::Event::Recalled { link, frames } => Input::Recalled(LinkId(link), frames),
+            net::Event::ShorterTrip { link, time } => Input::ShorterTrip(LinkId(link), time),
             net::Event::RoundTrip { link, time } => Input::RoundTrip(LinkId(link), time),
             net::Event::DownlinkFull => Input::DownlinkFull,
             net::Event::HomeChanged(home) => {

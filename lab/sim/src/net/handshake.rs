@@ -220,7 +220,7 @@ impl Net {
         let seen_at = (!link.relayed).then(|| self.map.address(link.host));
         self.inputs.push_back(Input::Linked { link: id, peer, seen_at, dialled });
         self.inputs.extend(link.relayed.then_some(Input::Relayed(id, true)));
-        self.inputs.extend(link.on_round_trip(round_trip).map(|time| Input::RoundTrip(id, time)));
+        self.inputs.extend(link.on_round_trip(id, round_trip));
     }
 }
 

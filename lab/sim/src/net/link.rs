@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use patchswarm_pacing::{Cap, PacketSize, Reordering, Window};
-use patchswarm_protocol::LinkId;
 use patchswarm_protocol::wire::Lane;
+use patchswarm_protocol::{Input, LinkId};
 use patchswarm_scenario::PeerIndex;
 use patchswarm_trust::PeerId;
 
 use super::lane::{Incoming, Outgoing};
 use super::packet::{Ack, Chunk, PAYLOAD_MAX};
-use crate::time::Nanos;
+use crate::time::{MILLISECOND, Nanos};
+
+/// As in the transport.
+const SHORTER_TRIP: Nanos = 5 * MILLISECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum State {
@@ -48,6 +51,8 @@ pub(super) struct Link {
     pub(super) in_flight: usize,
     /// Smoothed, and as the peer was last told it.
     pub(super) round_trip: (Nanos, Nanos),
+    /// The shortest that the peer has heard of.
+    pub(super) shortest_trip: Option<Nanos>,
     pub(super) unacknowledged: Unacknowledged,
     /// Whether we read the blocks that arrive.
     pub(super) reads_blocks: bool,
@@ -92,6 +97,7 @@ impl Link {
             window: Window::default(),
             in_flight: 0,
             round_trip: (0, 0),
+            shortest_trip: None,
             unacknowledged: Unacknowledged::default(),
             reads_blocks: true,
             bulk_room: None,
@@ -109,14 +115,24 @@ impl Link {
         self.window.size().saturating_sub(self.in_flight) / PAYLOAD_MAX
     }
 
-    /// Takes a sample, and returns the round trip if the peer should hear of it.
-    pub(super) fn on_round_trip(&mut self, sample: Nanos) -> Option<Duration> {
+    /// Takes a sample, and returns what the peer should hear of it.
+    pub(super) fn on_round_trip(
+        &mut self,
+        id: LinkId,
+        sample: Nanos,
+    ) -> impl Iterator<Item = Input> + use<> {
+        let shortest = self.shortest_trip.get_or_insert(sample);
+        let shorter = (sample + SHORTER_TRIP < *shortest).then(|| {
+            *shortest = sample;
+            Input::ShorterTrip(id, Duration::from_nanos(sample))
+        });
         let (smoothed, told) = &mut self.round_trip;
         *smoothed = if *smoothed == 0 { sample } else { (*smoothed * 7 + sample) / 8 };
-        (smoothed.abs_diff(*told) > *told / 4).then(|| {
+        let changed = (smoothed.abs_diff(*told) > *told / 4).then(|| {
             *told = *smoothed;
-            Duration::from_nanos(*told)
-        })
+            Input::RoundTrip(id, Duration::from_nanos(*told))
+        });
+        changed.into_iter().chain(shorter)
     }
 
     pub(super) fn may_send(&self, lane: Lane) -> bool {

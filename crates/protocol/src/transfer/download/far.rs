@@ -3,8 +3,11 @@
 //! The receiver decides this, and senders treat all alike. So a region that lacks uplink takes as much
 //! from the others as it would anyway, and being near a sender gains an attacker nothing.
 
+mod cover;
+
 use std::time::Duration;
 
+use self::cover::{Cover, Standing};
 use super::Download;
 use crate::context::Context;
 use crate::transfer::lag::LIMITED_BELOW;
@@ -37,8 +40,12 @@ const SLACK: (f64, f64) = (0.1, 8.0);
 /// For so many seconds at the end, the quickest neighbours are asked wherever they are.
 const LAST_SECONDS: f64 = 0.5;
 
+/// Near sources keep the pace until so much of what we want from them has found no room in their credit.
+const PACE_SLACK: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(super) struct Sparing {
+    cover: Cover,
     /// How many far neighbours a full downlink can do without.
     unneeded: usize,
     step_at: Time,
@@ -101,11 +108,15 @@ impl Download {
             missing,
             capacity.filter(|_| self.outlook.is_full(cx.now)),
         );
-        let can_spare = self.near_ones_deliver(cx)
-            && !self.is_by_turns()
-            && !self.paid.is_late
+        let may_choose = !self.is_by_turns()
             && gate.reserved().is_none()
             && missing > self.outlook.speed.rate() * LAST_SECONDS;
+        let is_covered = may_choose && self.is_covered(cx, missing);
+        if is_covered {
+            // When that ends, all are to be asked.
+            (self.sparing.unneeded, self.sparing.step_at) = (0, cx.now + STEP.1);
+        }
+        let can_spare = may_choose && self.near_ones_deliver(cx) && !self.paid.is_late;
         let left = missing / f64::from(cx.wanted.max(1) * u32::from(FULL));
         let keeps_up = match lag {
             // What a full downlink loses, it can never make up.
@@ -123,8 +134,23 @@ impl Download {
         };
         for (place, far) in self.suppliers.values_mut().filter(|it| it.is_far).enumerate() {
             let is_needed_elsewhere = keeps_up && far.takers > IDLE_TAKERS;
-            far.is_spared = can_spare && (is_needed_elsewhere || place < self.sparing.unneeded);
+            far.is_spared =
+                is_covered || (can_spare && (is_needed_elsewhere || place < self.sparing.unneeded));
         }
+    }
+
+    /// Without a near source, what far players leave out would only come from a far one.
+    fn is_covered(&mut self, cx: &Context, missing: f64) -> bool {
+        let mut near = self.suppliers.values().filter(|it| !it.is_far && it.serving && !it.relayed);
+        let standing = Standing {
+            missing,
+            capacity: self.outlook.capacity(cx.now),
+            is_full: self.outlook.is_full(cx.now),
+            keeps_pace: self
+                .paid
+                .has_asked_for_all_but(self.blocks_in(PACE_SLACK).max(FULL.into())),
+        };
+        near.any(|it| it.role != Role::Player) && self.sparing.cover.holds(cx.now, standing)
     }
 
     /// Whether near neighbours are sending, and not much less than far ones do.

@@ -82,7 +82,12 @@ impl Paid {
 
     /// Whether paid neighbours could give more than we ask of them.
     pub(crate) fn is_sparing(&self) -> bool {
-        self.room.is_some_and(|room| room < f64::from(FULL))
+        self.has_asked_for_all_but(FULL.into())
+    }
+
+    /// Whether there is a limit, and fewer than so many `blocks` of it are left to ask for.
+    pub(super) fn has_asked_for_all_but(&self, blocks: u32) -> bool {
+        self.room.is_some_and(|room| room < f64::from(blocks))
     }
 
     /// Nothing is being downloaded.
