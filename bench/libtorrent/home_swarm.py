@@ -72,6 +72,8 @@ def launch(links, each_second):
     while awaited and (now_us := (time.monotonic() - release_s) * 1e6) < links.plan["deadline_us"]:
         while steps and steps[0]["at_us"] <= now_us:
             action = steps.pop(0)["action"]
+            if "new_port" in action:  # it strikes only UDP, which libtorrent does not use here
+                continue
             peer = peers[action["start"] if "start" in action else action["stop"][0]]
             if peer.has_ended():  # as in the lab, the steps of a player that has left are skipped
                 continue

@@ -21,7 +21,7 @@ from swarm import cpu_ticks, digest
 # README.md explains the columns.
 HEADING = "nats seed side         p50    p99 verified busy drop%  broken"
 # What a group may say. libtorrent could not be given the rest, such as a mapped port or IPv6.
-GROUP_KEYS = set("name role count up_mbit down_mbit site nat arrive_s arrive_shape linger_s".split())
+GROUP_KEYS = set("name role count up_mbit down_mbit site nat arrive_s arrive_shape linger_s line".split())
 WIDENING_MBIT = 2500
 
 
@@ -43,7 +43,7 @@ def variant(args, seed, has_nats):
     groups = [group for group in scenario["group"] if "attack" not in group]
     refused = {key for group in groups for key in group} - GROUP_KEYS
     refused |= {group["role"] for group in groups} - {"origin", "seeder", "player"}
-    refused |= {fault["kind"] for fault in scenario.get("fault", [])} - {"crash"}
+    refused |= {fault["kind"] for fault in scenario.get("fault", [])} - {"crash", "new_port"}
     if refused:
         sys.exit(f"error: cannot impose on libtorrent: {', '.join(sorted(refused))}")
     if not has_nats:

@@ -38,10 +38,15 @@ def scenario(paths, patch_mib, origin_mbit=2000):
     return launch | {"key_interval_s": 5.0, "max_skew_s": 0.5, "group": groups, "link": links}
 
 
-def start_tcp(links, player, control, limit_s, port=8000):
-    """Starts a download of the patch. Returns curl, and the file that it writes."""
+def widen_tcp(links, player):
+    """Lets TCP fill a long path from the origin to this player."""
     links.spawn(ORIGIN, ["sysctl", "-qw", f"net.ipv4.tcp_wmem=4096 16384 {TCP_BUFFER}"]).wait()
     links.spawn(player, ["sysctl", "-qw", f"net.ipv4.tcp_rmem=4096 131072 {TCP_BUFFER}"]).wait()
+
+
+def start_tcp(links, player, control, limit_s, port=8000):
+    """Starts a download of the patch. Returns curl, and the file that it writes."""
+    widen_tcp(links, player)
     argv = [sys.executable, "-c", TCP_SERVER, links.patch, control, str(port)]
     if not links.spawn(ORIGIN, argv, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL).stdout.readline():
         raise RuntimeError(f"this kernel has no TCP congestion control named {control}")

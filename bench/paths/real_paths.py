@@ -21,7 +21,7 @@ from pathlib import Path
 from typing import Any
 
 from links import Links
-from programs import scenario, start_origin, start_tcp
+from programs import scenario, start_origin, start_tcp, widen_tcp
 
 CONTROLS = ("cubic", "bbr")
 TARGET = 1.05
@@ -68,6 +68,7 @@ def launch_on(path: Table, homes: int) -> Table:
 
 
 def our_wait(links: Links, programs: Path, player: int) -> float | None:
+    widen_tcp(links, player)
     output = links.folder / "output"
     argv = ["timeout", str(PATIENCE * PATCH_S), programs / "patchswarm", "get", "--json", "--output", output]
     argv += [links.folder / "launch/patch.manifest", "--state", links.folder / "state"]

@@ -10,6 +10,6 @@ Found as new. Severity S3. Mended.
 
 **Fix.** A link [starts small and probes](../real-lines.md#the-size-of-packets). It falls back after three telling losses or a refusal, and treats batches in the same way.
 
-**Test.** `a_narrow_path_loses_nothing_but_probes`, `a_path_that_shrinks_or_drops_batches_costs_a_few_round_trips` and `a_packet_that_the_system_refuses_shrinks_the_next_ones`.
+**Test.** `a_path_that_is_narrow_or_drops_batches_loses_nothing_but_probes`, `a_path_that_shrinks_or_drops_batches_costs_a_few_round_trips` and `a_packet_that_the_system_refuses_shrinks_the_next_ones`.
 
 **Cost.** One padded packet for each link that sends a block.

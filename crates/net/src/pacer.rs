@@ -96,6 +96,8 @@ struct Link {
     room: Room,
     holding: Holding,
     opened_at: Instant,
+    /// When we last moved it between UDP and TCP.
+    moved_at: Option<Instant>,
     /// Once it is closing: when it stops waiting for Control to be acknowledged.
     closes_at: Option<Instant>,
     /// Whether its frames earn new credit. Only tests say no.
@@ -221,6 +223,7 @@ impl Pacer {
             room,
             holding: Holding::default(),
             opened_at,
+            moved_at: None,
             closes_at,
             gives_credit,
             told,

@@ -152,6 +152,11 @@ impl Downlink {
         self.governor.set_playing(now, is_playing, PLAYING_SPEED_FIRST);
     }
 
+    /// Whether it is told that a game is played.
+    pub fn is_playing(&self) -> bool {
+        self.governor.is_playing()
+    }
+
     /// Forgets what has been measured, since that was not the line.
     pub fn start_anew(&mut self, now: f64) {
         let is_playing = std::mem::take(self).governor.is_playing();

@@ -34,7 +34,7 @@ pub use baseline::Baseline;
 pub use bucket::Bucket;
 pub use downlink::{Cap, Downlink};
 pub use handshakes::{CALLER_REMEMBERED, Claim, HandshakePrice, HandshakeRoom, Reading};
-pub use packet_size::{PacketSize, Shape};
+pub use packet_size::{PacketSize, Probe, Shape};
 pub use piled_calls::PiledCalls;
 pub use race::{Brought, Race};
 pub use reordering::Reordering;

@@ -1,13 +1,15 @@
 //! Finds how large a path's packets may be, as in RFC 8899, and whether they may go in batches.
 //!
-//! A link starts at the size that its handshake has shown to pass, and only probes try more. The
-//! first tries the most, so a clean path has that after one round trip. A path can shrink, and some
-//! overlays drop what the system sends as one batch. A wrong suspicion of either costs only a probe,
-//! so a few losses are enough for one.
+//! Some overlays drop what the system sends as one batch. So a link starts with lone packets of the
+//! size that its handshake has shown to pass, and only probes try more. The first tries the most of
+//! both, which a clean path then has after one round trip. A path can also change. A wrong suspicion
+//! of that costs only a probe, so a few losses are enough for one.
 
 /// UDP payloads: what the handshake has shown to pass, then what common tunnels, IPv6 over
 /// PPPoE, IPv6, PPPoE and Ethernet allow.
 const SIZES: [usize; 8] = [1200, 1332, 1372, 1392, 1432, 1452, 1464, 1472];
+/// The payloads of a probe's batch in all: more than any one packet, with room for a second.
+const BATCH_LEN: usize = 1504;
 /// A kind of packet is given up once so many are lost that were sent after the last which arrived.
 const STRIKES_MAX: u8 = 3;
 /// Seconds until what has failed is first tried again. The pause doubles up to the most.
@@ -20,6 +22,17 @@ pub struct Shape {
     pub len: usize,
     /// Whether it follows another in a batch.
     pub is_batched: bool,
+}
+
+/// A padded packet, and perhaps another in the same batch. [`PacketSize::on_probed`] must hear of each that tries something.
+#[derive(Clone, Copy, Debug)]
+pub struct Probe {
+    /// The first one's UDP payload.
+    pub len: usize,
+    /// Whether it tries that size. Otherwise it only leads the batch.
+    pub tries_size: bool,
+    /// The UDP payload of a packet that tries a batch.
+    pub follower: Option<usize>,
 }
 
 /// The size of one path's packets.
@@ -51,7 +64,7 @@ impl PacketSize {
     pub fn new(most: usize) -> Self {
         let top = SIZES.iter().rposition(|&size| size <= most).unwrap_or(0);
         let [large, batches] = [(); 2].map(|()| Trial::new());
-        Self { step: 0, too_large: top + 1, top, may_batch: true, large, batches }
+        Self { step: 0, too_large: top + 1, top, may_batch: false, large, batches }
     }
 
     /// The UDP payload of a full packet.
@@ -94,17 +107,17 @@ impl PacketSize {
         }
     }
 
-    /// The packet to try, if it is time. One that is batched needs another of its length before it.
-    pub fn take_probe(&mut self, now: f64) -> Option<Shape> {
-        if !self.may_batch && self.batches.take_probe(now) {
-            return Some(Shape { len: SIZES[0], is_batched: true });
-        }
-        let step = match self.too_large {
+    /// What to try, if it is time.
+    pub fn take_probe(&mut self, now: f64) -> Option<Probe> {
+        let tries_size = self.step < self.top && self.large.take_probe(now);
+        let tries_batch = !self.may_batch && self.batches.take_probe(now);
+        let len = SIZES[match self.too_large {
+            _ if !tries_size => 0,
             it if it > self.top => self.top,
             it => self.step.midpoint(it).max(self.step + 1),
-        };
-        (self.step < self.top && self.large.take_probe(now))
-            .then(|| Shape { len: SIZES[step], is_batched: false })
+        }];
+        let follower = tries_batch.then_some(BATCH_LEN - len);
+        (tries_size || tries_batch).then_some(Probe { len, tries_size, follower })
     }
 
     /// A probe has arrived, or is lost.
@@ -168,7 +181,10 @@ mod tests {
     fn search(size: &mut PacketSize, passes: usize, now: f64) -> usize {
         let mut probes = 0;
         while let Some(probe) = size.take_probe(now) {
-            size.on_probed(probe, probe.len <= passes, now);
+            size.on_probed(Shape { len: probe.len, is_batched: false }, probe.len <= passes, now);
+            probe
+                .follower
+                .inspect(|&len| size.on_probed(Shape { len, is_batched: true }, true, now));
             probes += 1;
         }
         probes

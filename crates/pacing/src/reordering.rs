@@ -40,8 +40,8 @@ impl Reordering {
         self.late = Some((now, faded.max((age - round_trip).min(round_trip.max(LATENESS_MAX)))));
     }
 
-    /// A packet has been given up.
-    pub fn on_lost(&mut self, now: f64) {
+    /// Call it before judging packets.
+    pub fn advance(&mut self, now: f64) {
         self.late.take_if(|(at, _)| now - *at > MEMORY);
     }
 }
@@ -58,9 +58,9 @@ mod tests {
         path.on_late(0.1, 0.031, 0.03);
         assert!(!path.rules_out(1000) && path.patience(0.03) > 0.05);
         path.on_late(1.0, 60.0, 0.03);
-        path.on_lost(2.0);
+        path.advance(2.0);
         assert!((0.1..0.2).contains(&path.patience(0.03)));
-        path.on_lost(2.0 + MEMORY);
+        path.advance(2.0 + MEMORY);
         assert!(path.rules_out(3) && path.patience(0.03) < 0.04);
     }
 }

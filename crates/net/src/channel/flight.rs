@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use patchswarm_pacing::{Lane, PacketSize, Reordering, Shape, Window};
+use patchswarm_pacing::{Lane, PacketSize, Probe, Reordering, Shape, Window};
 
 use super::{arrivals::ACK_DELAY, outbox::Span};
 use crate::wire::{Ack, PACKET_HEADERS};
@@ -134,7 +134,7 @@ impl Flight {
     }
 
     /// The packet to try, if it is time.
-    pub(super) fn take_probe(&mut self, now: Instant) -> Option<Shape> {
+    pub(super) fn take_probe(&mut self, now: Instant) -> Option<Probe> {
         self.size.take_probe(self.seconds(now))
     }
 
@@ -212,8 +212,9 @@ impl Flight {
 
     /// At the deadline, gives `resend` what should go again. Returns whether to send a probe.
     pub(super) fn on_deadline(&mut self, now: Instant, mut resend: impl FnMut(Load)) -> bool {
-        if self.records.front().is_some_and(|oldest| oldest.number < self.acked_end) {
-            self.find_losses(now, resend);
+        // A late packet may have been waited for so long that a probe is due as well.
+        self.find_losses(now, &mut resend);
+        if self.deadline().is_none_or(|at| now < at) {
             return false;
         }
         // Waiting for the probe's answer would cost a round trip, so the last pieces go with it.
@@ -256,6 +257,7 @@ impl Flight {
     }
 
     fn find_losses(&mut self, now: Instant, mut resend: impl FnMut(Load)) -> bool {
+        self.reordering.advance(self.seconds(now));
         let (mut bytes, mut newest) = (0, None);
         while let Some(oldest) = self.records.front()
             && oldest.number < self.acked_end
@@ -274,7 +276,6 @@ impl Flight {
         }
         let Some(sent_at) = newest else { return false };
         self.window.lost(self.seconds(now), self.seconds(sent_at), bytes);
-        self.reordering.on_lost(self.seconds(now));
         self.forget_given_up(now);
         true
     }

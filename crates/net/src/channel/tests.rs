@@ -157,10 +157,12 @@ fn a_narrow_path_is_found_and_so_is_its_widening() {
 }
 
 #[test]
-fn a_narrow_path_loses_nothing_but_probes() {
+fn a_path_that_is_narrow_or_drops_batches_loses_nothing_but_probes() {
     let clean = Pair::new(0, 0.0).time_blocks();
-    for packet_max in [1_252, 1_392, 1_464] {
-        let mut pair = Pair { packet_max, ..Pair::new(0, 0.0) };
+    for (packet_max, drops_batches) in
+        [(1_252, false), (1_392, true), (1_464, false), (1_472, true)]
+    {
+        let mut pair = Pair { packet_max, drops_batches, ..Pair::new(0, 0.0) };
         assert!(pair.time_blocks() <= clean + 2 * ONE_WAY, "{packet_max}");
         assert_eq!(pair.ends[0].traffic().lost_packets, 0);
     }

@@ -5,7 +5,7 @@ use std::time::Instant;
 use patchswarm_pacing::Lane;
 
 use super::{Batch, Channel, flight::Load, outbox::Span};
-use crate::wire::{DATAGRAM_MAX, Note, PART_HEADER, PIECE_HEADER, Part};
+use crate::wire::{DATAGRAM_MAX, Note, PACKET_HEADER, PART_HEADER, PIECE_HEADER, Part, TAG_LEN};
 
 /// Credit that has grown by this fraction of its window goes with any packet.
 const CREDIT_ALONG: usize = 16;
@@ -89,14 +89,15 @@ impl Channel {
         Some(batch)
     }
 
-    /// A packet that tries a larger size, or two that try a batch, if it is time for one.
+    /// Packets that try a larger size or a batch, if it is time for that.
     pub fn write_probe(&mut self, now: Instant) -> Option<Batch> {
         let probe = self.flight.take_probe(now)?;
-        let mut batch = Batch::new(self.sealing.clone(), probe.len, probe.is_batched);
-        for left in (0..=u8::from(probe.is_batched)).rev() {
+        let mut batch = Batch::new(self.sealing.clone(), probe.len, true);
+        let follower = probe.follower.map(|len| (len, true));
+        for (len, tries) in [(probe.len, probe.tries_size)].into_iter().chain(follower) {
             batch.begin_packet(self.next_number);
-            Part::Ping(batch.room_in_packet() - PART_HEADER).encode(&mut batch.bytes);
-            if left == 0 {
+            Part::Ping(len - PACKET_HEADER - PART_HEADER - TAG_LEN).encode(&mut batch.bytes);
+            if tries {
                 self.flight.add(self.next_number, Load::Probe, now);
             }
             self.end_packet(&mut batch, now);

@@ -19,6 +19,8 @@ use crate::{
 const SLEEP_MIN: Duration = Duration::from_millis(3);
 /// A packet with only a note in it, and its share of an acknowledgement.
 const PROBE_COST: usize = 160;
+/// Blocks bring probes along, and so does any other chunk of this many bytes.
+const WORTH_PROBE: usize = 16 << 10;
 /// How often every link is inspected.
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// A pump stops after this many bytes. They are then sent while they are still in the cache and
@@ -182,7 +184,8 @@ impl Pacer {
         let before = batch.size_on_link();
         let ends_frame = channel.write(lane, packets, note, &mut batch, now);
         let bytes = batch.size_on_link() - before;
-        let probe = (lane == Lane::Bulk).then(|| channel.write_probe(now)).flatten();
+        let may_probe = lane == Lane::Bulk || bytes >= WORTH_PROBE;
+        let probe = may_probe.then(|| channel.write_probe(now)).flatten();
         let batches = [batch].into_iter().chain(probe);
         out.extend(batches.map(|batch| Outgoing { link, path: path.clone(), batch }));
 

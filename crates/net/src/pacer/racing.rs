@@ -21,10 +21,11 @@ impl Pacer {
     /// the other end follow.
     pub(crate) fn move_link(&mut self, link: u64, path: Path) {
         let (by_tcp, seconds) = (path.is_tcp(), self.budget.seconds(Instant::now()));
-        let round_trip = self.change(link, |Link { route, channel, .. }| {
+        let round_trip = self.change(link, |Link { route, channel, moved_at, .. }| {
             (route.path().is_tcp() != by_tcp).then(|| {
                 tracing::debug!(link, by_tcp, "moving a link");
                 route.move_to(path);
+                *moved_at = Some(Instant::now());
                 channel.on_new_protocol();
                 channel.ping();
                 channel.round_trip().as_secs_f64()

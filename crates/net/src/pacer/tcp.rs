@@ -1,19 +1,42 @@
-//! Keeps what the system's TCP adds, for links through a relay or a tunnel, under the configured limit.
+//! Allows for what the system's TCP adds to links through a relay or a tunnel: bytes, and delay.
 //!
-//! It does not say what it sends, so that is estimated, on the high side. Its acknowledgements cannot
+//! It does not say what it sends, so that is estimated, on the high side, to keep to the configured limit.
+//! Its acknowledgements cannot
 //! be held back, so the senders are.
+
+use std::time::{Duration, Instant};
 
 use patchswarm_pacing::Cap;
 
-use super::{Outgoing, Pacer};
-use crate::wire::DATAGRAM_MAX;
+use super::{Link, Outgoing, Pacer};
+use crate::{path::Path, wire::DATAGRAM_MAX};
 
 /// An acknowledgement, and about what TCP's header and the relay's add to one of our packets.
 const PER_PACKET: usize = 72;
 /// Links by TCP may bring this many times the limit. Acknowledging that takes at most half of it.
 const RECEIVED_PER_LIMIT: f64 = 10.0;
 
+/// A tunnel's packets wait for any that TCP has lost or got late. That takes a round trip and the
+/// first figure. No more than the second is excused, since the senders' windows bear little more.
+const REPAIR: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(60));
+/// In its first round trips they also wait for TCP's slow start, which is given up to the second figure.
+const SLOW_START: (u32, Duration) = (16, Duration::from_secs(4));
+
 impl Pacer {
+    /// How much of a packet's wait may be TCP's doing, and no queue of the downlink's. Nothing is
+    /// excused while a game is played.
+    pub(super) fn wait_in_tunnel(&self, link: u64, now: Instant) -> Duration {
+        let is_tunnel = |it: &&Link| matches!(*it.route.path(), Path::Tunnel(_));
+        match self.links.get(&link).filter(is_tunnel).filter(|_| !self.downlink.is_playing()) {
+            Some(Link { told, opened_at, moved_at, .. }) => {
+                let age = now.saturating_duration_since(moved_at.unwrap_or(*opened_at));
+                let is_starting = age < SLOW_START.1.min(SLOW_START.0 * told.round_trip);
+                if is_starting { SLOW_START.1 } else { REPAIR.1.min(told.round_trip + REPAIR.0) }
+            }
+            None => Duration::ZERO,
+        }
+    }
+
     /// Takes a number of packets that have come or gone by TCP.
     pub(super) fn count_tcp(&self, packets: usize) {
         if self.budget.limit().is_some() {

@@ -118,6 +118,7 @@ impl Net {
             if let Some(probe) =
                 (wire_len >= PACKET_LEN).then(|| size.take_probe(seconds(now))).flatten()
             {
+                let probe = Shape { len: probe.len, is_batched: false };
                 self.uplink.line.take(probe.len + AROUND_PAYLOAD, now);
                 self.agenda.add(
                     now + round_trip,
