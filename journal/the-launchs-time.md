@@ -6,3 +6,49 @@ The whole 40 GB has run with 125 players and four seeders, and 258,004 peers wit
 a player chooses among thousands of neighbours and hundreds of seeders for a long time. Two runs on the real state machines can:
 `kestrel-1k-whole` for length, and `kestrel-25k-20th` for width. Each needs about ten core-hours and 30 to 50 GB, so they run on
 one borrowed machine of 32 cores, the largest on offer. The simulator does not span machines.
+
+**This is not the full size,** which is 250,000 players and 40 GB. That would take about 3,300 core-hours and 6 TB of records in the
+simulator, and 10 PB of disks on real processes. Each run here is a 250th or a 200th of that work. Both have 5% attackers, NATs, crashes, leaving seeders and a dead origin.
+
+## The limit
+
+- **The last save: 6,333 s, or 105.5 minutes.** Somebody on a line of 75 Mbit/s comes at 1,800 s. The bare 40 GB take 4,267 s there, and packets' headers and blocks' signatures 266 s more.
+- **The typical wait: about 4,000 s.** A maximum flow over all uplinks gives everybody the patch in 3,716 s at best. With headers, and 98% of each line in use, payload can fill 92.8% of an uplink.
+
+## Before the work on speed
+
+Times are simulated seconds from release. Those of the wide run are multiplied by 20, which overstates whatever takes a fixed time, such as joining.
+
+| | length: 1,032 peers, 40 GB, disks of 500 MB/s, at `beb08b7a` | width: 25,804 peers, 2 GB, at `d891b4bc` |
+| --- | --- | --- |
+| **last save; over the limit** | **6,746; 1.065** | **6,580; 1.039** |
+| arrived: half, 90%, last | 538, 1,201, 1,800 | 528, 1,230, 1,800 |
+| first block | 539, 1,202, 1,801 | 544, 1,248, 1,816 |
+| last block | 5,000, 5,569, 6,663 | 5,032, 5,572, 6,576 |
+| saved | 5,082, 5,654, 6,746 | 5,036, 5,576, 6,580 |
+| the long tail, from 90% to the last | 1,092 | 1,004 |
+| a wait: typical; slowest 1% | 4,409; 4,945 | 4,324; 5,020 |
+| the first 90%'s wait: receiving at the line's rate | 36.1% | 36.7% |
+| waiting for senders, and headers | 61.4% | 62.2% |
+| waiting for the disk, to save | 1.8% | 0.1% |
+| crashed; joining; waiting for a key | 0.7%; 0.01%; 0.01% | 0.6%; 0.4%; 0 |
+| uplinks filled with payload until 90% had saved: players; servers | 89.0%; 89.3% | 90.7%; 88.6% |
+| the same after that | 25.5%; 8.8% | 47.2%; 8.8% |
+| a running player's processor; its disk | 11% of a core; 8% busy | 12%; not charged |
+| a seeder's processor, over the whole launch | 61% of a core | 64% |
+| the last 1% | ten on slow lines, who came at 1,560 on average, and were receiving for 88% of their wait | 238 on slow lines; 1,530; 90% |
+| violations | none | none |
+| cost of the run | 40 minutes, 13.4 core-hours | 30 minutes, 15.2 core-hours |
+
+The lines' figures are counted from the peers' records. Processor and disk times are what the simulator charges for the work that the real code did, at [prices from real runs](charging-for-processor-time.md).
+
+**Until 90% have saved, the machines are sending.** Every uplink is within four points of its limit, and downlinks wait for that. Only more uplink, or fewer wasted blocks, can shorten the typical wait.
+
+**The last ones are last because they came last, on the slowest lines.** No fault struck them, and the servers were nine tenths idle. Of the last player's 413 s over the limit, 82 were the hashing before the save, and the rest a downlink that was not full.
+
+## What only these sizes showed
+
+- **The earliest slow players wait longest.** Among 25,000, those on slow lines who came in the first half second waited 269 to 297 s, where later ones waited 238. With 64 players the worst is 244.
+- **Attackers took 3% of all blocks.** A flooder took 3.1 patches in both runs.
+- **3 to 6% of the blocks that players mix never arrive.**
+- **With a disk's speed charged, 3,022 links to honest peers were cut as stalled.** The wide run, which has no such disk, cut none.
