@@ -74,7 +74,7 @@ impl Feedback {
     }
 
     /// Takes a note's times on the sender's clock and on ours, the latter also in `seconds`. Returns
-    /// how long it stood in queues, less what may be this thread's own delay in reading it.
+    /// its seconds in queues, less what may be this thread's own delay in reading it, even if that is more.
     /// `known_queue` is what both ends believe to stand in its way.
     pub(crate) fn on_note(
         &mut self,
@@ -82,7 +82,7 @@ impl Feedback {
         known_queue: f64,
         seconds: f64,
         now: Instant,
-    ) -> Option<Duration> {
+    ) -> Option<f64> {
         let transit = arrived.wrapping_sub(sent);
         let Some(first_transit) = self.first_transit else {
             self.first_transit = Some(transit);
@@ -97,7 +97,7 @@ impl Feedback {
                 .map(Duration::from_secs_f64)
         });
         let own_delay = nap::own_delay(now);
-        let wait = wait?.saturating_sub(own_delay);
+        let wait = wait?.as_secs_f64() - own_delay.as_secs_f64();
         // The sender believes the lowest of many echoes, so only half is excused in each.
         let excess = excess?.saturating_sub(own_delay / 2).as_micros() as u32;
         if self.echo.is_none_or(|(best, at)| excess <= best.excess || now - at > ECHO_SPAN) {

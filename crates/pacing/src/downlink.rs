@@ -3,16 +3,22 @@
 //! Only the receiver sees all that crosses its downlink. Its [`Governor`] sets a total rate, which is
 //! divided among those who are sending: one with less to give stays under its cap, and leaves the rest
 //! to the others. A rate needs no scaling by the round trip, so far senders get as much as near ones.
+//!
+//! A queue that drops packets before it grows long is found by [`Drops`], and [`Leeway`] then lowers the total.
 
+mod drops;
 mod grants;
 mod jitter;
+mod leeway;
 mod senders;
 mod slowness;
 mod stretch;
 #[cfg(test)]
 mod tests;
 
+use drops::{Drops, Round};
 use grants::{Grant, Grants};
+use leeway::Leeway;
 use senders::Senders;
 use slowness::Slowness;
 use stretch::{Stretch, Use};
@@ -62,7 +68,9 @@ const CAPPED: (f64, f64) = (0.7, 0.85);
 /// A sender may send at once this long a part of the downlink, and of its own cap, and at least two
 /// packets. Twenty small senders would otherwise shake the queue as much as twenty large ones.
 const BURST_TIME: (f64, f64) = (0.003, 0.025);
-/// The same for a link under a ceiling of its own, in time at its rate.
+/// The first of those while we hold back for a queue that drops. A few longer bursts that meet would overflow it.
+const GENTLE_BURST_TIME: f64 = 0.001;
+/// The burst of a link under a ceiling of its own, in time at its rate.
 const CEILING_BURST: (f64, f64) = (0.05, 2.0 * PACKET);
 /// No sender is held to less than this.
 const RATE_MIN: f64 = 4.0 * PACKET;
@@ -95,6 +103,8 @@ pub struct Downlink {
     senders: Senders,
     grants: Grants,
     slowness: Slowness,
+    drops: Drops,
+    leeway: Leeway,
     /// Running totals, as in a [`Reading`].
     carried: f64,
     allowed: f64,
@@ -113,6 +123,8 @@ struct Division {
     /// Below that, a link has this much, and this many times its rate.
     even: f64,
     per_rate: f64,
+    /// The most that any link may send at once.
+    burst: f64,
 }
 
 impl Default for Downlink {
@@ -122,6 +134,8 @@ impl Default for Downlink {
             senders: Senders::default(),
             grants: Grants::default(),
             slowness: Slowness::default(),
+            drops: Drops::default(),
+            leeway: Leeway::default(),
             carried: 0.0,
             allowed: 0.0,
             stretch: Stretch::default(),
@@ -132,12 +146,13 @@ impl Default for Downlink {
 }
 
 impl Downlink {
-    /// A packet of this link has stood in queues for `wait`, not counting its sender's own.
+    /// A packet of this link has stood in queues for `wait`, not counting its sender's own. If
+    /// too much has been taken off, that is negative.
     pub fn waited(&mut self, link: u64, wait: f64, round_trip: f64) {
         self.senders.waited(link, wait, round_trip);
         if self.governor.is_playing() {
             let packet_time = PACKET / self.governor.best_speed().max(self.governor.speed());
-            self.senders.observe_jitter(link, wait, packet_time);
+            self.senders.observe_jitter(link, wait.max(0.0), packet_time);
         }
     }
 
@@ -186,10 +201,9 @@ impl Downlink {
 
     /// What this link's sender is to be told.
     pub fn cap(&self, link: u64) -> Option<Cap> {
-        let Division { total, each, even, per_rate } = self.division?;
+        let Division { each, even, per_rate, burst, .. } = self.division?;
         let rate = each.min((even + per_rate * self.senders.rate_of(link)).max(PORTION_MIN));
-        let burst = (total * BURST_TIME.0).min(rate * BURST_TIME.1);
-        Some(Cap { rate, burst: burst.max(2.0 * PACKET) })
+        Some(Cap { rate, burst: burst.min(rate * BURST_TIME.1).max(2.0 * PACKET) })
     }
 
     /// The queue that stands now, at the least.
@@ -213,7 +227,7 @@ impl Downlink {
         let is_known = self.governor.has_been_full() || self.governor.is_playing();
         let found = (is_known || self.senders.links().len() >= CROWD).then(|| self.rate(now, lag));
         let total = found.into_iter().chain(limit).min_by(f64::total_cmp);
-        self.division = total.map(|it| self.divide(it, is_known || total == limit));
+        self.division = total.map(|it| self.divide(now, it, is_known || total == limit));
         let speed = self.governor.speed();
         let (total, each) = self.division.map_or((speed, speed), |it| (it.total, it.each));
         self.grants.push(Grant { at: now, total, each });
@@ -238,6 +252,8 @@ impl Downlink {
         let doubt = DOUBT.0 * (self.governor.shortfall() / DOUBT.1).min(1.0);
         let queue = (queue - if is_crowd { doubt } else { 0.0 }).max(0.0);
         let was_empty = queue < self.governor.empty() / 2.0;
+        let (wait, losses) =
+            (self.senders.middle_wait(), self.senders.hear_losses(length, self.carried));
         let bytes = self.senders.end_round(now, length, was_empty, &self.grants);
         self.carried += bytes;
         let lag = self.senders.round_trip() + self.round();
@@ -249,7 +265,15 @@ impl Downlink {
             self.governor.set_jitter(self.senders.shared_jitter());
         }
         self.governor.observe(now, reading);
-        self.follow_use(length, queue, bytes / granted.min(self.governor.speed()));
+        let speed = self.governor.speed();
+        if let Some(wait) = wait {
+            let (rate, has_been_full) = (self.senders.rate(), self.governor.has_been_full());
+            let round = Round { now, length, lag, wait, losses, rate, has_been_full };
+            let finding = self.drops.observe(round);
+            self.leeway.observe(round, finding, speed.max(self.governor.best_speed()));
+        }
+        let wanted = granted.min(speed).min(self.leeway.ceiling().unwrap_or(speed));
+        self.follow_use(length, queue, bytes / wanted);
         lag
     }
 
@@ -262,6 +286,7 @@ impl Downlink {
             queue,
             busy: self.senders.rate() / speed,
             is_capped: self.is_capped(),
+            drops: self.drops.is_blamed(),
         };
         match Stretch::is_chatter_heavy(speed) {
             _ if self.governor.is_playing() => self.stretch = Stretch::default(),
@@ -286,12 +311,17 @@ impl Downlink {
         // The first search builds the same queue within one lag, and so finds a fast line in half the time.
         let is_searching = !self.governor.has_been_full() && !self.governor.is_playing();
         let settle_time = if is_searching { lag.min(SETTLE_TIME) } else { SETTLE_TIME };
-        self.stretch.0
-            * self.governor.rate(now, queue + growth - cushion, settle_time.max(lag / 2.0))
+        let rate = self.governor.rate(now, queue + growth - cushion, settle_time.max(lag / 2.0));
+        self.stretch.0 * rate.min(self.held_to(now).unwrap_or(rate))
+    }
+
+    /// The most that is to arrive, if the queue drops packets or is being tested for that.
+    fn held_to(&self, now: f64) -> Option<f64> {
+        self.leeway.ceiling().into_iter().chain(self.drops.dip(now)).reduce(f64::min)
     }
 
     /// The `total` is a measured or configured speed if it `is_known`.
-    fn divide(&self, total: f64, is_known: bool) -> Division {
+    fn divide(&self, now: f64, total: f64, is_known: bool) -> Division {
         // Loss, or a coarse timer, keeps even the busiest link below its cap.
         let busiest = self.senders.parts().fold(f64::MIN_POSITIVE, f64::max);
         let power = if self.governor.is_playing() { PART_POWER.1 } else { 1.0 };
@@ -302,7 +332,9 @@ impl Downlink {
         let (promised, arriving) = (times * total, self.senders.rate());
         let per_rate = ((1.0 - PORTION.0) * promised / arriving).min(PORTION.1);
         let even = (promised - per_rate * arriving) / self.senders.links().len().max(1) as f64;
-        Division { total, each: (total / count.max(1.0)).max(RATE_MIN), even, per_rate }
+        let burst =
+            total * if self.held_to(now).is_some() { GENTLE_BURST_TIME } else { BURST_TIME.0 };
+        Division { total, each: (total / count.max(1.0)).max(RATE_MIN), even, per_rate, burst }
     }
 
     fn round(&self) -> f64 {

@@ -14,6 +14,7 @@ pub(crate) use history::Reading;
 use history::{Flow, History};
 use restraint::Restraint;
 use rivalry::Rivalry;
+pub(crate) use rivalry::SHARE as RIVAL_SHARE;
 
 use crate::PACKET;
 

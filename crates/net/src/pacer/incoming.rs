@@ -170,7 +170,7 @@ impl Pacer {
         let own = Duration::from_millis(note.own_queue.min(OWN_QUEUE_MAX).into());
         let known_queue = own.as_secs_f64() + self.downlink.queue();
         if let Some(wait) = feedback.on_note(times, known_queue, seconds, now) {
-            let wait = wait.saturating_sub(own + in_tunnel).as_secs_f64();
+            let wait = wait - (own + in_tunnel).as_secs_f64();
             if room.is_in_use() {
                 self.race.waited(wait);
                 self.downlink.waited(link, wait, told.round_trip.as_secs_f64());

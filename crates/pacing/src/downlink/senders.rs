@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::ROUND_TRIP_MAX;
+use super::drops::Tally;
 use super::grants::Grants;
 use super::jitter::Jitter;
 use crate::{Loss, PACKET};
@@ -16,6 +17,14 @@ const YOUTH: f64 = 3.0;
 const BORNE_OUT: f64 = 2.0;
 /// A short buffer overflows before its delay shows, so heavy loss counts as this long a wait.
 const OVERFLOW_WAIT: f64 = 0.025;
+/// Any sender can skip numbers, so a link's losses count only as far as it has a *say*. Each loss that
+/// counts earns so much more say, and so does each second, which the links share by their bytes. So liars
+/// who bring a third of those can only add a little to what the others have lost.
+const SAY_EARNED: (f64, f64) = (1.5, 0.25);
+/// So do a download's first packets, up to the first figure: one for so many of them.
+const SAY_AT_FIRST: (f64, f64) = (16.0, 500.0);
+/// A link can save up this much.
+const SAY_MAX: f64 = 2.0;
 
 /// The links that have lately sent.
 #[derive(Debug, Default)]
@@ -27,6 +36,10 @@ struct Sender {
     wait: Option<f64>,
     bytes: f64,
     lost: f64,
+    /// The sum of its waits in this round, and their number.
+    waits: (f64, f64),
+    /// See [`SAY_EARNED`].
+    say: f64,
     loss: Loss,
     jitter: Jitter,
     /// Averages of its rate, and of the most that any sender was allowed when that was sent.
@@ -39,7 +52,8 @@ struct Sender {
 impl Senders {
     pub(super) fn waited(&mut self, link: u64, wait: f64, round_trip: f64) {
         let sender = self.0.entry(link).or_default();
-        let wait = if sender.loss.overflow() > 0.0 { wait.max(OVERFLOW_WAIT) } else { wait };
+        sender.waits = (sender.waits.0 + wait, sender.waits.1 + 1.0);
+        let wait = wait.max(if sender.loss.overflow() > 0.0 { OVERFLOW_WAIT } else { 0.0 });
         sender.wait = Some(sender.wait.map_or(wait, |least| least.min(wait)));
         sender.round_trip = round_trip.min(ROUND_TRIP_MAX);
     }
@@ -88,6 +102,38 @@ impl Senders {
         Some(median.min(BORNE_OUT * waits[last / 4].0))
     }
 
+    /// The median, by bytes, of each link's mean wait in this round. It has less noise than the shared
+    /// wait, and is not cut off at zero, so it shows a queue of a few milliseconds come and go.
+    pub(super) fn middle_wait(&self) -> Option<f64> {
+        let heard = self.0.values().filter(|it| it.waits.1 > 0.0);
+        let mut waits: Vec<_> = heard.map(|it| (it.waits.0 / it.waits.1, it.rate)).collect();
+        waits.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        let mut above = waits.iter().map(|(_, rate)| rate).sum::<f64>() / 2.0;
+        let middle = waits.into_iter().find(|(_, rate)| {
+            above -= rate;
+            above <= 0.0
+        });
+        middle.map(|(wait, _)| wait)
+    }
+
+    /// This round's packets and losses, as far as their links have a say. So many bytes were `carried` before.
+    pub(super) fn hear_losses(&mut self, length: f64, carried: f64) -> Tally {
+        let mut heard = Tally::default();
+        for sender in self.0.values_mut() {
+            // Losses that come together often have one cause.
+            let lost = sender.lost.sqrt().min(sender.say);
+            heard.packets += sender.bytes / PACKET * sender.say.min(1.0);
+            heard.lost += lost;
+            sender.say -= lost;
+        }
+        let (rate, first_bytes) = (self.rate().max(1.0), SAY_AT_FIRST.1 * PACKET);
+        let at_first =
+            if carried < SAY_AT_FIRST.0 * first_bytes { rate / first_bytes } else { 0.0 };
+        let earned = (SAY_EARNED.0 * heard.lost + (SAY_EARNED.1 + at_first) * length) / rate;
+        self.0.values_mut().for_each(|it| it.say = SAY_MAX.min(it.say + earned * it.rate));
+        heard
+    }
+
     /// Returns the bytes that the round has brought.
     pub(super) fn end_round(
         &mut self,
@@ -101,7 +147,7 @@ impl Senders {
         self.0.retain(|_, sender| {
             let (bytes, lost) =
                 (std::mem::take(&mut sender.bytes), std::mem::take(&mut sender.lost));
-            total += bytes;
+            (total, sender.waits) = (total + bytes, (0.0, 0.0));
             sender.jitter.age(length, all_lost);
             sender.loss.record(now, bytes / PACKET + lost, lost);
             sender.rate += (bytes / length - sender.rate) * weight;

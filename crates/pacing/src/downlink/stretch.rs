@@ -5,7 +5,8 @@
 //! with that idle time, and so lengthens the queue only as far as these senders need.
 
 /// The share of its time that the line may stand idle. Less would cost much queue and gain little.
-const IDLE: f64 = 0.007;
+/// The second figure is for a line that drops packets from such a queue.
+const IDLE: (f64, f64) = (0.007, 0.05);
 /// The total is stretched by at most this factor. Each second of idleness adds 1 to it.
 const MOST: f64 = 1.3;
 /// If less than this share of the speed arrives, senders are short, and higher caps would not help.
@@ -30,6 +31,8 @@ pub(super) struct Use {
     pub(super) busy: f64,
     /// Whether a link would send more under a higher cap.
     pub(super) is_capped: bool,
+    /// Whether the line's queue is known to drop packets.
+    pub(super) drops: bool,
 }
 
 /// The factor by which the total is stretched.
@@ -49,8 +52,9 @@ impl Stretch {
 
     /// For a line whose speed is known.
     pub(super) fn follow_idleness(&mut self, round: Use) {
-        let Use { seconds, idle, queue, busy, is_capped } = round;
-        let step = if is_capped && busy > BUSY { idle - IDLE * seconds } else { -FADING * seconds };
+        let Use { seconds, idle, queue, busy, is_capped, drops } = round;
+        let forgiven = seconds * if drops { IDLE.1 } else { IDLE.0 };
+        let step = if is_capped && busy > BUSY { idle - forgiven } else { -FADING * seconds };
         let relief = (queue - LONG_QUEUE.0).max(0.0) * LONG_QUEUE.1 * seconds;
         self.0 = (self.0 + step - relief).clamp(1.0, MOST);
     }

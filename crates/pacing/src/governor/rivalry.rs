@@ -11,7 +11,7 @@
 use super::{Flow, NEAR, Reading, SPEED_MIN};
 
 /// However long the queue, we keep this share of the line, less what the pauses cost.
-const SHARE: f64 = 0.47;
+pub(crate) const SHARE: f64 = 0.47;
 /// But we send at most this many times what gets through.
 const PUSH: f64 = 1.3;
 /// Seconds that a change needs, beyond the lag, to show in a whole [`Flow`].

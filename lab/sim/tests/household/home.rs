@@ -210,7 +210,7 @@ impl Home {
         {
             self.downlink.received(link as u64, PACKET as usize, missed);
             if let Some(sent) = noted {
-                let wait = (now - sent - excused).max(0.0);
+                let wait = now - sent - excused;
                 self.downlink.waited(link as u64, wait, self.line.round_trip + now - sent);
                 if self.downlink.is_due(now) {
                     self.downlink.advance(now, None);

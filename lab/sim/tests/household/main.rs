@@ -63,3 +63,90 @@ fn a_swarm_leaves_a_tcp_download_a_third_of_a_plain_line() {
         );
     }
 }
+
+const PIE: Line = Line { pie_ms: Some(10.0), ..PLAIN };
+
+/// PIE, and short buffers.
+fn lines_that_drop() -> [Line; 4] {
+    let short = |buffer| Line { buffer, ..PLAIN };
+    [PIE, Line { pie_ms: Some(5.0), mbit: 100.0, ..PLAIN }, short(0.015), short(0.025)]
+}
+
+fn steady(count: usize) -> Vec<Sender> {
+    vec![Sender::default(); count]
+}
+
+#[test]
+fn a_tcp_download_keeps_a_third_behind_a_queue_that_drops() {
+    for (line, seed) in lines_that_drop().into_iter().zip(SEEDS) {
+        for (senders, starts_at) in [(steady(1), 5.0), (steady(5), 0.0), (swarm(line), 5.0)] {
+            let mut home = Home::new(line, senders, seed);
+            home.run(starts_at);
+            home.tcp = Some(Cubic::new(line.round_trip));
+            home.run(10.0);
+            let beside = home.run(30.0);
+            let case = format!("{beside:?} with {} senders on {line:?}", home.senders.len());
+            assert!(beside.ours.min(beside.tcp) > 1.0 / 3.0 && beside.game_lost < 0.005, "{case}");
+            home.tcp = None;
+            home.run(10.0);
+            let afterwards = home.run(10.0);
+            assert!(afterwards.ours > 0.85, "{afterwards:?} after {case}");
+        }
+    }
+}
+
+#[test]
+fn alone_behind_a_queue_that_drops_we_fill_the_line_and_spare_the_game() {
+    for (line, seed) in lines_that_drop().into_iter().zip(SEEDS) {
+        for (senders, least) in [(steady(1), 0.97), (steady(5), 0.97), (swarm(line), 0.88)] {
+            let mut home = Home::new(line, senders, seed);
+            home.run(20.0);
+            let alone = home.run(30.0);
+            assert!(alone.ours > least && alone.game_lost < 0.005, "{alone:?} on {line:?}");
+        }
+    }
+}
+
+#[test]
+fn random_loss_is_not_blamed_on_the_queue() {
+    for (loss, seed) in [0.04, 0.02, 0.002, 0.0002].into_iter().zip(SEEDS) {
+        let line = Line { loss, ..PLAIN };
+        for senders in [steady(1), steady(5), swarm(line)] {
+            let mut home = Home::new(line, senders, seed);
+            home.run(2.0);
+            let outcome = home.run(40.0);
+            assert!(
+                outcome.ours > 0.97,
+                "{outcome:?} with {} senders on {line:?}",
+                home.senders.len()
+            );
+        }
+    }
+}
+
+#[test]
+fn loss_that_begins_later_is_not_blamed_on_the_queue_for_long() {
+    for (line, seed) in [PLAIN, PIE].into_iter().zip(SEEDS) {
+        let mut home = Home::new(line, steady(5), seed);
+        home.run(30.0);
+        home.line.loss = 0.02;
+        home.run(10.0);
+        let outcome = home.run(20.0);
+        assert!(outcome.ours > 0.95, "{outcome:?} on {line:?}");
+    }
+}
+
+/// They skip numbers just when a queue would drop, and bring three tenths of the bytes.
+#[test]
+fn senders_that_fake_losses_do_not_slow_the_others() {
+    for (line, lies_above) in [(PLAIN, 0.012), (PIE, 0.003)] {
+        for seed in SEEDS {
+            let mut senders = steady(10);
+            senders[..3].iter_mut().for_each(|it| it.lies_above = Some(lies_above));
+            let mut home = Home::new(line, senders, seed);
+            home.run(10.0);
+            let outcome = home.run(60.0);
+            assert!(outcome.ours > 0.95, "{outcome:?} on {line:?}");
+        }
+    }
+}
