@@ -59,10 +59,20 @@ pub struct Channel {
     arrivals: Arrivals,
     waste: Waste,
     answers: Answers,
+    marks: Marks,
     /// What the next packet must have in it.
     owes_credit: bool,
     owes_ping: bool,
     owes_response: Option<u64>,
+}
+
+/// Whether routers may mark our packets of Bulk with ECN.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Marks {
+    /// As the other end's last note said.
+    Wanted(bool),
+    /// Such packets have gone unanswered, and a few routers drop them all.
+    GivenUp,
 }
 
 /// What a channel must know of the path that its packets take.
@@ -127,6 +137,7 @@ impl Channel {
             arrivals: Arrivals::default(),
             waste: Waste::new(now),
             answers: Answers::new(now),
+            marks: Marks::Wanted(false),
             owes_credit: false,
             owes_ping: false,
             owes_response: None,
@@ -293,7 +304,12 @@ impl Channel {
                         .for_each(|(it, limit)| it.set_credit(limit));
                     ack_delay.get_or_insert(ACK_DELAY);
                 }
-                Part::Note(note) => arrivals.push(Arrival::Note(note)),
+                Part::Note(note) => {
+                    if let Marks::Wanted(is_wanted) = &mut self.marks {
+                        *is_wanted = note.wants_marks;
+                    }
+                    arrivals.push(Arrival::Note(note));
+                }
                 Part::Ping(_) => ack_delay = Some(Duration::ZERO),
                 Part::Challenge(token) => challenge = Some(token),
                 Part::Response(token) => arrivals.push(Arrival::Response(token)),
@@ -333,6 +349,9 @@ impl Channel {
         let (outboxes, owes_credit) = (&mut self.outboxes, &mut self.owes_credit);
         self.owes_ping =
             self.flight.on_deadline(now, |load| resend(load, outboxes, owes_credit, now));
+        if self.owes_ping && self.marks == Marks::Wanted(true) {
+            self.marks = Marks::GivenUp;
+        }
         self.owes_ping && self.is_unanswered()
     }
 

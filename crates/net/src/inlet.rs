@@ -4,8 +4,15 @@ use std::sync::{Arc, OnceLock};
 
 use crate::path::Path;
 
-/// One sender's datagrams, end to end: all of the given length, but for the last.
-pub(crate) type Run<'a> = (Path, &'a mut [u8], usize);
+/// One sender's datagrams, end to end.
+pub(crate) struct Run<'a> {
+    pub(crate) from: Path,
+    pub(crate) datagrams: &'a mut [u8],
+    /// The length of each, but for the last.
+    pub(crate) each_len: usize,
+    /// Whether a router has marked them with ECN. The system joins only datagrams that agree in that.
+    pub(crate) is_marked: bool,
+}
 
 type Take = dyn Fn(&mut dyn Iterator<Item = Run>) + Send + Sync;
 
@@ -22,13 +29,15 @@ impl Inlet {
     }
 
     pub(crate) fn take(&self, from: &Path, datagrams: &mut [u8], each_len: usize) {
-        self.take_all([(from.clone(), datagrams, each_len)].into_iter());
+        self.take_all(
+            [Run { from: from.clone(), datagrams, each_len, is_marked: false }].into_iter(),
+        );
     }
 
     /// Takes all that one system call has read.
     pub(crate) fn take_all<'a>(&self, runs: impl Iterator<Item = Run<'a>>) {
         if let Some(take) = self.0.get() {
-            take(&mut runs.filter(|&(.., each_len)| each_len > 0));
+            take(&mut runs.filter(|run| run.each_len > 0));
         }
     }
 }

@@ -98,7 +98,7 @@ impl Lines {
     ) {
         let id_of = |packet: &[u8]| wire::header(packet).map(|(id, _)| id);
         let mut locked = self.locked();
-        for (from, bytes, each_len) in runs {
+        for Run { from, datagrams: bytes, each_len, is_marked } in runs {
             nap::on_read(bytes.len());
             let mut datagrams = bytes.chunks_mut(each_len).peekable();
             while let Some(first) = datagrams.next() {
@@ -108,7 +108,7 @@ impl Lines {
                     continue;
                 };
                 let rest = std::iter::from_fn(|| datagrams.next_if(|it| id_of(it) == Some(id)));
-                locked.receive(id, &from, [first].into_iter().chain(rest));
+                locked.receive(id, (&from, is_marked), [first].into_iter().chain(rest));
             }
         }
     }
@@ -127,7 +127,12 @@ impl Locked<'_> {
         &mut self.held.get_or_insert_with(|| (line, self.lines.pacer(line))).1
     }
 
-    fn receive<'a>(&mut self, id: u32, from: &Path, packets: impl Iterator<Item = &'a mut [u8]>) {
+    fn receive<'a>(
+        &mut self,
+        id: u32,
+        from: (&Path, bool),
+        packets: impl Iterator<Item = &'a mut [u8]>,
+    ) {
         match Line::ALL.into_iter().find_map(|line| self.pacer(line).link_of(id)) {
             Some(link) => self.pacer(Line::of(link)).receive(link, from, packets, Instant::now()),
             None => {

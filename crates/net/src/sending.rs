@@ -16,7 +16,7 @@ use tokio::{
 use crate::{
     lines::{Line, Lines},
     pacer::{Outgoing, Task},
-    socket::TooLarge,
+    socket::{Form, TooLarge},
     transport::Transport,
 };
 
@@ -96,5 +96,6 @@ pub(crate) fn send(
 ) -> Option<TooLarge> {
     outgoing.batch.seal_into(buffer);
     let Outgoing { path, batch, .. } = outgoing;
-    buffer.chunks(batch.run_len()).find_map(|run| transport.send_all(path, run, batch.packet_len()))
+    let form = Form { each_len: batch.packet_len(), allows_marks: batch.allows_marks };
+    buffer.chunks(batch.run_len()).find_map(|run| transport.send_all(path, run, form))
 }

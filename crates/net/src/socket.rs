@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use noq_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use noq_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, Transmit, UdpSocketState};
 use rand::seq::IteratorRandom;
 use socket2::{Domain, Protocol, Type};
 use tokio::{
@@ -23,7 +23,12 @@ use tokio::{
 };
 
 use self::watched::Watched;
-use crate::{descriptors, inlet::Inlet, locks::lock, path::Path};
+use crate::{
+    descriptors,
+    inlet::{Inlet, Run},
+    locks::lock,
+    path::Path,
+};
 
 /// What a socket asks of the system, each way. It may be granted less.
 pub(crate) const BUFFER_WANTED: usize = 7 << 20;
@@ -41,6 +46,21 @@ const ERRORS_MAX: usize = 100;
 const WSAENETRESET: i32 = 10_052;
 /// The pause before each try at binding a socket again.
 const REBIND_PAUSE: Duration = Duration::from_millis(250);
+
+/// How datagrams that lie end to end are to be sent.
+#[derive(Clone, Copy)]
+pub(crate) struct Form {
+    /// The length of each, but for the last.
+    pub(crate) each_len: usize,
+    /// Whether routers may mark them with ECN, in place of dropping them.
+    pub(crate) allows_marks: bool,
+}
+
+impl Form {
+    pub(crate) fn of(datagram: &[u8]) -> Self {
+        Self { each_len: datagram.len(), allows_marks: false }
+    }
+}
 
 pub(crate) struct Sockets {
     /// The one that was asked for, and perhaps one for IPv6 beside it.
@@ -126,14 +146,15 @@ impl Sockets {
         self.scanning.get_or_init(open_all)
     }
 
-    /// Sends datagrams that are all `each_len` long, but for the last. It never waits, since one full
+    /// Sends datagrams that lie end to end. It never waits, since one full
     /// path must not hold up the others. What cannot be sent is lost.
-    pub(crate) fn send(&self, path: &Path, datagrams: &[u8], each_len: usize) -> Option<TooLarge> {
+    pub(crate) fn send(&self, path: &Path, datagrams: &[u8], form: Form) -> Option<TooLarge> {
+        let each_len = form.each_len;
         let (slot, remote, local) = self.ends_of(path)?;
         let socket = lock(&slot.socket).upgrade()?;
         let _usual = socket.hop_limit.read();
         for batch in datagrams.chunks(socket.batch_max.load(Relaxed).saturating_mul(each_len)) {
-            let Err(error) = socket.send(remote, local, batch, each_len) else { continue };
+            let Err(error) = socket.send(remote, local, batch, form) else { continue };
             // Apple's systems say so of a socket that they took away during a suspend.
             if matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::NotConnected) {
                 slot.is_broken.notify_one();
@@ -154,7 +175,7 @@ impl Sockets {
             _ => (options.unicast_hops_v6().ok()?, socket2::Socket::set_unicast_hops_v6),
         };
         set(&options, hops.into()).ok()?;
-        socket.send(remote, local, datagram, datagram.len()).ok();
+        socket.send(remote, local, datagram, Form::of(datagram)).ok();
         set(&options, usual).ok()
     }
 
@@ -252,12 +273,12 @@ impl Socket {
         remote: SocketAddr,
         local: Option<IpAddr>,
         batch: &[u8],
-        each_len: usize,
+        form: Form,
     ) -> io::Result<()> {
+        let (each_len, ecn) = (form.each_len, form.allows_marks.then_some(EcnCodepoint::Ect0));
         let send = |src_ip, contents: &[u8]| {
             let segment_size = (contents.len() > each_len).then_some(each_len);
-            let transmit =
-                Transmit { destination: remote, ecn: None, contents, segment_size, src_ip };
+            let transmit = Transmit { destination: remote, ecn, contents, segment_size, src_ip };
             self.state.try_send(self.udp.as_socket(), &transmit)
         };
         match send(local, batch) {
@@ -275,7 +296,7 @@ impl Socket {
                 })
             }
             // We may have lost that address. The other end follows us to the new one.
-            Err(_) if local.is_some() => self.send(remote, None, batch, each_len),
+            Err(_) if local.is_some() => self.send(remote, None, batch, form),
             // Older kernels say only of a lone datagram that it is too large.
             Err(_) if batch.len() > each_len => send(None, &batch[..each_len]),
             outcome => outcome,
@@ -312,8 +333,36 @@ impl Socket {
                 Some(socket) => Path::Scanned { socket, remote: meta.addr },
                 None => Path::Udp { remote: meta.addr, local: meta.dst_ip },
             };
-            (from, &mut part[..meta.len], meta.stride)
+            let is_marked = meta.ecn == Some(EcnCodepoint::Ce);
+            Run { from, datagrams: &mut part[..meta.len], each_len: meta.stride, is_marked }
         }));
         Ok(count)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn marks_are_allowed_and_read() {
+        let (any, inlet) = (SocketAddr::from(([127, 0, 0, 1], 0)), Inlet::default());
+        let (tell, mut told) = tokio::sync::mpsc::unbounded_channel();
+        inlet.lead_to(move |runs| runs.for_each(|run| _ = tell.send(run.is_marked)));
+        let (ours, router) = (Sockets::bind(any, None, inlet).unwrap(), Socket::bind(any).unwrap());
+        for (allows_marks, mark) in [(true, Some(EcnCodepoint::Ce)), (false, None)] {
+            ours.send(&Path::udp(router.bound), b"x", Form { each_len: 1, allows_marks });
+            let read = || {
+                let (mut bytes, mut meta) = ([0; 8], [RecvMeta::default()]);
+                let parts = &mut [IoSliceMut::new(&mut bytes)];
+                router.state.recv(router.udp.as_socket(), parts, &mut meta).map(|_| meta[0].ecn)
+            };
+            let ecn = router.udp.read_with(read).await.unwrap();
+            assert_eq!(ecn, allows_marks.then_some(EcnCodepoint::Ect0));
+            let (destination, contents, segment_size) = (ours.bound()[0], b"y", None);
+            let back = Transmit { destination, ecn: mark, contents, segment_size, src_ip: None };
+            router.state.try_send(router.udp.as_socket(), &back).unwrap();
+            assert_eq!(told.recv().await, Some(allows_marks));
+        }
     }
 }

@@ -11,7 +11,7 @@ use crate::{
     inlet::Inlet,
     path::{Key, Path, Source},
     relay::{Clients, Server},
-    socket::{Sockets, TooLarge},
+    socket::{Form, Sockets, TooLarge},
 };
 
 /// How many of the system's free UDP ports are tried for one that is free on TCP too.
@@ -48,21 +48,17 @@ impl Transport {
     }
 
     pub(crate) fn send(&self, path: &Path, datagram: &[u8]) {
-        self.send_all(path, datagram, datagram.len());
+        self.send_all(path, datagram, Form::of(datagram));
     }
 
-    /// Sends datagrams that are all `each_len` long, but for the last. It never waits. What cannot be
+    /// Sends datagrams end to end. It never waits. What cannot be
     /// sent is lost.
-    pub(crate) fn send_all(
-        &self,
-        path: &Path,
-        datagrams: &[u8],
-        each_len: usize,
-    ) -> Option<TooLarge> {
+    pub(crate) fn send_all(&self, path: &Path, datagrams: &[u8], form: Form) -> Option<TooLarge> {
+        let each_len = form.each_len;
         match *path {
             _ if datagrams.is_empty() => None,
             Path::Udp { .. } | Path::Scanned { .. } => {
-                return self.sockets.send(path, datagrams, each_len);
+                return self.sockets.send(path, datagrams, form);
             }
             Path::Tunnel(_) | Path::Relayed { .. } => self.clients.send(path, datagrams, each_len),
             Path::Visitor { number, .. } => {

@@ -4,8 +4,9 @@
 //! divided among those who are sending: one with less to give stays under its cap, and leaves the rest
 //! to the others. A rate needs no scaling by the round trip, so far senders get as much as near ones.
 //!
-//! A queue that drops packets before it grows long is found by [`Drops`], and [`Leeway`] then lowers the total.
+//! Behind a queue that drops packets before it grows long, [`Congestion`] lowers the total.
 
+mod congestion;
 mod drops;
 mod grants;
 mod jitter;
@@ -16,9 +17,9 @@ mod stretch;
 #[cfg(test)]
 mod tests;
 
-use drops::{Drops, Round};
+use congestion::Congestion;
+use drops::Round;
 use grants::{Grant, Grants};
-use leeway::Leeway;
 use senders::Senders;
 use slowness::Slowness;
 use stretch::{Stretch, Use};
@@ -103,8 +104,7 @@ pub struct Downlink {
     senders: Senders,
     grants: Grants,
     slowness: Slowness,
-    drops: Drops,
-    leeway: Leeway,
+    congestion: Congestion,
     /// Running totals, as in a [`Reading`].
     carried: f64,
     allowed: f64,
@@ -134,8 +134,7 @@ impl Default for Downlink {
             senders: Senders::default(),
             grants: Grants::default(),
             slowness: Slowness::default(),
-            drops: Drops::default(),
-            leeway: Leeway::default(),
+            congestion: Congestion::default(),
             carried: 0.0,
             allowed: 0.0,
             stretch: Stretch::default(),
@@ -160,6 +159,16 @@ impl Downlink {
     pub fn received(&mut self, link: u64, bytes: usize, lost_packets: usize) {
         self.senders.received(link, bytes, lost_packets);
         self.slowness.count_lost(lost_packets);
+    }
+
+    /// So many of the packets that have come by this link had an ECN mark.
+    pub fn marked(&mut self, link: u64, packets: usize) {
+        self.senders.marked(link, packets);
+    }
+
+    /// Whether senders should let routers mark their blocks' packets with ECN, in place of dropping them.
+    pub fn wants_marks(&self) -> bool {
+        self.congestion.wants_marks()
     }
 
     /// Whether to leave half of the downlink idle, for a game.
@@ -267,12 +276,11 @@ impl Downlink {
         self.governor.observe(now, reading);
         let speed = self.governor.speed();
         if let Some(wait) = wait {
-            let (rate, has_been_full) = (self.senders.rate(), self.governor.has_been_full());
-            let round = Round { now, length, lag, wait, losses, rate, has_been_full };
-            let finding = self.drops.observe(round);
-            self.leeway.observe(round, finding, speed.max(self.governor.best_speed()));
+            let (rate, may_test) = (self.senders.rate(), self.governor.has_been_full());
+            let round = Round { now, length, lag, wait, rate, may_test };
+            self.congestion.observe(round, losses, speed.max(self.governor.best_speed()));
         }
-        let wanted = granted.min(speed).min(self.leeway.ceiling().unwrap_or(speed));
+        let wanted = granted.min(speed).min(self.congestion.ceiling().unwrap_or(speed));
         self.follow_use(length, queue, bytes / wanted);
         lag
     }
@@ -286,7 +294,7 @@ impl Downlink {
             queue,
             busy: self.senders.rate() / speed,
             is_capped: self.is_capped(),
-            drops: self.drops.is_blamed(),
+            drops: self.congestion.is_blamed(),
         };
         match Stretch::is_chatter_heavy(speed) {
             _ if self.governor.is_playing() => self.stretch = Stretch::default(),
@@ -312,12 +320,7 @@ impl Downlink {
         let is_searching = !self.governor.has_been_full() && !self.governor.is_playing();
         let settle_time = if is_searching { lag.min(SETTLE_TIME) } else { SETTLE_TIME };
         let rate = self.governor.rate(now, queue + growth - cushion, settle_time.max(lag / 2.0));
-        self.stretch.0 * rate.min(self.held_to(now).unwrap_or(rate))
-    }
-
-    /// The most that is to arrive, if the queue drops packets or is being tested for that.
-    fn held_to(&self, now: f64) -> Option<f64> {
-        self.leeway.ceiling().into_iter().chain(self.drops.dip(now)).reduce(f64::min)
+        self.stretch.0 * rate.min(self.congestion.held_to(now).unwrap_or(rate))
     }
 
     /// The `total` is a measured or configured speed if it `is_known`.
@@ -332,8 +335,8 @@ impl Downlink {
         let (promised, arriving) = (times * total, self.senders.rate());
         let per_rate = ((1.0 - PORTION.0) * promised / arriving).min(PORTION.1);
         let even = (promised - per_rate * arriving) / self.senders.links().len().max(1) as f64;
-        let burst =
-            total * if self.held_to(now).is_some() { GENTLE_BURST_TIME } else { BURST_TIME.0 };
+        let burst = total
+            * if self.congestion.held_to(now).is_some() { GENTLE_BURST_TIME } else { BURST_TIME.0 };
         Division { total, each: (total / count.max(1.0)).max(RATE_MIN), even, per_rate, burst }
     }
 

@@ -28,6 +28,8 @@ pub struct Batch {
     packet_len: usize,
     /// Whether the system may be given them all as one.
     is_joined: bool,
+    /// Whether routers may mark them with ECN.
+    pub(crate) allows_marks: bool,
     /// Where the packet that is being written starts.
     start: usize,
 }
@@ -42,8 +44,8 @@ struct Gap {
 
 impl Batch {
     pub(super) fn new(key: Arc<Key>, packet_len: usize, is_joined: bool) -> Self {
-        let (bytes, gaps, sources, gaps_len, start) = Default::default();
-        Self { key, bytes, gaps, sources, gaps_len, packet_len, is_joined, start }
+        let (bytes, gaps, sources, gaps_len, allows_marks, start) = Default::default();
+        Self { key, bytes, gaps, sources, gaps_len, packet_len, is_joined, allows_marks, start }
     }
 
     fn len(&self) -> usize {

@@ -21,6 +21,9 @@ struct Pair {
     trouble: f64,
     packet_max: usize,
     drops_batches: bool,
+    /// Whether packets that allow ECN's marks are dropped, and how many batches have allowed them.
+    drops_markable: bool,
+    markable: usize,
     /// The chance that a packet is late, and by how many steps.
     late: (f64, u32),
 }
@@ -40,6 +43,8 @@ impl Pair {
             trouble,
             packet_max: DATAGRAM_MAX,
             drops_batches: false,
+            drops_markable: false,
+            markable: 0,
             late: (0.0, 0),
         }
     }
@@ -65,6 +70,8 @@ impl Pair {
         assert!(end.deadline().is_none_or(|at| at > now), "the pump would spin");
         let is_dropped = |it: &Batch| it.size_on_link().min(it.run_len()) > 1_514;
         batches.retain(|it| !(self.drops_batches && is_dropped(it)));
+        self.markable += batches.iter().filter(|it| it.allows_marks).count();
+        batches.retain(|it| !(self.drops_markable && it.allows_marks));
         batches.into_iter().flat_map(packets).collect()
     }
 
@@ -308,4 +315,21 @@ fn short_packets_that_end_no_frame_get_few_answers_and_a_frame_its_own_at_once()
         pair.written(0).into_iter().for_each(|packet| _ = pair.receive(1, packet));
         assert!(pair.ends[1].deadline().unwrap() <= pair.now + ACK_DELAY);
     }
+}
+
+#[test]
+fn blocks_allow_marks_when_asked_unless_the_path_drops_such_packets() {
+    let markable = |wants_marks, drops_markable| {
+        let mut pair = Pair { drops_markable, ..Pair::new(1, 0.0) };
+        let note = Part::Note(Note { wants_marks, ..Note::default() }).to_vec();
+        let packet = pair.ends[1].write_raw(&note, pair.now).unwrap().seal();
+        pair.receive(0, packet);
+        let blocks = [(); 20].map(|()| pair.push(0, Lane::Bulk, 50_000));
+        (0..1_500).for_each(|_| pair.step());
+        assert_eq!(pair.got[1][Lane::Bulk as usize].len(), blocks.len());
+        pair.markable
+    };
+    assert_eq!(markable(false, true), 0);
+    let (passed, dropped) = (markable(true, false), markable(true, true));
+    assert!(passed >= 70 && (1..20).contains(&dropped), "{passed}, {dropped}");
 }

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use patchswarm_pacing::Lane;
 
-use super::{Batch, Channel, flight::Load, outbox::Span};
+use super::{Batch, Channel, Marks, flight::Load, outbox::Span};
 use crate::wire::{DATAGRAM_MAX, Note, PACKET_HEADER, PART_HEADER, PIECE_HEADER, Part, TAG_LEN};
 
 /// Credit that has grown by this fraction of its window goes with any packet.
@@ -46,6 +46,7 @@ impl Channel {
         if lane != Lane::Control {
             batch.reserve(packets);
         }
+        batch.allows_marks |= lane == Lane::Bulk && self.marks == Marks::Wanted(true);
         for _ in 0..packets {
             let has_room = self.flight.has_room(lane);
             self.begin_packet(batch, now);

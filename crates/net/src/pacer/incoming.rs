@@ -12,7 +12,7 @@ use crate::{
     channel::{Arrival, Traffic},
     event::Event,
     path::Path,
-    wire::{Note, Part},
+    wire::{DATAGRAM_MAX, Note, PACKET_HEADERS, Part},
 };
 
 /// Links asked for their word on a doubtful queue: with the one that reported it, a quorum.
@@ -42,11 +42,11 @@ impl Pacer {
         self.ids.get(&id).copied()
     }
 
-    /// Reads one link's packets, which came together.
+    /// Reads one link's packets, which came together, and perhaps with ECN marks.
     pub(crate) fn receive<'a>(
         &mut self,
         link: u64,
-        from: &Path,
+        (from, is_marked): (&Path, bool),
         packets: impl Iterator<Item = &'a mut [u8]>,
         now: Instant,
     ) {
@@ -65,6 +65,10 @@ impl Pacer {
         });
         let counts = room.is_in_use() || arrivals.iter().any(|it| matches!(it, Arrival::Frame(..)));
         let bytes = if counts { channel.traffic().received_bytes - before } else { 0 };
+        // By the bytes, since only genuine packets add to those.
+        if is_marked && bytes > 0 {
+            self.downlink.marked(link, (bytes as usize).div_ceil(DATAGRAM_MAX + PACKET_HEADERS));
+        }
         let wait = throttle.admit(bytes as usize, now);
         let limit = throttle.state(now);
         drop(throttle);
@@ -241,7 +245,7 @@ mod tests {
         pacer::Shared,
         room::Room,
         route::Route,
-        wire::{DATAGRAM_MAX, Piece},
+        wire::Piece,
     };
 
     /// A link brings 20 KB at once, to a limit of 0.1 Mbit/s. Returns whether others' blocks still
@@ -263,7 +267,7 @@ mod tests {
             let piece = Part::Piece(Piece { lane, frame: 0, frame_len: 1 << 16, offset, bytes });
             let parts = [Part::Note(Note::default()).to_vec(), piece.to_vec()].concat();
             let mut packet = caller.write_raw(&parts, now).unwrap().seal();
-            pacer.receive(0, &from, [&mut packet[..]].into_iter(), now);
+            pacer.receive(0, (&from, false), [&mut packet[..]].into_iter(), now);
         }
         let lowest = shared.throttle.lock().unwrap().lowest_lane(now);
         (lowest == Some(Lane::Bulk), pacer.downlink.senders().count())

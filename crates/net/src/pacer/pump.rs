@@ -167,7 +167,7 @@ impl Pacer {
         let Link { channel, feedback, route, .. } = state;
         let note = feedback.note(self.budget.is_at_limit(), now).map(|note| {
             let (sent, own_queue) = (self.budget.wire_time(now), self.budget.own_queue());
-            Note { sent, own_queue, cap, ..note }
+            Note { sent, own_queue, cap, wants_marks: self.downlink.wants_marks(), ..note }
         });
         let burst = if lane == Lane::Bulk { self.scheduler.burst(link) } else { usize::MAX };
         let packets = self.budget.chunk_size().min(burst) / PACKET_PAYLOAD;
@@ -231,7 +231,7 @@ mod tests {
         let notes = Part::Note(Note::default()).to_vec().repeat(128);
         for _ in 0..1_000 {
             let mut packet = theirs.write_raw(&notes, now).unwrap().seal();
-            pacer.receive(0, &way, [&mut packet[..]].into_iter(), now);
+            pacer.receive(0, (&way, false), [&mut packet[..]].into_iter(), now);
         }
         pacer.sweep(Instant::now() + SWEEP_EVERY);
         assert!(pacer.links().is_empty());

@@ -9,6 +9,7 @@ use super::PACKET_PAYLOAD;
 const HAS_ECHO: u8 = 1;
 const WANTS_ECHO: u8 = 2;
 const HAS_CAP: u8 = 4;
+const WANTS_MARKS: u8 = 8;
 
 /// Tells the other end the time, and what we have seen of its packets.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -23,6 +24,8 @@ pub struct Note {
     pub wants_echo: bool,
     /// How fast the other end may send Bulk from now on, if there is a limit.
     pub cap: Option<Cap>,
+    /// Whether the other end should let routers mark its packets of Bulk with ECN.
+    pub wants_marks: bool,
 }
 
 /// Tells a sender how long one of its notes stood in queues.
@@ -42,7 +45,8 @@ impl Note {
         out.put_u8(
             flag(self.echo.is_some(), HAS_ECHO)
                 | flag(self.wants_echo, WANTS_ECHO)
-                | flag(self.cap.is_some(), HAS_CAP),
+                | flag(self.cap.is_some(), HAS_CAP)
+                | flag(self.wants_marks, WANTS_MARKS),
         );
         out.put_u32(self.sent);
         out.put_u8(self.own_queue);
@@ -64,9 +68,10 @@ impl Note {
         let cap =
             pair(HAS_CAP)?.map(|(rate, burst)| Cap { rate: rate.into(), burst: burst.into() });
         let is_valid = bytes.is_empty()
-            && flags & !(HAS_ECHO | WANTS_ECHO | HAS_CAP) == 0
+            && flags & !(HAS_ECHO | WANTS_ECHO | HAS_CAP | WANTS_MARKS) == 0
             && cap.is_none_or(|cap| cap.burst >= PACKET_PAYLOAD as f64 && cap.rate >= cap.burst);
-        is_valid.then_some(Self { sent, own_queue, echo, wants_echo: flags & WANTS_ECHO != 0, cap })
+        let [wants_echo, wants_marks] = [WANTS_ECHO, WANTS_MARKS].map(|flag| flags & flag != 0);
+        is_valid.then_some(Self { sent, own_queue, echo, wants_echo, cap, wants_marks })
     }
 }
 
@@ -76,13 +81,14 @@ mod tests {
 
     #[test]
     fn every_shape_of_note_round_trips_and_no_prefix_parses() {
-        for shape in 0..8 {
+        for shape in 0..16 {
             let note = Note {
                 sent: 0xdead_beef,
                 own_queue: 14,
                 echo: (shape & 1 != 0).then_some(Echo { sent: 1, excess: 2 }),
                 wants_echo: shape & 2 != 0,
                 cap: (shape & 4 != 0).then_some(Cap { rate: 1e6, burst: 6e3 }),
+                wants_marks: shape & 8 != 0,
             };
             let bytes = note.encode();
             assert_eq!(Note::decode(&bytes), Some(note));

@@ -49,13 +49,13 @@ pub(super) struct Round {
     pub(super) lag: f64,
     /// The wait that the links shared. It is off by some steady amount, and so may be negative.
     pub(super) wait: f64,
-    pub(super) losses: Tally,
-    /// Bytes a second that arrive, and whether that has ever filled the line.
+    /// Bytes a second that arrive.
     pub(super) rate: f64,
-    pub(super) has_been_full: bool,
+    /// Whether a dip may begin, and other slack may count. Not until the line has once been full.
+    pub(super) may_test: bool,
 }
 
-/// Packets, and the losses among them.
+/// Packets, and the losses or the marks among them.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Tally {
     pub(super) packets: f64,
@@ -77,7 +77,7 @@ pub(super) struct Drops {
     level: f64,
     slow_level: f64,
     empty_level: f64,
-    /// When the queue was last long, and when the line last had no slack.
+    /// When the queue was last long, and when it was last not about empty.
     long_at: f64,
     tight_at: f64,
     with_slack: Tally,
@@ -97,16 +97,21 @@ struct Dip {
 
 impl Tally {
     /// The past fades with time, and with so many losses' worth of `news`.
-    fn add(&mut self, round: Round, news: f64, memory: (f64, f64)) {
-        let kept = (-round.length / memory.0 - news / memory.1).exp();
-        self.packets = self.packets * kept + round.losses.packets;
-        self.lost = self.lost * kept + round.losses.lost;
+    fn add(&mut self, seconds: f64, more: Self, news: f64, memory: (f64, f64)) {
+        let kept = (-seconds / memory.0 - news / memory.1).exp();
+        self.packets = self.packets * kept + more.packets;
+        self.lost = self.lost * kept + more.lost;
     }
 }
 
 impl Drops {
-    pub(super) fn observe(&mut self, round: Round) -> Finding {
-        let Round { now, length, lag, wait, losses: Tally { lost, .. }, .. } = round;
+    /// Blames the queue until that is disproved.
+    pub(super) fn blamed() -> Self {
+        Self { is_blamed: true, ..Self::default() }
+    }
+
+    pub(super) fn observe(&mut self, round: Round, losses: Tally) -> Finding {
+        let (Round { now, length, lag, wait, .. }, lost) = (round, losses.lost);
         let follow = |mean: &mut f64, value: f64, memory: f64| {
             *mean += (value - *mean) * (1.0 - (-length / memory).exp());
         };
@@ -125,18 +130,20 @@ impl Drops {
         let shows = |dip: Dip| (dip.from + DIP_DRAIN.1..dip.until).contains(&(now - lag));
         let is_in_dip = self.dip.is_some_and(shows) && wait < self.empty_level + SLACK.1;
         let is_low = self.level < self.empty_level + SLACK.0;
+        if !is_low {
+            self.tight_at = now;
+        }
         let has_slack = is_in_dip || is_low && self.losses_per_s < HEAVY;
         let is_settled =
-            has_slack && (is_in_dip || round.has_been_full && now - self.tight_at > SETTLED);
+            has_slack && (is_in_dip || round.may_test && now - self.tight_at > SETTLED);
         if !has_slack {
-            self.tight_at = now;
-            self.without.add(round, lost, TIGHT_MEMORY);
+            self.without.add(length, losses, lost, TIGHT_MEMORY);
         } else if is_settled {
             // Losses that fail to come are news too, since the tally may hold a few that were the queue's.
-            let expected =
-                round.losses.packets * self.with_slack.lost / self.with_slack.packets.max(1.0);
+            let expected = losses.packets * self.with_slack.lost / self.with_slack.packets.max(1.0);
             self.with_slack.add(
-                round,
+                length,
+                losses,
                 lost + expected,
                 if self.is_blamed { BLAMING_MEMORY } else { SLACK_MEMORY },
             );
@@ -151,10 +158,6 @@ impl Drops {
         Finding { dropped, is_low, is_blamed: self.is_blamed }
     }
 
-    pub(super) fn is_blamed(&self) -> bool {
-        self.is_blamed
-    }
-
     /// The rate of a dip that is under way.
     pub(super) fn dip(&self, now: f64) -> Option<f64> {
         self.dip.filter(|dip| now < dip.until).map(|dip| dip.rate)
@@ -167,11 +170,11 @@ impl Drops {
             >= BLAME.0 * (with_slack.lost + more) * without.packets
     }
 
-    fn dip_if_due(&mut self, Round { now, wait, rate, has_been_full, .. }: Round) {
-        let gap = if self.is_suspected(0.0) { DIP_GAP.0 } else { DIP_GAP.1 };
+    fn dip_if_due(&mut self, Round { now, wait, rate, may_test, .. }: Round) {
+        let gap = if self.is_blamed || self.is_suspected(0.0) { DIP_GAP.0 } else { DIP_GAP.1 };
         let is_due = self.dip.is_none_or(|last| now - last.until > gap);
         let is_heavy = self.losses_per_s > HEAVY;
-        if has_been_full && is_due && is_heavy && wait < self.empty_level + DIP_DRAIN.0 {
+        if may_test && is_due && is_heavy && wait < self.empty_level + DIP_DRAIN.0 {
             let (rate, (packets, (shortest, longest))) = (DIP_SHARE * rate, DIP_LENGTH);
             let until = now + (packets * PACKET / rate).clamp(shortest, longest);
             self.dip = Some(Dip { from: now, until, rate });

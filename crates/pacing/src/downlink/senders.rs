@@ -38,8 +38,10 @@ struct Sender {
     lost: f64,
     /// The sum of its waits in this round, and their number.
     waits: (f64, f64),
-    /// See [`SAY_EARNED`].
-    say: f64,
+    /// The packets that have come marked in this round.
+    marked: f64,
+    /// On losses, and on marks. See [`SAY_EARNED`].
+    say: [f64; 2],
     loss: Loss,
     jitter: Jitter,
     /// Averages of its rate, and of the most that any sender was allowed when that was sent.
@@ -73,6 +75,10 @@ impl Senders {
         let sender = self.0.entry(link).or_default();
         sender.bytes += bytes as f64;
         sender.lost += lost_packets as f64;
+    }
+
+    pub(super) fn marked(&mut self, link: u64, packets: usize) {
+        self.0.entry(link).and_modify(|sender| sender.marked += packets as f64);
     }
 
     pub(super) fn links(&self) -> impl ExactSizeIterator<Item = u64> {
@@ -116,22 +122,26 @@ impl Senders {
         middle.map(|(wait, _)| wait)
     }
 
-    /// This round's packets and losses, as far as their links have a say. So many bytes were `carried` before.
-    pub(super) fn hear_losses(&mut self, length: f64, carried: f64) -> Tally {
-        let mut heard = Tally::default();
-        for sender in self.0.values_mut() {
-            // Losses that come together often have one cause.
-            let lost = sender.lost.sqrt().min(sender.say);
-            heard.packets += sender.bytes / PACKET * sender.say.min(1.0);
-            heard.lost += lost;
-            sender.say -= lost;
-        }
+    /// This round's losses and its marks, as far as their links have a say. So many bytes were `carried` before.
+    pub(super) fn hear_losses(&mut self, length: f64, carried: f64) -> [Tally; 2] {
         let (rate, first_bytes) = (self.rate().max(1.0), SAY_AT_FIRST.1 * PACKET);
         let at_first =
             if carried < SAY_AT_FIRST.0 * first_bytes { rate / first_bytes } else { 0.0 };
-        let earned = (SAY_EARNED.0 * heard.lost + (SAY_EARNED.1 + at_first) * length) / rate;
-        self.0.values_mut().for_each(|it| it.say = SAY_MAX.min(it.say + earned * it.rate));
-        heard
+        [0, 1].map(|kind| {
+            let mut heard = Tally::default();
+            for Sender { lost, marked, bytes, say, .. } in self.0.values_mut() {
+                // Losses that come together often have one cause.
+                let lost = [*lost, *marked][kind].sqrt().min(say[kind]);
+                heard.packets += *bytes / PACKET * say[kind].min(1.0);
+                heard.lost += lost;
+                say[kind] -= lost;
+            }
+            let earned = SAY_EARNED.0 * heard.lost + (SAY_EARNED.1 + at_first) * length;
+            for sender in self.0.values_mut() {
+                sender.say[kind] = SAY_MAX.min(sender.say[kind] + earned * sender.rate / rate);
+            }
+            heard
+        })
     }
 
     /// Returns the bytes that the round has brought.
@@ -147,7 +157,7 @@ impl Senders {
         self.0.retain(|_, sender| {
             let (bytes, lost) =
                 (std::mem::take(&mut sender.bytes), std::mem::take(&mut sender.lost));
-            (total, sender.waits) = (total + bytes, (0.0, 0.0));
+            (total, sender.waits, sender.marked) = (total + bytes, (0.0, 0.0), 0.0);
             sender.jitter.age(length, all_lost);
             sender.loss.record(now, bytes / PACKET + lost, lost);
             sender.rate += (bytes / length - sender.rate) * weight;

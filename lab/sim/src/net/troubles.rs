@@ -22,6 +22,8 @@ const AROUND_IP: usize = 14;
 pub(super) struct Gates {
     policer: Option<Policer>,
     pie: Option<Pie>,
+    /// Whether it marks the packets that allow that.
+    ecn: bool,
 }
 
 impl Gates {
@@ -33,25 +35,27 @@ impl Gates {
     pub(super) fn down(line: Line, mbit: f64) -> Option<Box<Self>> {
         let policer = line.udp_mbit.map(Policer::new);
         let pie = line.pie_ms.map(|target_ms| Pie::new(target_ms, mbit));
-        (policer.is_some() || pie.is_some()).then(|| Box::new(Self { policer, pie }))
+        (policer.is_some() || pie.is_some()).then(|| Box::new(Self { policer, pie, ecn: line.ecn }))
     }
 
-    /// How much of a chunk passes. It comes `at` a queue that will be empty at `clear_at`.
+    /// How much of a chunk passes, and how many of its packets are marked. It comes `at` a queue that will be empty at `clear_at`.
     pub(super) fn pass(
         &mut self,
-        (wire_len, by_tcp): (usize, bool),
+        (wire_len, by_tcp, allows_marks): (usize, bool, bool),
         (at, clear_at): (Nanos, Nanos),
         rng: &mut ChaCha8Rng,
-    ) -> usize {
+    ) -> (usize, usize) {
         let (at, clear_at, len) = (seconds(at), seconds(clear_at), wire_len.min(PACKET_LEN));
-        let passes = |_: &usize| {
-            self.policer.as_mut().is_none_or(|it| by_tcp || it.admits(len, at))
-                && self
-                    .pie
-                    .as_mut()
-                    .is_none_or(|it| it.judge(at, clear_at, false, rng) != Verdict::Drop)
-        };
-        wire_len.min((0..wire_len.div_ceil(PACKET_LEN)).filter(passes).count() * PACKET_LEN)
+        let (mut passed, mut marked) = (0, 0);
+        for _ in 0..wire_len.div_ceil(PACKET_LEN) {
+            if self.policer.as_mut().is_none_or(|it| by_tcp || it.admits(len, at)) {
+                let judge = |pie: &mut Pie| pie.judge(at, clear_at, self.ecn && allows_marks, rng);
+                let verdict = self.pie.as_mut().map_or(Verdict::Pass, judge);
+                passed += usize::from(verdict != Verdict::Drop);
+                marked += usize::from(verdict == Verdict::Mark);
+            }
+        }
+        (wire_len.min(passed * PACKET_LEN), marked)
     }
 }
 
@@ -127,7 +131,7 @@ impl Net {
             }
         }
         if let Some(gates) = &mut self.uplink.gates {
-            passed = gates.pass((passed, false), (now, now), &mut self.rng);
+            passed = gates.pass((passed, false, false), (now, now), &mut self.rng).0;
         }
         for line in lines.iter().filter(|line| line.late_percent > 0.0) {
             let is_late = |_: &usize| self.rng.random_bool(line.late_percent / 100.0);

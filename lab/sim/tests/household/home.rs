@@ -18,6 +18,7 @@ const BLOCK: u32 = 183;
 /// As in the real transport: the time between a link's notes, and the part of a nap that is not excused.
 const NOTE_GAP: f64 = 0.008;
 const UNEXCUSED: f64 = 0.003;
+const TIMEOUT: f64 = 0.15;
 
 /// A line, and how its receiver reads it. Times are seconds.
 #[derive(Clone, Copy, Debug)]
@@ -26,10 +27,22 @@ pub(crate) struct Line {
     pub(crate) round_trip: f64,
     pub(crate) buffer: f64,
     pub(crate) pie_ms: Option<f64>,
+    pub(crate) ecn: Ecn,
     /// The share of packets that is lost whatever the queue.
     pub(crate) loss: f64,
     /// The time between the receiver's wake-ups.
     pub(crate) nap: f64,
+}
+
+/// What a line does with packets that may be marked.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Ecn {
+    Ignored,
+    Used,
+    /// A faulty router marks them all.
+    Mangled,
+    /// Another drops them all, so a sender gives them up after a timeout.
+    Dropped,
 }
 
 /// One of our senders.
@@ -37,7 +50,7 @@ pub(crate) struct Line {
 pub(crate) struct Sender {
     /// If it has other takers: the rate of its turns, each of which is a block, and its uplink's.
     pub(crate) turns: Option<(f64, f64)>,
-    /// It skips a packet's number whenever the queue is longer than this.
+    /// It skips a packet's number, and marks a packet, whenever the queue is longer than this.
     pub(crate) lies_above: Option<f64>,
     paid_until: f64,
     turn_at: f64,
@@ -45,6 +58,8 @@ pub(crate) struct Sender {
     noted_at: f64,
     /// Losses that only its next packet will show.
     missed: usize,
+    /// When it first sent a packet that may be marked.
+    marking_since: Option<f64>,
 }
 
 impl Sender {
@@ -86,6 +101,7 @@ struct Arrival {
     /// When it reached the queue, if it has a note.
     noted: Option<f64>,
     missed: usize,
+    is_marked: bool,
 }
 
 pub(crate) struct Home {
@@ -134,7 +150,7 @@ impl Home {
             let game_at = self.rng.random_range(0..=packets.len());
             for at in 0..=packets.len() {
                 if at == game_at {
-                    sum.game_lost += f64::from(self.is_lost()) / steps;
+                    sum.game_lost += f64::from(self.judge(false) == Verdict::Drop) / steps;
                     sum.ping += self.queue() / steps;
                 }
                 let Some(link) = packets.pop() else { break };
@@ -173,16 +189,28 @@ impl Home {
         (self.clear_at - self.now).max(0.0)
     }
 
-    fn is_lost(&mut self) -> bool {
+    fn allows_marks(&mut self, link: usize) -> bool {
+        let since = &mut self.senders[link].marking_since;
+        self.downlink.wants_marks()
+            && (self.line.ecn != Ecn::Dropped
+                || self.now - *since.get_or_insert(self.now) < TIMEOUT)
+    }
+
+    fn judge(&mut self, may_mark: bool) -> Verdict {
         let Self { pie, now, clear_at, rng, line, .. } = self;
-        rng.random_bool(line.loss)
-            || *clear_at - *now > line.buffer
-            || pie.as_mut().is_some_and(|it| it.judge(*now, *clear_at, false, rng) == Verdict::Drop)
+        let is_refused = may_mark && line.ecn == Ecn::Dropped;
+        if is_refused || rng.random_bool(line.loss) || *clear_at - *now > line.buffer {
+            return Verdict::Drop;
+        }
+        let may_mark = may_mark && line.ecn == Ecn::Used;
+        pie.as_mut().map_or(Verdict::Pass, |it| it.judge(*now, *clear_at, may_mark, rng))
     }
 
     /// Whether the packet gets through.
     fn take(&mut self, link: Option<usize>) -> bool {
-        let (is_lost, queue, now) = (self.is_lost(), self.queue(), self.now);
+        let may_mark = link.is_some_and(|link| self.allows_marks(link));
+        let (verdict, queue, now) = (self.judge(may_mark), self.queue(), self.now);
+        let is_lost = verdict == Verdict::Drop;
         if !is_lost {
             self.clear_at = now + queue + PACKET / (self.line.mbit * MBIT);
         }
@@ -194,7 +222,15 @@ impl Home {
                 sender.noted_at = noted.unwrap_or(sender.noted_at);
                 let lies = noted.and(sender.lies_above).is_some_and(|above| queue > above);
                 let missed = std::mem::take(&mut sender.missed) + usize::from(lies);
-                self.arrivals.push_back(Arrival { at: now + queue, link, noted, missed });
+                let is_marked =
+                    lies || verdict == Verdict::Mark || may_mark && self.line.ecn == Ecn::Mangled;
+                self.arrivals.push_back(Arrival {
+                    at: now + queue,
+                    link,
+                    noted,
+                    missed,
+                    is_marked,
+                });
             }
             (None, Some(tcp)) => tcp.sent(now, queue, is_lost),
             (None, None) => {}
@@ -205,10 +241,11 @@ impl Home {
     fn read(&mut self) {
         let (now, excused) = (self.now, (self.line.nap - UNEXCUSED).max(0.0));
         self.woke_at = now;
-        while let Some(Arrival { link, noted, missed, .. }) =
+        while let Some(Arrival { link, noted, missed, is_marked, .. }) =
             self.arrivals.pop_front_if(|it| it.at <= now)
         {
             self.downlink.received(link as u64, PACKET as usize, missed);
+            self.downlink.marked(link as u64, is_marked.into());
             if let Some(sent) = noted {
                 let wait = now - sent - excused;
                 self.downlink.waited(link as u64, wait, self.line.round_trip + now - sent);

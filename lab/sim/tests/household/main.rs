@@ -4,12 +4,19 @@ mod cubic;
 mod home;
 
 use cubic::Cubic;
-use home::{Home, Line, Sender};
+use home::{Ecn, Home, Line, Sender};
 
 const SEEDS: std::ops::Range<u64> = 100..104;
 /// A plain queue, read as the real transport reads it.
-const PLAIN: Line =
-    Line { mbit: 50.0, round_trip: 0.03, buffer: 0.1, pie_ms: None, loss: 0.0, nap: 0.01 };
+const PLAIN: Line = Line {
+    mbit: 50.0,
+    round_trip: 0.03,
+    buffer: 0.1,
+    pie_ms: None,
+    ecn: Ecn::Ignored,
+    loss: 0.0,
+    nap: 0.01,
+};
 
 /// Four seeders, and eighteen players who have many other takers.
 fn swarm(line: Line) -> Vec<Sender> {
@@ -65,11 +72,20 @@ fn a_swarm_leaves_a_tcp_download_a_third_of_a_plain_line() {
 }
 
 const PIE: Line = Line { pie_ms: Some(10.0), ..PLAIN };
+const MARKING: Line = Line { ecn: Ecn::Used, ..PIE };
 
-/// PIE, and short buffers.
-fn lines_that_drop() -> [Line; 4] {
+/// PIE, with ECN in each state, and short buffers.
+fn lines_that_drop() -> [Line; 7] {
     let short = |buffer| Line { buffer, ..PLAIN };
-    [PIE, Line { pie_ms: Some(5.0), mbit: 100.0, ..PLAIN }, short(0.015), short(0.025)]
+    [
+        PIE,
+        Line { pie_ms: Some(5.0), mbit: 100.0, ..PLAIN },
+        short(0.015),
+        short(0.025),
+        MARKING,
+        Line { ecn: Ecn::Mangled, ..PIE },
+        Line { ecn: Ecn::Dropped, ..PIE },
+    ]
 }
 
 fn steady(count: usize) -> Vec<Sender> {
@@ -78,7 +94,7 @@ fn steady(count: usize) -> Vec<Sender> {
 
 #[test]
 fn a_tcp_download_keeps_a_third_behind_a_queue_that_drops() {
-    for (line, seed) in lines_that_drop().into_iter().zip(SEEDS) {
+    for (line, seed) in lines_that_drop().into_iter().zip(SEEDS.start..) {
         for (senders, starts_at) in [(steady(1), 5.0), (steady(5), 0.0), (swarm(line), 5.0)] {
             let mut home = Home::new(line, senders, seed);
             home.run(starts_at);
@@ -97,7 +113,7 @@ fn a_tcp_download_keeps_a_third_behind_a_queue_that_drops() {
 
 #[test]
 fn alone_behind_a_queue_that_drops_we_fill_the_line_and_spare_the_game() {
-    for (line, seed) in lines_that_drop().into_iter().zip(SEEDS) {
+    for (line, seed) in lines_that_drop().into_iter().zip(SEEDS.start..) {
         for (senders, least) in [(steady(1), 0.97), (steady(5), 0.97), (swarm(line), 0.88)] {
             let mut home = Home::new(line, senders, seed);
             home.run(20.0);
@@ -136,10 +152,38 @@ fn loss_that_begins_later_is_not_blamed_on_the_queue_for_long() {
     }
 }
 
-/// They skip numbers just when a queue would drop, and bring three tenths of the bytes.
+#[test]
+fn marks_are_asked_for_only_where_they_work() {
+    let others = [Ecn::Ignored, Ecn::Mangled, Ecn::Dropped].map(|ecn| Line { ecn, ..PIE });
+    for line in [PLAIN, MARKING].into_iter().chain(others) {
+        let mut home = Home::new(line, steady(5), 1);
+        home.tcp = Some(Cubic::new(line.round_trip));
+        home.run(90.0);
+        let works = line.ecn == Ecn::Used;
+        assert_eq!(home.downlink.wants_marks(), works, "{line:?}");
+    }
+}
+
+#[test]
+fn marks_spare_a_game_where_random_loss_hides_the_queues_own() {
+    let lost_to_the_queue = |line: Line| {
+        let lost = SEEDS.map(|seed| {
+            let mut home = Home::new(Line { loss: 0.01, ..line }, steady(5), seed);
+            home.run(60.0);
+            let outcome = home.run(60.0);
+            assert!(outcome.ours > 0.95, "{outcome:?}");
+            outcome.game_lost - home.line.loss
+        });
+        lost.sum::<f64>()
+    };
+    let (with, without) = (lost_to_the_queue(MARKING), lost_to_the_queue(PIE));
+    assert!(with < without / 2.0, "{with}, {without}");
+}
+
+/// They skip numbers and mark packets just when a queue would drop, and bring three tenths of the bytes.
 #[test]
 fn senders_that_fake_losses_do_not_slow_the_others() {
-    for (line, lies_above) in [(PLAIN, 0.012), (PIE, 0.003)] {
+    for (line, lies_above) in [(PLAIN, 0.012), (MARKING, 0.003)] {
         for seed in SEEDS {
             let mut senders = steady(10);
             senders[..3].iter_mut().for_each(|it| it.lies_above = Some(lies_above));
