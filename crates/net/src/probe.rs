@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     handshake::Failure,
@@ -24,10 +24,13 @@ const PROMPT: Duration = Duration::from_millis(900);
 /// While other datagrams get through, so many more handshakes must fail before UDP is blamed.
 const TRIES_AMID_LOSS: usize = 4;
 
+/// If a timer of ours is this late, we may have been too slow for a handshake, which takes more turns than a request by TCP.
+const LATENESS_MAX: Duration = Duration::from_millis(250);
+
 /// What was found at an origin's address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Found {
-    /// The origin, by UDP.
+    /// The origin, by UDP, or by TCP while it or this machine is too busy for a handshake.
     Origin,
     /// A peer of another swarm, or one with another key.
     Stranger,
@@ -40,6 +43,23 @@ pub enum Found {
 }
 
 pub(crate) async fn probe(host: &Host, swarm: usize, key: [u8; 32], at: SocketAddr) -> Found {
+    let mut was_late = false;
+    let watch = async {
+        loop {
+            let since = Instant::now();
+            sleep(LATENESS_MAX / 4).await;
+            was_late |= since.elapsed() > LATENESS_MAX;
+        }
+    };
+    let found = tokio::select! {
+        biased;
+        never = watch => never,
+        found = try_both_ways(host, swarm, key, at) => found,
+    };
+    if found == Found::TcpOnly && was_late { Found::Origin } else { found }
+}
+
+async fn try_both_ways(host: &Host, swarm: usize, key: [u8; 32], at: SocketAddr) -> Found {
     let by_udp = || async { timeout(PROBE_MAX, shake_hands(host, swarm, key, at)).await.ok()? };
     let by_tcp = async {
         let asked_at = Instant::now();

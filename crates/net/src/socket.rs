@@ -16,7 +16,6 @@ use noq_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, Transmit, UdpSocketState};
 use rand::seq::IteratorRandom;
 use socket2::{Domain, Protocol, Type};
 use tokio::{
-    runtime::Handle,
     sync::Notify,
     task::{JoinSet, yield_now},
     time::sleep,
@@ -37,9 +36,9 @@ pub(crate) const BUFFER_WANTED: usize = 7 << 20;
 pub(crate) const PORTS: usize = 192;
 /// The system may join one sender's datagrams, up to this length.
 const READ_MAX: usize = 1 << 16;
-/// After so many reads of a datagram or a joined run, other tasks get their turn. The second is for a
-/// runtime with other threads, whose packets draw acknowledgements all the while.
-const READS_PER_TURN: (usize, usize) = (32, 1024);
+/// After so many reads of a datagram or a joined run, other tasks get their turn. With far fewer, a peer that is
+/// short of processor time never empties its socket, and acknowledgements and keys wait there for seconds.
+const READS_PER_TURN: usize = 1024;
 /// A socket whose reads have failed so often in a row is broken.
 const ERRORS_MAX: usize = 100;
 /// How Windows tells a reader that an earlier datagram has reached its hop limit.
@@ -305,8 +304,6 @@ impl Socket {
 
     async fn read_until_broken(&self, scanning: Option<u16>, reading: &Reading) {
         let (mut errors, mut reads) = (0, 0);
-        let is_alone = Handle::current().metrics().num_workers() == 1;
-        let reads_max = if is_alone { READS_PER_TURN.0 } else { READS_PER_TURN.1 };
         while errors < ERRORS_MAX {
             match self.udp.read_with(|| self.read(scanning, reading)).await {
                 Ok(count) => (errors, reads) = (0, reads + count),
@@ -315,7 +312,7 @@ impl Socket {
                 Err(error) if cfg!(windows) && error.raw_os_error() == Some(WSAENETRESET) => {}
                 Err(_) => errors += 1,
             }
-            if reads >= reads_max {
+            if reads >= READS_PER_TURN {
                 reads = 0;
                 yield_now().await;
             }
@@ -364,5 +361,21 @@ mod tests {
             router.state.try_send(router.udp.as_socket(), &back).unwrap();
             assert_eq!(told.recv().await, Some(allows_marks));
         }
+    }
+
+    #[tokio::test]
+    async fn what_has_gathered_is_all_read_before_other_tasks_have_a_turn() {
+        let (inlet, read) = (Inlet::default(), Arc::new(AtomicUsize::new(0)));
+        let counter = read.clone();
+        inlet.lead_to(move |runs| _ = counter.fetch_add(runs.count(), Relaxed));
+        let sockets = Sockets::bind(([127, 0, 0, 1], 0).into(), None, inlet).unwrap();
+        let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        for _ in 0..100 {
+            sender.send_to(&[0], sockets.bound()[0]).unwrap();
+        }
+        while read.load(Relaxed) == 0 {
+            yield_now().await;
+        }
+        assert_eq!(read.load(Relaxed), 100);
     }
 }

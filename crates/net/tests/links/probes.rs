@@ -82,6 +82,17 @@ async fn udp_is_not_blamed_for_a_lost_handshake_while_a_link_shows_that_it_works
     assert_eq!(probe_with(true, 4_000, 0, "\r\n").await, Found::Origin);
 }
 
+#[tokio::test]
+async fn udp_is_not_blamed_by_a_machine_that_is_too_busy_to_shake_hands() {
+    tokio::spawn(async {
+        loop {
+            sleep(Duration::from_millis(500)).await;
+            std::thread::sleep(Duration::from_millis(400));
+        }
+    });
+    assert_eq!(probe(60_000, 0, "\r\n").await, Found::Origin);
+}
+
 /// A probe asks an address whose relay it is, and so does a dial once UDP is in doubt.
 #[tokio::test]
 async fn no_mutated_answer_about_a_relays_owner_causes_a_panic() {
