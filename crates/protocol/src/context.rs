@@ -8,9 +8,10 @@ use patchswarm_trust::{Identity, Manifest, PeerId, Register};
 
 use crate::conduct::Conduct;
 use crate::random::Streams;
-use crate::store::{Job, Task};
+use crate::store::{Done, Job, Outcome, Task};
 use crate::watchdog::Watchdog;
 use crate::wire::Message;
+use crate::workload::Workload;
 use crate::{Event, Fault, LinkId, Now, Output, Role, Settings, Time};
 
 pub(crate) struct Context {
@@ -41,6 +42,7 @@ pub(crate) struct Context {
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) conduct: Conduct,
     pub(crate) watchdog: Watchdog,
+    pub(crate) workload: Workload,
     /// What the message in hand costs its sender. The part that handles it may know better than its
     /// length does: news costs nothing, and a small request for a large answer costs the answer.
     pub(crate) message_cost: usize,
@@ -76,6 +78,7 @@ impl Context {
             outputs: VecDeque::from([Output::Event(up)]),
             conduct: Conduct::new(settings.manifest.terms().key_interval),
             watchdog: Watchdog::default(),
+            workload: Workload::default(),
             message_cost: 0,
             blamed: Vec::new(),
             last_freshness: 0,
@@ -105,9 +108,18 @@ impl Context {
     }
 
     pub(crate) fn work(&mut self, task: Task) {
-        let job = Job(Box::new(task));
+        let job = Job(Box::new(task), self.now);
         self.watchdog.began(job.writes());
         self.outputs.push_back(Output::Work(job));
+    }
+
+    /// A job from [`Self::work`] has ended.
+    pub(crate) fn take_back(&mut self, Outcome(done, given_at): Outcome) -> Done {
+        self.watchdog.ended();
+        if let Done::Blended(..) | Done::Reviewed(..) = *done {
+            self.workload.audited(given_at, self.now, self.interval);
+        }
+        *done
     }
 
     pub(crate) fn report(&mut self, event: Event) {

@@ -23,6 +23,7 @@ mod time;
 mod transfer;
 mod watchdog;
 pub mod wire;
+mod workload;
 
 pub use census::{Census, Surroundings};
 pub use event::{Arrival, BlockId, Event, Fault, Gate, Kept, Line, Progress, Unjudged, Verdict};

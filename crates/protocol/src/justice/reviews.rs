@@ -1,13 +1,11 @@
-//! A holder's side of an audit: whose it reads next, within one budget for all who ask.
+//! A holder's side of an audit: whose it reads next, within the peer's budget of work.
 //!
 //! While no keys come, honest audits are many and convict nobody, so they have a budget apart from
 //! that of inquiries. The neighbour that has had the fewest reads in this interval goes first.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use patchswarm_coding::GENERATION_BLOCKS;
 use patchswarm_trust::{Audit, AuditId, Review};
 
 use crate::context::Context;
@@ -15,10 +13,6 @@ use crate::store::Task;
 use crate::time::Allowance;
 use crate::wire::{AUDIT_HOPS, Message};
 use crate::{LinkId, Time};
-
-/// What a player reads in a second, and a source. A read counts as at least [`READ_MIN`] bytes.
-const READ_MIB: (u32, u32) = (128, 512);
-const READ_MIN: usize = 1 << 20;
 
 /// An answer that disagrees is ten times as long as its audit, and anyone can earn one by lying.
 /// So each uses up this part of an interval's budget, at a player and at a source.
@@ -48,7 +42,6 @@ pub(crate) struct Reviews {
     reading: usize,
     turns: BTreeMap<LinkId, u32>,
     turns_since: Time,
-    budget: Allowance,
     uplink: Allowance,
 }
 
@@ -92,7 +85,7 @@ impl Reviews {
         self.reading -= 1;
         if let Some(read) = self.read.get_mut(&id) {
             if let Some((asker, review)) = read.asker.take().zip(review.as_ref()) {
-                answer(cx, (&mut self.budget, &mut self.uplink), asker, id, review);
+                answer(cx, &mut self.uplink, asker, id, review);
             }
             read.review = review;
         }
@@ -116,7 +109,7 @@ impl Reviews {
 
     fn advance(&mut self, cx: &mut Context) {
         while self.reading < READING_MAX
-            && self.budget.debt(cx.now) < cx.interval / 2
+            && cx.workload.may_review(cx.now, cx.interval)
             && self.uplink.debt(cx.now) < cx.interval / 4
         {
             self.waiting.retain(|_, queue| !queue.is_empty());
@@ -129,12 +122,11 @@ impl Reviews {
             *self.turns.entry(link).or_default() += 1;
             match self.read.get(&id) {
                 Some(Read { review: Some(review), .. }) => {
-                    answer(cx, (&mut self.budget, &mut self.uplink), asker, id, review)
+                    answer(cx, &mut self.uplink, asker, id, review)
                 }
                 Some(_) => {}
                 None => {
                     self.read.insert(id, Read { at: cx.now, review: None, asker: Some(asker) });
-                    self.budget.charge(cx.now, read_time(cx));
                     self.reading += 1;
                     cx.work(Task::Review { id, audit });
                 }
@@ -143,16 +135,10 @@ impl Reviews {
     }
 }
 
-fn answer(
-    cx: &mut Context,
-    (budget, uplink): (&mut Allowance, &mut Allowance),
-    asker: Asker,
-    id: AuditId,
-    review: &Review,
-) {
+fn answer(cx: &mut Context, uplink: &mut Allowance, asker: Asker, id: AuditId, review: &Review) {
     if *review != Review::Agrees {
         let count = if cx.is_source() { DISAGREEMENTS.1 } else { DISAGREEMENTS.0 };
-        budget.charge(cx.now, cx.interval / count);
+        cx.workload.charge(cx.now, cx.interval / count);
     } else if asker.is_forwarder {
         return;
     }
@@ -163,11 +149,4 @@ fn answer(
     };
     uplink.charge(cx.now, cx.upload_time(len + HEADERS_LEN).unwrap_or_default() * LINE_PER_REVIEWS);
     cx.send(asker.link, Message::Review { audit: id, review: Box::new(review.clone()) });
-}
-
-/// What one read takes from the budget.
-fn read_time(cx: &Context) -> Duration {
-    let mib = if cx.is_source() { READ_MIB.1 } else { READ_MIB.0 };
-    let bytes = (cx.block_cost * GENERATION_BLOCKS).max(READ_MIN);
-    Duration::from_secs_f64(bytes as f64 / f64::from(mib << 20))
 }

@@ -36,6 +36,12 @@ impl Node {
     pub(super) fn tick_audits(&mut self) {
         let Self { cx, auditing, mesh, routes, download, .. } = self;
         let key_age = self.keyring.key_age(cx).unwrap_or(Duration::MAX);
+        auditing.reviews.tick(cx);
+        auditing.relay.tick(cx);
+        // While our own checks are unfinished, the verdicts that we lack may be late only by our own doing.
+        if self.gate.is_checking() || !cx.workload.may_audit(cx.now, cx.interval) {
+            return;
+        }
         let overdue = self.gate.overdue(cx, &self.inventory, key_age);
         // A failed block is dear to pass on, and an audit finds a distant holder for a few bytes.
         let is_stuck = |&(held, since): &(&Held, Time)| {
@@ -54,8 +60,6 @@ impl Node {
         auditing.ours.tick(cx, overdue, failed, |cx, generation| {
             reviewers(cx, (mesh, routes, download), generation)
         });
-        auditing.reviews.tick(cx);
-        auditing.relay.tick(cx);
     }
 
     pub(super) fn on_audit(&mut self, link: LinkId, audit: Audit, hops_left: u8) {
@@ -123,5 +127,9 @@ fn reviewers(
             is_nearer: routes.is_nearer(cx, link),
         })
     };
-    mesh.neighbours().filter_map(reviewer).collect()
+    // A relayed link crosses a server's line twice, ahead of the very tag pages that we wait for.
+    let is_relayed = |link| mesh.neighbour(link).is_some_and(|it| it.relayed);
+    let has_origin = holders.iter().any(|&link| routes.is_origin(link) && !is_relayed(link));
+    let neighbours = mesh.neighbours().filter(|&link| !(has_origin && is_relayed(link)));
+    neighbours.filter_map(reviewer).collect()
 }

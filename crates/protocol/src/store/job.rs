@@ -16,13 +16,13 @@ use super::{
     Arrived, BackedUp, Finding, Haste, Held, Judgement, Leftover, Mixed, Order, Recipe, Refuted,
     Scratch, Screening, Solved, Store, Trial,
 };
-use crate::{Arrival, LinkId};
+use crate::{Arrival, LinkId, Time};
 
-/// Work for a [`Store`].
-pub struct Job(pub(crate) Box<Task>);
+/// Work for a [`Store`], and when it was given out.
+pub struct Job(pub(crate) Box<Task>, pub(crate) Time);
 
-/// What came of a [`Job`].
-pub struct Outcome(pub(crate) Box<Done>);
+/// What came of a [`Job`], and when that was given out.
+pub struct Outcome(pub(crate) Box<Done>, pub(crate) Time);
 
 pub(crate) enum Task {
     /// Verify a neighbour's signature and, if the block was given a slot, write it there.
@@ -163,8 +163,9 @@ pub(crate) enum Done {
 }
 
 impl Job {
-    /// Lower runs first. Verdicts come before uploads, since expulsion has a deadline, and uploads
-    /// before decoding, since an idle uplink is never made up for.
+    /// Lower runs first. Verdicts and tags come before uploads, since expulsion has a deadline, and uploads
+    /// before decoding, since an idle uplink is never made up for. Audits are held to a small share of the
+    /// time before they become jobs, so they need not wait for a machine that may never be idle.
     pub fn priority(&self) -> u8 {
         match *self.0 {
             Task::Judge { .. }
@@ -182,12 +183,13 @@ impl Job {
             | Task::Blend(_)
             | Task::Review { .. }
             | Task::Salvage { .. } => 1,
-            Task::Tag { .. } | Task::Mix(_) | Task::Verify { .. } => 2,
-            Task::Solve { .. } | Task::Recall { .. } | Task::Import { .. } => 3,
+            Task::Tag { .. } => 2,
+            Task::Mix(_) | Task::Verify { .. } => 3,
+            Task::Solve { .. } | Task::Recall { .. } | Task::Import { .. } => 4,
             Task::Resume { .. }
             | Task::Inspect { .. }
             | Task::Probe { .. }
-            | Task::Carry { .. } => 4,
+            | Task::Carry { .. } => 5,
         }
     }
 
@@ -280,7 +282,7 @@ impl Store {
                 Done::Tagged { generation, pages: self.tag(generation, &keys, scratch)? }
             }
         };
-        Ok(Outcome(Box::new(done)))
+        Ok(Outcome(Box::new(done), job.1))
     }
 
     fn screen(&self, screening: Screening, scratch: &mut Scratch) -> io::Result<Done> {

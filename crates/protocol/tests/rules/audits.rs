@@ -256,13 +256,23 @@ pub(crate) fn false_audit(launch: &Launch, number: u64) -> Message {
     Message::Audit { audit, hops_left: u8::MAX }
 }
 
-/// Twenty neighbours send so many each in a second. Returns how many messages that brings about.
-fn flood(rig: &mut Rig, each: u64) -> usize {
+/// Twenty neighbours send so many each in a second. The workers end a job after every `per_job` of those.
+/// Returns how many messages that brings about.
+pub(crate) fn flood(rig: &mut Rig, each: u64, per_job: usize) -> usize {
     (100..120).for_each(|name| assert!(rig.link(name)));
+    let mut worked = 0;
+    rig.holds_jobs = true;
     for number in 0..each * 20 {
         rig.say(100 + (number % 20) as Name, false_audit(&launch(), number));
         rig.idle(Duration::from_secs(1) / (each * 20) as u32);
+        worked += usize::from(!rig.jobs.is_empty());
+        if worked == per_job {
+            worked = 0;
+            rig.finish_job(0);
+        }
     }
+    rig.holds_jobs = false;
+    rig.finish_jobs();
     let is_ours = |it: &Message| matches!(it, Message::Audit { .. } | Message::Review { .. });
     rig.sent.iter().filter(|(_, it)| is_ours(it)).count()
 }
@@ -271,7 +281,7 @@ fn flood(rig: &mut Rig, each: u64) -> usize {
 fn a_flood_of_audits_costs_a_holder_a_bounded_number_of_reads_and_shuts_nobody_out() {
     let mut rig = Rig::with_block_cost(&launch(), Role::Seeder, 256 << 10);
     rig.link(TAKER);
-    let answered = flood(&mut rig, 50);
+    let answered = flood(&mut rig, 50, 3);
     assert!((32..=100).contains(&answered), "{answered} reads of 8 MiB in a second");
     rig.say(TAKER, false_audit(&launch(), u64::MAX));
     rig.idle(INTERVAL / 5);
@@ -283,7 +293,7 @@ fn a_forwarder_passes_on_little_of_a_flood_and_has_room_for_another_neighbour() 
     let mut rig = player(&launch());
     rig.link_holder(ORIGIN);
     rig.link(TAKER);
-    let passed_on = flood(&mut rig, 50);
+    let passed_on = flood(&mut rig, 50, 3);
     assert!((32..=160).contains(&passed_on), "{passed_on} were passed on in a second");
     rig.sent.clear();
     rig.say(TAKER, false_audit(&launch(), u64::MAX));

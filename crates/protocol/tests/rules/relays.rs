@@ -6,7 +6,8 @@ use patchswarm_protocol::wire::{Message, Status};
 use patchswarm_protocol::{Input, Role};
 
 use crate::HONEST;
-use crate::rig::{Flaw, Launch, Name, ORIGIN, Rig};
+use crate::audits::audits;
+use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig};
 
 const RELAYED: Name = 5;
 const BLOCK_COST: usize = 64 << 10;
@@ -63,4 +64,18 @@ fn an_origin_that_serves_us_is_not_asked_to_relay_as_well() {
     assert!(rig.requests(RELAYED).is_empty());
     rig.hang_up(ORIGIN);
     assert!(!rig.requests(RELAYED).is_empty());
+}
+
+#[test]
+fn an_audit_goes_through_a_relay_only_if_no_origin_can_be_asked() {
+    let is_asked = |has_origin: bool| {
+        let mut rig = player_with_both();
+        if has_origin {
+            rig.link_holder(ORIGIN);
+        }
+        assert_eq!(rig.upload(HONEST, 1, Flaw::None), 1);
+        rig.wait(INTERVAL * 2);
+        !audits(&mut rig, RELAYED).is_empty()
+    };
+    assert_eq!([false, true].map(is_asked), [true, false]);
 }
