@@ -22,13 +22,6 @@ const SPARE_TAKERS: u8 = 5;
 /// While that is so and sources still give something, we want links to this many players.
 const PLAYERS_FOR_SPARING: usize = 20;
 
-/// Until some neighbour has finished, every idle uplink is made up for by the studio. So a player takes what its uplink
-/// carries in this long ahead of its pace, up to this part of the patch. The studio would have sent that later.
-const FIRST_STOCK: (Duration, f64) = (Duration::from_secs(10), 0.25);
-
-/// That none of fewer neighbours has finished may be chance.
-const STOCK_PLAYERS_MIN: usize = 4;
-
 /// Sources keep the download at this part of the downlink's capacity, give or take so many seconds'
 /// worth. With the last figure's seconds to make up, they are asked for all that they can give.
 const LINE_PART: f64 = 0.98;
@@ -117,15 +110,13 @@ impl Trial {
 }
 
 impl Download {
-    /// Sets how much may be asked of paid neighbours. `takers` is how many our players usually have, and
-    /// `serves` whether we upload.
+    /// Sets how much may be asked of paid neighbours. `takers` is how many our players usually have.
     pub(crate) fn limit_paid(
         &mut self,
         cx: &Context,
         inventory: &Inventory,
         gate: &Gate,
         takers: Option<u8>,
-        serves: bool,
     ) {
         let layout = cx.manifest.layout();
         // In the simulator small blocks stand for large ones.
@@ -148,10 +139,7 @@ impl Download {
         // What no player gives must be paid for in any case, so waiting would save nothing.
         let is_new = cx.now - *self.paid.began_at.get_or_insert(cx.now) < PLAYERS_PATIENCE;
         let is_helped = self.is_helped(cx);
-        let size = generation * f64::from(cx.wanted);
-        let stock = if serves && takers.is_none() { self.first_stock(cx, size) } else { 0.0 };
-        let by_pace = shortfall.filter(|_| is_helped || is_new);
-        let by_pace = by_pace.map(|it| it.for_peers.max(stock - (size - missing)));
+        let by_pace = shortfall.filter(|_| is_helped || is_new).map(|it| it.for_peers);
         // The last blocks cost little, and strangers who sit on them cost seconds.
         self.paid.is_ending |= inventory.missing().1 == 0;
         let has_spare = takers.is_some_and(|it| it <= SPARE_TAKERS) && !self.paid.is_ending;
@@ -169,13 +157,6 @@ impl Download {
         let (limit, owed) = (limit.filter(|_| gate.reserved().is_none()), self.owed_by(is_paid));
         self.paid.room = limit.map(|bytes| bytes / block - f64::from(owed));
         self.paid.players_wanted = if has_spare && owed > 0 { PLAYERS_FOR_SPARING } else { 0 };
-    }
-
-    /// The bytes of a download of this `size` that we take ahead of the pace, so that our uplink does not idle.
-    fn first_stock(&self, cx: &Context, size: f64) -> f64 {
-        let players = self.suppliers.values().filter(|it| !is_paid(it));
-        let bytes = cx.uplink_speed.unwrap_or(0) as f64 / 8.0 * FIRST_STOCK.0.as_secs_f64();
-        if players.count() >= STOCK_PLAYERS_MIN { bytes.min(size * FIRST_STOCK.1) } else { 0.0 }
     }
 
     /// Whether players have blocks for us, and are sending them.
