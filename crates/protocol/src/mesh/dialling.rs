@@ -346,8 +346,8 @@ impl Mesh {
         };
         let linked: BTreeSet<PeerId> =
             self.links.values().filter(stands).map(|link| link.peer).collect();
-        let chosen =
-            |is_near| self.admitted().filter(|(_, it)| it.chosen && it.is_near == is_near).count();
+        let live = || self.admitted().filter(|(_, it)| it.is_live(cx));
+        let chosen = |is_near| live().filter(|(_, it)| it.chosen && it.is_near == is_near).count();
         // Unless its neighbours are shown to be colluders.
         let is_sated = !needs.logs
             && self.is_crowded(cx)
