@@ -16,7 +16,7 @@ groups:
       - alert: SeederProblem
         # An origin's are among the launch's problems. A copy is incomplete during every fetch.
         expr: >-
-          patchswarm_health_troubles{name=~"release_ended|channel_failed|source_forked|ledger_not_saved|stuck|no_keys"}
+          patchswarm_health_troubles{name=~"release_ended|channel_failed|source_forked|ledger_not_saved|stuck|no_keys|callers_hidden|udp_unreached|behind_nat|wrong_public_address"}
           unless on (instance) patchswarm_launch_problems
         for: 2m
         annotations:

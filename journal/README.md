@@ -90,6 +90,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Symmetric NATs](symmetric-nats.md)
 - [Blocked UDP, port mapping and housemates](other-home-networks.md)
 - [Repairing paths, and finding more of them](repairing-paths.md)
+- [Servers in containers](servers-in-containers.md)
 - [Near first: regions, and thirty players behind one router](near-first.md)
 - [Filling a slow downlink](filling-a-slow-downlink.md)
 - [A full downlink](a-full-downlink.md): where 6% of a slow line went, and the queue that it costs to fill it

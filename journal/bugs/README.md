@@ -829,6 +829,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A seeder keeps the blocks of a dropped release for ever](a-seeder-keeps-the-blocks-of-a-dropped-release-for-ever.md) | new | mended |
 | S3 | [A seeder's key lay in the public folder if the manifest did not](a-seeders-key-lay-beside-the-payloads.md) | new | mended |
 | S3 | [A seeder's sweep of its list called itself](a-seeders-sweep-calls-itself.md) | new | mended |
+| S3 | [A server in a container sent three times the bytes, and called itself healthy](a-server-does-not-know-how-it-is-reached.md) | new | mended |
 | S3 | [A server that redirects queries away served nothing](a-server-that-strips-queries-serves-nothing.md) | new | mended |
 | S3 | [A short outage of UDP left a seeder on TCP](an-outage-leaves-a-seeder-on-tcp.md) | new | mended |
 | S3 | [A silent web server held a withdrawn or superseded update for 170 s](a-silent-web-holds-a-withdrawn-update.md) | new | mended |

@@ -39,6 +39,7 @@ impl Caller {
             fills_wide_links: false,
             relays: Vec::new(),
             serve_relay: None,
+            public_address: None,
             seeders: Default::default(),
         })
         .await?;

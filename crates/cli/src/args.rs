@@ -1,6 +1,6 @@
 //! The options of the commands that run a peer. The comments on these items are the help text.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -146,6 +146,9 @@ pub(crate) struct PeerArgs {
     /// The most to receive, in Mbit/s
     #[arg(long, value_name = "N", value_parser = parse_mbit)]
     down_mbit: Option<u64>,
+    /// Where this peer can be called, if that is forwarded to it: for a seeder behind a balancer, or in a cluster
+    #[arg(long, value_name = "IP:PORT", value_parser = parse_public_address)]
+    pub(crate) public_address: Option<SocketAddrV4>,
     // Gains direct links behind strict NATs: five players behind symmetric ones waited 12 to 13 s,
     // not 51 (single runs). Off because it changes a setting of the player's router. Turn it on
     // when the player has agreed to that. See journal/other-home-networks.md.
@@ -208,6 +211,14 @@ pub(crate) struct PeerArgs {
     /// For tests: shift this peer's clocks by what the file says
     #[arg(long, value_name = "FILE", hide = true)]
     clock_shift: Option<PathBuf>,
+}
+
+fn parse_public_address(text: &str) -> Result<SocketAddrV4, &'static str> {
+    let address =
+        text.parse().ok().filter(|it: &SocketAddrV4| it.port() != 0 && !it.ip().is_unspecified());
+    address.ok_or(
+        "give the IPv4 address and port at which players reach this peer, as in 198.51.100.7:7400",
+    )
 }
 
 impl OriginArgs {
@@ -326,6 +337,7 @@ impl PeerArgs {
             ticket: self.ticket.as_deref().map(files::read_ticket).transpose()?,
             limits: self.limits(),
             map_port: self.map_port,
+            public_address: self.public_address,
             manners: self.manners(),
             relay_limit: Options::RELAY_LIMIT,
             contacts: self.contacts.clone(),

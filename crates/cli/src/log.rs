@@ -53,19 +53,16 @@ pub(crate) fn install_for_warnings() {
     LogArgs { log_format: None, log_level: LevelFilter::WARN }.install();
 }
 
+fn progress(Status { done_bytes, bytes_per_s, detail, totals, .. }: &Status) {
+    let (links, sent_bytes) = (detail.links, totals.sent_bytes);
+    debug!(done_bytes, bytes_per_s, links, sent_bytes, "progress");
+}
+
 /// Each message is fixed text, so that it can be searched for, and the rest is in fields.
 pub(crate) fn report(report: &Report) {
     match report {
         Report::Started { peer, role, listen } => info!(%peer, ?role, %listen, "started"),
-        Report::Progress(Status { done_bytes, bytes_per_s, detail, totals, .. }) => {
-            debug!(
-                done_bytes,
-                bytes_per_s,
-                links = detail.links,
-                sent_bytes = totals.sent_bytes,
-                "progress"
-            );
-        }
+        Report::Progress(status) => progress(status),
         Report::Fetching { done_bytes } => debug!(done_bytes, "fetching the manifest"),
         Report::Checking { done_bytes, total_bytes } => info!(done_bytes, total_bytes, "checking"),
         Report::Amended { serial, origins, mirrors } => {
@@ -120,6 +117,7 @@ pub(crate) fn report(report: &Report) {
             warn!("stamps state this machine's clock, which nothing keeps; give --time-server");
         }
         Report::OwnClock { is_synchronised: true } => info!("a time service keeps this clock"),
+        Report::PortFaults { faults } => faults.iter().for_each(|it| warn!("{}", it.advice())),
         Report::Admitted => info!("the clock is right again"),
         Report::TurnedAway { expelled } => {
             error!(expelled, "an origin turned this peer away; it needs a new ticket");

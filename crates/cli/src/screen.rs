@@ -196,7 +196,9 @@ impl Screen {
             Report::Stalled { message, .. } => format!("stalled: {message}"),
             // Origins and seeders have no screen, but a log.
             Report::Census(_) | Report::Matched | Report::Doubted { .. } => return None,
-            Report::Abstaining { .. } | Report::OwnClock { .. } => return None,
+            Report::Abstaining { .. } | Report::OwnClock { .. } | Report::PortFaults { .. } => {
+                return None;
+            }
             Report::Surroundings(_) => return None,
             Report::Decoded { .. } | Report::Suspended { .. } => return None,
             Report::Started { peer, listen, .. } => format!("listening on {listen} as {peer}"),

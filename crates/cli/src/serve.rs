@@ -19,6 +19,11 @@ pub(crate) fn serve(
 ) -> Result<(), Failure> {
     let peer = &args.peer;
     peer.log.install();
+    if origin.is_some() && peer.public_address.is_some() {
+        tracing::warn!(
+            "an origin ignores --public-address, since players call the one in the release"
+        );
+    }
     let time_servers = origin.map(OriginArgs::time_servers).transpose()?.unwrap_or_default();
     let options = |location: &Path, loaded, part, state| {
         let options = peer.options_for(location, loaded, part, state)?;

@@ -59,6 +59,7 @@ pub(crate) struct Board {
     pub(crate) is_abstaining: bool,
     /// An origin's stamps state its own clock, which no time service keeps.
     pub(crate) is_unsynchronised: bool,
+    pub(crate) port_faults: Vec<patchswarm_runtime::PortFault>,
     pub(crate) turned_away: bool,
     pub(crate) withdrawn: bool,
     pub(crate) swarm: Option<Estimate>,
@@ -99,6 +100,7 @@ impl Board {
             corrected_ms: None,
             is_abstaining: false,
             is_unsynchronised: false,
+            port_faults: Vec::new(),
             turned_away: false,
             withdrawn: false,
             swarm: None,
@@ -114,6 +116,7 @@ impl Board {
             Report::Started { peer, listen, .. } => {
                 (self.peer, self.port.1) = (Some(*peer), Some(listen.port()));
                 (self.doubted_ms, self.is_abstaining, self.is_unsynchronised) = Default::default();
+                self.port_faults.clear();
                 self.earlier = self.totals();
                 self.status.iter_mut().for_each(|(status, _)| status.totals = Totals::default());
                 self.recall_expulsions();
@@ -143,6 +146,7 @@ impl Board {
             Report::Corrected { by_ms } => self.corrected_ms = (*by_ms != 0).then_some(*by_ms),
             Report::Abstaining { is_abstaining } => self.is_abstaining = *is_abstaining,
             Report::OwnClock { is_synchronised } => self.is_unsynchronised = !is_synchronised,
+            Report::PortFaults { faults } => self.port_faults.clone_from(faults),
             Report::Admitted => self.doubted_ms = None,
             Report::Amended { origins, mirrors, .. } => {
                 self.servers.set_lists(origins, mirrors, now)

@@ -20,7 +20,7 @@ pub(crate) struct Health {
     pub(crate) healthy: bool,
     failures: Vec<&'static str>,
     warnings: Vec<&'static str>,
-    /// What the warnings about a game's ledger mean, and what to do.
+    /// What the warnings about a game's ledger or the port mean, and what to do.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     reasons: Vec<String>,
 }
@@ -75,7 +75,7 @@ impl Health {
         health
     }
 
-    /// All but what is normal before a launch, or in a container that cannot ask about its clock.
+    /// All but what is normal before a launch, or in a container that cannot ask about its clock or set its buffers.
     pub(crate) fn troubles(self) -> impl Iterator<Item = &'static str> {
         self.failures.into_iter().chain(self.warnings).filter(is_trouble)
     }
@@ -99,7 +99,7 @@ impl Health {
             (board.turned_away && detail.links == 0, "turned_away"),
             (keyless && is_origin, "not_disclosing_keys"),
         ]);
-        let warnings = those_that_hold([
+        let mut warnings = those_that_hold([
             (detail.links == 0, "no_neighbours"),
             (keyless && !is_origin, "no_keys"),
             (board.role != Role::Player && !board.is_whole(), "incomplete"),
@@ -111,12 +111,14 @@ impl Health {
             (board.unsure_since.is_some_and(|it| now - it > board.patience()), "no_yes"),
             (board.is_on_the_wrong_port(), "wrong_port"),
         ]);
-        Self { healthy: failures.is_empty(), failures, warnings, reasons: Vec::new() }
+        warnings.extend(board.port_faults.iter().copied().map(<&str>::from));
+        let reasons = board.port_faults.iter().map(|it| it.advice().into()).collect();
+        Self { healthy: failures.is_empty(), failures, warnings, reasons }
     }
 }
 
 fn is_trouble(name: &&str) -> bool {
-    !["starting", "no_neighbours", "clock_unsynchronised"].contains(name)
+    !["starting", "no_neighbours", "clock_unsynchronised", "small_socket_buffers"].contains(name)
 }
 
 fn add_troubles(names: &mut Vec<&'static str>, mut more: Vec<&'static str>) {
@@ -130,9 +132,26 @@ fn those_that_hold(checks: impl IntoIterator<Item = (bool, &'static str)>) -> Ve
 
 #[cfg(test)]
 mod tests {
-    use patchswarm_runtime::{Report, Status};
+    use patchswarm_runtime::{PortFault, Report, Status};
 
     use super::*;
+
+    #[test]
+    fn a_fault_of_the_port_is_a_warning_with_advice_while_it_lasts() {
+        let now = Instant::now();
+        let mut board = Board::example(Role::Seeder, now);
+        board.observe(&Report::Progress(Status::default()), now);
+        let told = [vec![PortFault::BehindNat], Vec::new()].map(|faults| {
+            board.observe(&Report::PortFaults { faults }, now);
+            let Health { healthy, warnings, reasons, .. } = Health::of(&board, now);
+            (
+                healthy,
+                warnings.contains(&"behind_nat"),
+                reasons.concat().contains("--public-address"),
+            )
+        });
+        assert_eq!(told, [(true, true, true), (true, false, false)]);
+    }
 
     #[test]
     fn silence_is_a_stall_only_while_a_peer_should_be_reporting() {

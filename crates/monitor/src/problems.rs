@@ -181,7 +181,10 @@ fn of_servers(launch: &Launch, board: &Board, now: Instant) -> Vec<(Kind, String
                     .into(),
             ),
             "wrong_port" => (Kind::WrongPort, "players call another host or port".into()),
-            _ => (Kind::ThisOrigin, name.replace('_', " ")),
+            _ => {
+                let fault = board.port_faults.iter().find(|&&it| <&str>::from(it) == name);
+                (Kind::ThisOrigin, fault.map_or(name.replace('_', " "), |it| it.advice().into()))
+            }
         };
         found.push((kind, format!("{} on this origin: {what}.", board.title())));
     }

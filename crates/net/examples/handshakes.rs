@@ -30,6 +30,7 @@ fn main() -> anyhow::Result<()> {
             fills_wide_links: true,
             relays: Vec::new(),
             serve_relay: None,
+            public_address: None,
             seeders: Default::default(),
         })
         .await?;

@@ -1,6 +1,9 @@
 //! What the caller chooses.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{
+    net::{SocketAddr, SocketAddrV4},
+    sync::Arc,
+};
 
 /// How to set up a [`Network`](crate::Network).
 #[derive(Clone)]
@@ -11,6 +14,8 @@ pub struct Config {
     pub alpn: Vec<u8>,
     /// The UDP address to bind. Port 0 takes any free port.
     pub listen: SocketAddr,
+    /// Where strangers can call this peer, if that is forwarded to it. It is passed on only once a server has tried it.
+    pub public_address: Option<SocketAddrV4>,
     /// Bits a second for everything sent, packet headers included.
     pub up_limit: Option<u64>,
     /// Bits a second for everything received, packet headers included.

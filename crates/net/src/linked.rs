@@ -102,6 +102,10 @@ pub(crate) fn open(
             closed: CancellationToken::new(),
         },
     );
+    drop((pacer, neighbours));
+    if !dialled {
+        host.nat.on_caller(&path);
+    }
     Some(Link { number: link, peer, path, place, last_flight, orders })
 }
 

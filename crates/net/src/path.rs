@@ -88,6 +88,15 @@ pub(crate) fn reachable(address: SocketAddr) -> SocketAddr {
     SocketAddr::new(ip, address.port())
 }
 
+/// Whether the address can be one host's on the internet.
+pub(crate) fn is_public(address: IpAddr) -> bool {
+    let ip = address.to_canonical();
+    !(patchswarm_pacing::is_private(ip)
+        || ip.is_loopback()
+        || ip.is_unspecified()
+        || ip.is_multicast())
+}
+
 /// The part of an address that one subscriber cannot change at will: with IPv6, the first 56 bits.
 pub(crate) fn subscriber(address: IpAddr) -> IpAddr {
     match address.to_canonical() {

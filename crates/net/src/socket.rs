@@ -126,6 +126,13 @@ impl Sockets {
         self.listening.iter().map(|slot| slot.bound).collect()
     }
 
+    /// The smaller of the two that the system has granted.
+    pub(crate) fn buffer_size(&self) -> Option<usize> {
+        let socket = lock(&self.listening[0].socket).upgrade()?;
+        let options = socket.udp.options();
+        Some(options.recv_buffer_size().ok()?.min(options.send_buffer_size().ok()?))
+    }
+
     /// A path to `remote` from each of the extra sockets.
     pub(crate) fn scanning_paths(&self, remote: SocketAddr) -> Vec<Path> {
         let count = self.extra().len() as u16;

@@ -14,6 +14,7 @@
 //!
 //! Times are seconds since any fixed start, and rates are bytes a second, headers included.
 
+mod address;
 mod baseline;
 mod bucket;
 mod downlink;
@@ -30,6 +31,7 @@ mod slim_map;
 mod uplink;
 mod window;
 
+pub use address::is_private;
 pub use baseline::Baseline;
 pub use bucket::Bucket;
 pub use downlink::{Cap, Downlink};

@@ -101,6 +101,7 @@ pub use lone_desk::LoneDesk;
 pub use options::{Limits, Manners, Options, Part, RATES, check_mirror, check_rates};
 pub use patch::{PARTIAL, Selected, cancel_download, ensure_room};
 pub use patchswarm_mirror::{Miss, Reason as MirrorReason, without_password};
+pub use patchswarm_net::PortFault;
 pub use patchswarm_net::{abort_on_fatal_panics, is_contained_panic, raise_descriptor_limit};
 pub use patchswarm_protocol::statements::{Act, Cleared, Exchange, Why as UnconfirmedReason};
 pub use patchswarm_protocol::store::{LABEL_LEN, label_bytes};

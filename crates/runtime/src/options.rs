@@ -61,6 +61,8 @@ pub struct Options {
     // journal/other-home-networks.md.
     /// Whether to ask the home router to forward a port, by PCP, NAT-PMP or UPnP.
     pub map_port: bool,
+    /// Where strangers can call this peer, if that is forwarded to it but is not where its own calls leave from.
+    pub public_address: Option<std::net::SocketAddrV4>,
     /// How to spare the household to start with.
     pub manners: Manners,
     /// For an origin or a seeder: the bits a second that one peer may send through its relay.
@@ -181,6 +183,7 @@ impl Options {
             ticket: None,
             limits: Limits::default(),
             map_port: false,
+            public_address: None,
             manners: Manners::default(),
             relay_limit: Self::RELAY_LIMIT,
             contacts: Vec::new(),

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use patchswarm_net::PortFault;
 use patchswarm_protocol::statements::Why;
 use patchswarm_protocol::{Census, Progress, Role, Surroundings, Time};
 use patchswarm_trust::{Manifest, PatchId, PeerId, UnlockKey};
@@ -114,6 +115,8 @@ pub enum Report {
     Abstaining { is_abstaining: bool },
     /// Whether the system keeps the clock of an origin that has no time servers. It is taken to at first.
     OwnClock { is_synchronised: bool },
+    /// All that is now wrong with how this server is reached. It comes at each change, and there are none at first.
+    PortFaults { faults: Vec<PortFault> },
     /// This peer now adds this much to the system's clock, or nothing any more; see
     /// [`Options::strict_clock`](crate::Options::strict_clock).
     Corrected { by_ms: i64 },

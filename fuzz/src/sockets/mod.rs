@@ -53,6 +53,7 @@ fn start(serve_relay: Option<RelayService>, relays: Vec<String>) -> Victim {
         secret: [1; 32],
         alpn: b"fuzz".to_vec(),
         listen: ([127, 0, 0, 1], 0).into(),
+        public_address: None,
         up_limit: None,
         down_limit: None,
         frame_max: [4 << 10; 3],

@@ -49,9 +49,13 @@ pub fn run(mut input: &[u8]) {
             (REQUEST, _) => send(&ORIGIN, &[&[0], &TOKEN, &cookie, body, &[0; 30]]),
             (REGISTRATION, [name, reach @ ..]) => {
                 let key = secret((*name).into());
-                let signed = [b"patchswarm registration\0", &TOKEN[..], &cookie, reach].concat();
+                let signed =
+                    [b"patchswarm registration\0\0", &TOKEN[..], &cookie, reach, &[1]].concat();
                 let (public, signature) = (key.verifying_key(), key.sign(&signed).to_bytes());
-                send(&ORIGIN, &[&[0], &TOKEN, &cookie, &[1], public.as_bytes(), reach, &signature]);
+                send(
+                    &ORIGIN,
+                    &[&[0], &TOKEN, &cookie, &[1], public.as_bytes(), reach, &signature, &[1]],
+                );
             }
             (INTRODUCTION, [number, fields @ ..]) => {
                 send(player, &[&[*number], token, fields, &[0; 40]]);
@@ -80,14 +84,18 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let ipv6 = [&[1, 0, 0, 1, 0x20][..], &[1; 16]].concat();
     let reaches = [&[1, 0, 0, 0][..], &[2, 0, 0, 0], &[2, 1, 80, 1, 10, 0, 0, 1, 80, 0], &ipv6];
     let mut seeds = vec![signal(BARE, &[&ECHO[1..]])];
+    let knock = signal(REQUEST, &[&[5], &seen[1..]]);
+    seeds.push([knock, signal(REQUEST, &[&[6]]), signal(INTRODUCTION, &[&[7], nonce])].concat());
     for (way, reach) in (0..).zip(reaches) {
-        let call = [&[2], nonce, &[9; 32], key.as_bytes(), reach, &[way, 1]];
+        // No public address. Some are hidden, and some name a spare port.
+        let (reach, spare) = (&[reach, &[0, way / 2]].concat()[..], &[way % 2, 80][..]);
+        let call = [&[2], nonce, &[9; 32], key.as_bytes(), reach, &[way, 1, 1], spare];
         let meeting = [
             signal(REGISTRATION, &[&[0], reach]),
             signal(REQUEST, &call),
-            signal(REQUEST, &[&[3], nonce, &[1]]),
+            signal(REQUEST, &[&[3], nonce, &[1], spare]),
         ];
-        let permit = [nonce, &[way], key.as_bytes(), seen, reach].concat();
+        let permit = [nonce, &[way], key.as_bytes(), seen, reach, &[way % 2, 0]].concat();
         let introductions = [
             signal(INTRODUCTION, &[&[1], nonce, seen, &[1, 2]]),
             signal(INTRODUCTION, &[&[2], &permit]),

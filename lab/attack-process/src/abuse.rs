@@ -127,6 +127,7 @@ pub(crate) fn stranger_config(manifest: &Manifest, secret: [u8; 32], ip: IpAddr)
         fills_wide_links: false,
         relays: Vec::new(),
         serve_relay: None,
+        public_address: None,
         seeders: Default::default(),
     }
 }

@@ -224,6 +224,7 @@ impl Driver {
             fills_wide_links: false,
             relays: Vec::new(),
             serve_relay: None,
+            public_address: None,
             seeders: Default::default(),
         })
         .await?;

@@ -159,6 +159,7 @@ pub(crate) fn stranger(alpn: Vec<u8>) -> Config {
         fills_wide_links: false,
         relays: Vec::new(),
         serve_relay: None,
+        public_address: None,
         seeders: Default::default(),
     }
 }

@@ -126,13 +126,18 @@ async fn keep_calling(
     let (mut news, mut round) = (nat.introducers.news(), 0);
     loop {
         let due = Instant::now() + CALL_PAUSE;
-        let is_cut_off = *nat.is_unanswered.borrow();
+        let is_hidden = |&it: &Introducer| nat.introducers.is_hidden(it);
+        let is_cut_off = *nat.is_unanswered.borrow() || is_hidden(&home);
         let is_asked = |it: Introducer| it == home || (is_cut_off && !it.is_origin());
         let mut asked = nat.introducers.all();
         // Many calls are for players who have left, and those must not all end at the origins.
         let is_listed = home.is_listed();
         asked.retain(|&it| is_asked(it) || (round == ASK_ALL_AT && !(is_listed && it.is_origin())));
         asked.splice(..0, is_listed.then_some(home));
+        // One that is behind a balancer has little to offer but its relay, so the others go first.
+        if round < ASK_ALL_AT && !asked.iter().all(is_hidden) {
+            asked.retain(|it| !is_hidden(it));
+        }
         // An origin's name may need looking up. The others are asked one by one, so that under a
         // limit a new call does not wait for all of every other call's.
         let (origins, others): (Vec<_>, Vec<_>) = asked.into_iter().partition(|it| it.is_origin());

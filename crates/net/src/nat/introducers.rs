@@ -2,10 +2,11 @@
 //! to, and, while no origin answers, a few public players.
 
 mod asking;
+mod views;
 
 use std::{
     mem::discriminant,
-    net::{SocketAddr, SocketAddrV4, SocketAddrV6},
+    net::{SocketAddr, SocketAddrV4},
     sync::Mutex,
     time::{Duration, Instant},
 };
@@ -15,10 +16,11 @@ use tokio::sync::{Notify, broadcast};
 pub(super) use self::asking::{ask, await_ipv6_proof, register};
 use super::{
     families::Family,
+    forwarded::Forwarded,
     ipv6::Ipv6Proof,
     lock,
     places::Places,
-    signal::{Cookie, Ipv6Claim, Nonce, Reach, Token},
+    signal::{Cookie, Nonce, Reach, Token},
     surroundings,
 };
 use crate::{
@@ -50,7 +52,7 @@ pub(super) enum Introducer {
 pub(crate) struct Introducers {
     state: Mutex<State>,
     news: broadcast::Sender<News>,
-    forwarding_changed: Notify,
+    reach_changed: Notify,
 }
 
 #[derive(Default)]
@@ -60,6 +62,7 @@ struct State {
     /// The listed seeders that we have lately asked where we are, and the one that is our home.
     candidates: Vec<Introducer>,
     home: Option<Introducer>,
+    housed_at: Option<Instant>,
     /// The outside address and port that our router says it forwards to us.
     forwarded: Option<SocketAddrV4>,
 }
@@ -78,7 +81,12 @@ struct Entry {
     cookie: Cookie,
     /// Where it last saw our datagrams come from.
     seen: Option<SocketAddr>,
+    /// That was a balancer's address.
+    is_hidden: bool,
+    /// The tunnel by which it takes requests, and when it last said or showed so.
+    tunnel: Option<(SocketAddr, Instant)>,
     ipv6: Ipv6Proof,
+    forwarded: Forwarded,
 }
 
 /// An introducer has answered.
@@ -118,20 +126,21 @@ impl Introducer {
 
 impl Entry {
     fn new(id: Introducer, name: String, key: Option<Key>) -> Self {
-        let (token, cookie) = (rand::random(), Cookie::default());
-        let (places, found_at, has_answered, family, ipv6) = Default::default();
         Self {
             id,
             name,
             key,
-            places,
-            found_at,
-            has_answered,
-            family,
-            token,
-            cookie,
+            places: Places::default(),
+            found_at: None,
+            has_answered: false,
+            family: Family::default(),
+            token: rand::random(),
+            cookie: Cookie::default(),
             seen: None,
-            ipv6,
+            is_hidden: false,
+            tunnel: None,
+            ipv6: Ipv6Proof::default(),
+            forwarded: Forwarded::default(),
         }
     }
 }
@@ -139,23 +148,6 @@ impl Entry {
 impl State {
     fn entry(&mut self, id: Introducer) -> Option<&mut Entry> {
         self.list.iter_mut().find(|entry| entry.id == id)
-    }
-
-    /// Those of the origins and listed seeders or, only if there are none, the others'.
-    fn sightings(&self) -> Vec<SocketAddr> {
-        let of = |homes: bool| {
-            let entries = self.list.iter().filter(|entry| entry.id.as_home().is_some() == homes);
-            entries.filter_map(|entry| entry.seen).collect::<Vec<_>>()
-        };
-        let all = of(true);
-        // A seeder may lie, but what most have seen is true.
-        let is_most =
-            |it: &&SocketAddr| all.iter().filter(|other| other == it).count() * 2 > all.len();
-        match all.iter().find(is_most).filter(|_| !self.candidates.is_empty()) {
-            Some(&most) => vec![most; all.len()],
-            None if all.is_empty() => of(false),
-            None => all,
-        }
     }
 
     /// Whether it is a listed seeder that we ask only about others.
@@ -177,7 +169,7 @@ impl Default for Introducers {
         Self {
             state: Mutex::default(),
             news: broadcast::Sender::new(NEWS_KEPT),
-            forwarding_changed: Notify::new(),
+            reach_changed: Notify::new(),
         }
     }
 }
@@ -230,7 +222,8 @@ impl Introducers {
     }
 
     pub(super) fn set_home(&self, home: Introducer) {
-        lock(&self.state).home = Some(home);
+        let state = &mut *lock(&self.state);
+        (state.home, state.housed_at) = (Some(home), Some(Instant::now()));
     }
 
     pub(super) fn may_offer(&self, id: Introducer) -> bool {
@@ -283,109 +276,5 @@ impl Introducers {
 
     pub(super) fn news(&self) -> broadcast::Receiver<News> {
         self.news.subscribe()
-    }
-
-    pub(super) fn reach(&self) -> Reach {
-        let state = lock(&self.state);
-        // If a carrier has a NAT beyond our router, the router's port leads nowhere.
-        let is_outermost =
-            |it: &SocketAddrV4| state.sightings().iter().any(|seen| seen.ip() == *it.ip());
-        Reach { mapped: state.forwarded.filter(is_outermost).map(|it| it.port()), ..state.reach }
-    }
-
-    /// The same with the IPv6 address that this introducer will pass on, if any.
-    pub(super) fn reach_at(&self, id: Introducer) -> Reach {
-        let (reach, mut state) = (self.reach(), lock(&self.state));
-        Reach { ipv6: reach.ipv6.and_then(|_| state.entry(id)?.ipv6.claim()), ..reach }
-    }
-
-    /// Takes our IPv6 address if this introducer has none, and so cannot see ours.
-    pub(super) fn set_unproved_ipv6(&self, id: Introducer, own: Option<SocketAddrV6>) {
-        let own = own.filter(|_| id.as_home().is_some());
-        lock(&self.state).entry(id).into_iter().for_each(|it| it.ipv6.set_unproved(own));
-    }
-
-    /// Only a home's permits name an IPv6 address.
-    pub(super) fn may_look_by_ipv6(&self, id: Introducer) -> bool {
-        id.as_home().is_some()
-            && lock(&self.state).entry(id).is_some_and(|it| it.ipv6.may_look(Instant::now()))
-    }
-
-    pub(super) fn set_forwarded(&self, forwarded: Option<SocketAddrV4>) {
-        if std::mem::replace(&mut lock(&self.state).forwarded, forwarded) != forwarded {
-            tracing::info!(?forwarded, "the router's port mapping has changed");
-            self.forwarding_changed.notify_one();
-        }
-    }
-
-    pub(super) async fn forwarding_changed(&self) {
-        self.forwarding_changed.notified().await;
-    }
-
-    pub(super) fn seen_by(&self, id: Introducer) -> Option<SocketAddr> {
-        lock(&self.state).entry(id)?.seen
-    }
-
-    /// Takes a sighting. `sockets` are the addresses that we have bound.
-    pub(super) fn sighted(
-        &self,
-        (from, sender): (Introducer, SocketAddr),
-        sockets: &[SocketAddr],
-        (cookie, seen, renew_s): (Cookie, SocketAddr, Option<u8>),
-    ) -> Option<()> {
-        let mut state = lock(&self.state);
-        let before = state.sightings();
-        let (is_believed, is_stranger) =
-            (from.is_origin() || state.home == Some(from), state.is_stranger(from));
-        let entry = state.entry(from)?;
-        let asked = entry.places.chosen()?;
-        if let SocketAddr::V6(address) = seen
-            && seen.ip().to_canonical().is_ipv6()
-        {
-            let was_awaited = entry.ipv6.take(Ipv6Claim { address, cookie });
-            if asked.is_ipv4() {
-                let news = News { from, is_new_cookie: false, renew: None, leave: None };
-                return was_awaited.then(|| _ = self.news.send(news));
-            }
-        }
-        entry.places.on_answer(sender).then_some(())?;
-        let is_new_cookie = std::mem::replace(&mut entry.cookie, cookie) != cookie;
-        entry.has_answered = true;
-        // If our router has forgotten us, what the others saw may no longer be true.
-        if is_believed && entry.seen.is_some_and(|old| old != seen) {
-            state.list.iter_mut().for_each(|entry| entry.seen = None);
-        }
-        state.entry(from)?.seen = Some(seen).filter(|_| !is_stranger);
-        let sightings = state.sightings();
-        if sightings != before {
-            state.reach = surroundings::reach(sockets, asked, &sightings)?;
-        }
-        let renew = renew_s.map(|seconds| Duration::from_secs(seconds.max(1).into()));
-        self.news.send(News { from, is_new_cookie, renew, leave: None }).ok().map(drop)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_lying_candidate_is_outvoted_and_a_callees_home_has_no_vote() {
-        let (introducers, [socket, truth, lie]) = (
-            Introducers::default(),
-            [1, 2, 3].map(|port| SocketAddr::from(([127, 0, 0, 1], port))),
-        );
-        introducers.set_candidates((1..=3).map(Introducer::Listed).collect());
-        for (number, seen) in (1..).zip([lie, truth, truth, lie, lie]) {
-            let mut entry = Entry::new(Introducer::Listed(number), String::new(), None);
-            entry.places.set(vec![socket]);
-            lock(&introducers.state).list.push(entry);
-            introducers.sighted(
-                (Introducer::Listed(number), socket),
-                &[socket],
-                (Cookie::default(), seen, None),
-            );
-        }
-        assert_eq!(introducers.reach().kind, super::super::signal::Kind::Cone);
     }
 }

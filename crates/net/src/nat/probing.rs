@@ -120,6 +120,7 @@ impl Attempt {
         let outside = through_nat(spare, permit.seen);
         let waits = permit.tracks && side == Side::Callee && permit.way == Way::Punch;
         match permit.way {
+            _ if permit.reach.is_hidden => {}
             _ if waits => send_opener(nat, &outside, &probe),
             // The caller's probes follow our reply, and must find this way open.
             Way::Punch if spare.is_some() && side == Side::Callee => send(nat, &outside, &probe),
@@ -144,7 +145,8 @@ impl Attempt {
                 if waits {
                     sleep(CALLER_FIRST).await;
                 }
-                let outside = Some(outside).filter(|_| permit.way != Way::Relay);
+                let outside =
+                    Some(outside).filter(|_| permit.way != Way::Relay && !permit.reach.is_hidden);
                 repeat(nat, outside.as_slice(), &probe).await
             };
             let to_unproved = async {
@@ -212,14 +214,15 @@ fn through_nat(spare: Option<Spare>, remote: SocketAddr) -> Path {
     spare.map_or(Path::udp(remote), |it| Path::Scanned { socket: it.socket, remote })
 }
 
-/// Those besides `seen`. Only that and a proved IPv6 address are the origin's word. The rest is the peer's own, so it may
+/// Those besides `seen`. Only that and the proved addresses are the origin's word. The rest is the peer's own, so it may
 /// name only another port there, and a private address if it shares our router.
 fn known_paths(nat: &Nat, permit: &Permit) -> Vec<Path> {
     let theirs = permit.reach;
     let local = theirs.local.filter(|local| local.ip().is_private()).map(SocketAddr::V4);
     let ipv6 = ipv6_path(nat, permit).filter(|_| !permit.is_ipv6_unproved);
     let mapped = theirs.mapped.map(|port| SocketAddr::new(permit.seen.ip(), port));
-    [local.map(Path::udp), ipv6, mapped.map(Path::udp)].into_iter().flatten().collect()
+    let public = theirs.public.map(|(address, _)| Path::udp(address.into()));
+    [local.map(Path::udp), ipv6, mapped.map(Path::udp), public].into_iter().flatten().collect()
 }
 
 fn ipv6_path(nat: &Nat, permit: &Permit) -> Option<Path> {

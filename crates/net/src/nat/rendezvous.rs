@@ -15,7 +15,7 @@ mod tests;
 
 use std::{
     collections::HashMap,
-    net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV6},
+    net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6},
     time::{Duration, Instant},
 };
 
@@ -28,9 +28,9 @@ use super::{
     },
     subscriber,
 };
-use crate::{cookies::Cookies, fair::Holdings};
+use crate::{cookies::Cookies, fair::Holdings, path::is_public};
 
-/// Registered peers at an origin, which can hold a whole launch in about 50 MB, at a seeder, and at a player.
+/// Registered peers at an origin, which can hold a whole launch in about 70 MB, at a seeder, and at a player.
 const ENTRIES_MAX: (usize, usize, usize) = (256 * 1024, 8 * 1024, 1024);
 /// Keys cost nothing, so one address gets only one entry in this many. At an origin that is
 /// enough for a large campus. It gets fewer while the register is crowded.
@@ -80,7 +80,7 @@ pub(super) struct Rendezvous {
     /// What is given by [leave](super::leave), and how many seeders give that for each address.
     leaves: Rations,
     keepers: usize,
-    /// For each /48 in which unproved addresses lie.
+    /// For each IPv4 address or /48 that is sent to on a peer's word.
     unproved: Rations,
 }
 
@@ -90,6 +90,8 @@ pub(super) struct Rendezvous {
 pub(super) struct Route {
     pub(super) remote: SocketAddr,
     pub(super) local: Option<IpAddr>,
+    /// The number of its tunnel, if it came by one. The port is then the peer's own word.
+    pub(super) visitor: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -154,15 +156,25 @@ impl Rendezvous {
         let sighting =
             |renew_s| Some((route, Signal::Sighting { token, cookie: fresh, seen, renew_s, ipv6 }));
         // Whoever forges an address can name any port there anyway.
-        if let Request::Knock { port } = request {
-            let remote = SocketAddr::new(route.remote.ip(), port);
-            return Some((Route { remote, ..route }, Signal::Echo { nonce: token }));
+        if let Request::Knock { to } = request
+            && route.remote.ip() == *to.ip()
+        {
+            return self.knock(now, (route, token), to);
         }
         if cookie != fresh && !self.cookies.is_ours(cookie, route.remote, 0, now) {
             return sighting(None);
         }
         match request {
-            Request::Look | Request::Knock { .. } => sighting(None),
+            Request::Look => sighting(None),
+            Request::Hidden => None,
+            // It may be a bystander's address, but not one on our own network.
+            Request::Knock { to } => {
+                let [asker, there] = [route.remote.ip(), (*to.ip()).into()].map(subscriber);
+                let is_paid = is_public(there)
+                    && self.rations.take(now, asker, Cost::Small)
+                    && self.unproved.take(now, there, Cost::Small);
+                self.knock(now, (route, token), to).filter(|_| is_paid)
+            }
             Request::Register { key, reach, signature, is_home } => {
                 let signed = Registration { server: self.name, token, cookie, reach, is_home };
                 let is_signed = || signed.is_signed(&key, &signature);
@@ -191,7 +203,15 @@ impl Rendezvous {
         }
     }
 
-    /// Where we have IPv6 ourselves, we leave out such an address that has not answered us.
+    fn knock(&self, now: Instant, (route, token): (Route, Token), to: SocketAddrV4) -> Answer {
+        let cookie = self.cookies.make(to.into(), 0, now);
+        Some((
+            Route { remote: to.into(), visitor: None, ..route },
+            Signal::Knocked { token, cookie },
+        ))
+    }
+
+    /// Leaves out the addresses that have not answered us. With no IPv6 of our own, that one is kept aside.
     fn party(&self, key: Key, (route, token): (Route, Token), reach: Reach, now: Instant) -> Party {
         let has_answered =
             |it: &Ipv6Claim| self.cookies.is_ours(it.cookie, it.address.into(), 0, now);
@@ -201,7 +221,16 @@ impl Rendezvous {
             .ipv6
             .map(|it| it.address)
             .filter(|it| !can_prove && it.port() >= UNPROVED_PORT_MIN);
-        let reach = Reach { ipv6, ..reach };
+        let public =
+            reach.public.filter(|&(at, cookie)| self.cookies.is_ours(cookie, at.into(), 0, now));
+        let public = public.map(|(at, _)| (at, Cookie::default()));
+        let reach = match reach.is_hidden {
+            // Nobody can use the address that we see, and those who share it are no housemates.
+            true => {
+                Reach { kind: Kind::Symmetric, mapped: None, local: None, ipv6, public, ..reach }
+            }
+            false => Reach { ipv6, public, ..reach },
+        };
         Party { key, route, token, reach, is_at_home: false, spare: None, unproved }
     }
 
@@ -288,7 +317,9 @@ impl Rendezvous {
             {
                 way = Way::Busy;
             }
-            if way == Way::Relay && !may_relay {
+            // A peer in a tunnel may have no UDP at all, and is better served by sources than through them.
+            let is_tunnelled = both.iter().any(|it| it.route.visitor.is_some());
+            if way == Way::Relay && (is_tunnelled || !may_relay) {
                 way = Way::Busy;
             }
             let is_replied = way == Way::Busy;

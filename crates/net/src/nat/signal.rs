@@ -55,6 +55,12 @@ pub(super) enum Signal {
     Echo { nonce: Nonce },
     /// Seeder to peer: grants a [`Request::Scan`].
     Leave { token: Token, nonce: Nonce },
+    /// Origin to where a [`Request::Knock`] says, with the cookie for that address.
+    Knocked { token: Token, cookie: Cookie },
+    /// Origin to a peer in a tunnel: no UDP reaches it, so it takes requests this way.
+    Invitation,
+    /// Such a request, with the `port` that the peer has for UDP. Its answer comes by the tunnel too.
+    Tunnelled { port: u16, token: Token, cookie: Cookie, request: Request },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,8 +76,10 @@ pub(super) enum Request {
     Reply { nonce: Nonce, accepted: bool, spare: Option<u16> },
     /// Asks for leave to scan an address, behind which is a NAT of this kind.
     Scan { nonce: Nonce, address: IpAddr, kind: Kind },
-    /// Asks for an echo to another port at the sender's address.
-    Knock { port: u16 },
+    /// Asks for a datagram to another address, which may lead to the sender too.
+    Knock { to: SocketAddrV4 },
+    /// Says that the sighting shows a balancer's address, and not the sender's.
+    Hidden,
 }
 
 /// How a caller is ready to meet.
@@ -125,6 +133,10 @@ pub(super) struct Reach {
     /// Its address on its own network, for those behind the same router.
     pub(super) local: Option<SocketAddrV4>,
     pub(super) ipv6: Option<Ipv6Claim>,
+    /// An address that is [forwarded](super::forwarded) to it, with a cookie as in [`Ipv6Claim`].
+    pub(super) public: Option<(SocketAddrV4, Cookie)>,
+    /// This origin sees a balancer's address in place of the peer's.
+    pub(super) is_hidden: bool,
 }
 
 /// A peer's IPv6 address.
@@ -165,14 +177,17 @@ impl Way {
     pub(super) fn between(ends: [(IpAddr, Reach); 2], least: Self) -> Self {
         let [(first_at, first), (second_at, second)] = ends;
         let symmetric = [first, second].iter().filter(|it| it.kind == Kind::Symmetric).count();
+        let is_seen = !first.is_hidden && !second.is_hidden;
         let can_punch = symmetric == 0
             || first.takes_calls()
             || second.takes_calls()
-            || first_at == second_at
+            || (is_seen && first_at == second_at)
             || (first.ipv6.is_some() && second.ipv6.is_some());
         match least {
             Self::Punch if can_punch => Self::Punch,
-            Self::Punch | Self::Scan if symmetric == 1 && first_at != second_at => Self::Scan,
+            Self::Punch | Self::Scan if is_seen && symmetric == 1 && first_at != second_at => {
+                Self::Scan
+            }
             _ => Self::Relay,
         }
     }
@@ -180,7 +195,7 @@ impl Way {
 
 impl Reach {
     pub(super) fn takes_calls(&self) -> bool {
-        self.kind == Kind::Public || self.mapped.is_some()
+        self.kind == Kind::Public || self.mapped.is_some() || self.public.is_some()
     }
 }
 
@@ -188,7 +203,15 @@ impl Permit {
     /// What is left of it on a seeder's word: no scan, and no address but the one.
     pub(super) fn distrusted(self) -> Self {
         let way = if self.way == Way::Scan { Way::Busy } else { self.way };
-        Self { way, reach: Reach { kind: self.reach.kind, ..Reach::default() }, ..self }
+        Self {
+            way,
+            reach: Reach {
+                kind: self.reach.kind,
+                is_hidden: self.reach.is_hidden,
+                ..Reach::default()
+            },
+            ..self
+        }
     }
 }
 

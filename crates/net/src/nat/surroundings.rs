@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6, UdpSocket};
 
 use super::signal::{Kind, Reach};
-use crate::Config;
+use crate::{Config, path::is_public};
 
 /// `sockets` are the addresses that we have bound, and `remote` is any that one of them can reach.
 /// Sightings by IPv6 count only if there are no others.
@@ -27,9 +27,9 @@ pub(super) fn reach(
     let ipv6 = sockets.get(1).filter(|_| kind != Kind::Public || is_beside);
     Some(Reach {
         kind,
-        mapped: None,
         local,
         ipv6: ipv6.and_then(|&it| global_ipv6(it)).map(Into::into),
+        ..Reach::default()
     })
 }
 
@@ -45,8 +45,18 @@ fn kind(port: u16, mut outside: impl Iterator<Item = SocketAddr>) -> Kind {
 }
 
 fn is_own(bound: SocketAddr, seen: SocketAddr) -> bool {
-    // Only an address of this machine can be bound.
-    bound.port() == seen.port() && UdpSocket::bind((seen.ip(), 0)).is_ok()
+    bound.port() == seen.port() && is_this_machines(seen.ip())
+}
+
+/// Only an address of this machine can be bound.
+fn is_this_machines(ip: IpAddr) -> bool {
+    UdpSocket::bind((ip, 0)).is_ok()
+}
+
+/// Whether a server that was `asked` on the internet has `seen` a balancer's address in place of ours.
+pub(super) fn is_hidden(asked: SocketAddr, seen: SocketAddr) -> bool {
+    let is_proxy = || seen.ip() == asked.ip() && !is_this_machines(seen.ip());
+    is_public(asked.ip()) && (!is_public(seen.ip()) || is_proxy())
 }
 
 /// The IPv6 address to bind as well, for a peer that listens on every IPv4 address. It needs
@@ -118,6 +128,14 @@ fn source_towards(bound: SocketAddr, remote: SocketAddr) -> Option<SocketAddr> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_server_on_the_internet_that_sees_a_private_address_or_its_own_sees_a_balancer() {
+        let of = |asked: [u8; 4], seen: [u8; 4]| is_hidden((asked, 1).into(), (seen, 2).into());
+        let (server, player, inside) = ([192, 0, 2, 1], [192, 0, 2, 2], [10, 0, 0, 1]);
+        assert!(of(server, inside) && of(server, server));
+        assert!(!of(server, player) && !of(inside, inside));
+    }
 
     #[test]
     fn two_sightings_decide_the_kind_and_one_is_a_guess() {

@@ -2,7 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     num::NonZero,
     sync::Arc,
     time::{Duration, Instant},
@@ -18,10 +18,11 @@ use super::{
     introducers::{Introducer, ask},
     probing::{Attempt, Heard},
     rendezvous::{Keeper, Rendezvous, Route},
-    sending::{send, send_answer},
-    signal::{Cookie, Nonce, Permit, Request, Signal, Way},
+    sending::send_answer,
+    sightings::take_sighting,
+    signal::{Cookie, Nonce, Permit, Reach, Request, Signal, Token, Way},
     subscriber,
-    surroundings::{global_ipv6, is_global},
+    surroundings::global_ipv6,
 };
 use crate::{fair::Holdings, path::Path, socket::Spare};
 
@@ -78,40 +79,30 @@ impl Switchboard {
         match signal {
             Signal::Request { token, cookie, request } => {
                 let Path::Udp { remote, local } = path else { return None };
-                self.check_ipv6();
-                let allow = |key| nat.config.serve_relay.as_ref().is_none_or(|it| (it.allow)(key));
-                let (from, request) = (Route { remote, local }, (token, cookie, request));
-                let (to, answer) = self.rendezvous.handle(Instant::now(), from, request, allow)?;
-                let to = Path::Udp { remote: to.remote, local: to.local };
-                send_answer(&nat, &path, &to, &answer);
+                nat.reached().on_request_by_udp(Instant::now());
+                self.serve(&path, Route { remote, local, visitor: None }, (token, cookie, request));
+            }
+            Signal::Tunnelled { port, token, cookie, request } => {
+                let Path::Visitor { number, from } = path else { return None };
+                nat.takes_requests_by_tcp().then_some(())?;
+                let (remote, visitor) = (SocketAddr::new(from.to_canonical(), port), Some(number));
+                self.serve(&path, Route { remote, local: None, visitor }, (token, cookie, request));
+            }
+            Signal::Invitation => {
+                let Path::Tunnel(at) = path else { return None };
+                nat.introducers.on_invited(at);
             }
             Signal::Sighting { token, cookie, seen, renew_s, ipv6 } => {
-                let Some(from) = nat.introducers.holder_of(token) else {
+                match nat.introducers.holder_of(token) {
+                    Some(from) => {
+                        _ = take_sighting(&nat, (from, token), &path, (cookie, seen, renew_s), ipv6)
+                    }
                     // It may answer a test of the way there.
-                    nat.attempts.tell(token, Heard::Path(path));
-                    return None;
-                };
-                if let Some(there) = ipv6.filter(|it| is_global(it.ip()) && seen.is_ipv4())
-                    && nat.transport.sockets.bound().len() > 1
-                    && nat.introducers.may_look_by_ipv6(from)
-                {
-                    let (cookie, request) = (Cookie::default(), Request::Look);
-                    send(
-                        &nat,
-                        &Path::udp(there.into()),
-                        &Signal::Request { token, cookie, request },
-                    );
+                    None => nat.attempts.tell(token, Heard::Path(path)),
                 }
-                if seen.is_ipv4() {
-                    let beside = nat.transport.sockets.bound().get(1).copied();
-                    let own = beside.filter(|_| ipv6.is_none()).and_then(global_ipv6);
-                    nat.introducers.set_unproved_ipv6(from, own);
-                }
-                nat.introducers.sighted(
-                    (from, path.udp_address()?),
-                    &nat.transport.sockets.bound(),
-                    (cookie, seen, renew_s),
-                );
+            }
+            Signal::Knocked { token, cookie } => {
+                nat.introducers.on_knocked(nat.introducers.holder_of(token)?, cookie);
             }
             Signal::Offer { token, permit } => {
                 let from = nat.introducers.holder_of(token)?;
@@ -136,6 +127,27 @@ impl Switchboard {
             }
             Signal::Echo { nonce } => nat.attempts.tell(nonce, Heard::Path(path)),
         }
+        Some(())
+    }
+
+    fn serve(
+        &mut self,
+        asked: &Path,
+        from: Route,
+        request: (Token, Cookie, Request),
+    ) -> Option<()> {
+        self.check_ipv6();
+        let nat = &self.nat;
+        if request.2 == Request::Hidden {
+            nat.reached().on_hidden(from.remote.ip());
+        }
+        let allow = |key| nat.config.serve_relay.as_ref().is_none_or(|it| (it.allow)(key));
+        let (to, answer) = self.rendezvous.handle(Instant::now(), from, request, allow)?;
+        let to = match to.visitor {
+            Some(number) => Path::Visitor { number, from: to.remote.ip() },
+            None => Path::Udp { remote: to.remote, local: to.local },
+        };
+        send_answer(nat, asked, &to, &answer);
         Some(())
     }
 
@@ -177,6 +189,11 @@ impl Switchboard {
     }
 
     fn accepts(&mut self, from: Introducer, permit: &Permit, now: Instant) -> bool {
+        // An offer that names nowhere to probe opens nothing. Behind a balancer all callers share an address.
+        let nowhere = Reach { kind: permit.reach.kind, is_hidden: true, ..Reach::default() };
+        if permit.reach == nowhere && permit.way == Way::Punch {
+            return true;
+        }
         // Any but our home could name a new caller every time.
         let source = subscriber(match from {
             Introducer::Origin(_) | Introducer::Listed(_) => permit.seen.ip(),

@@ -29,18 +29,24 @@ pub(super) fn test(
     let may_track = seen.is_ipv4() && seen.port() == own.port();
     nat.tracks_strangers.send_replace((!may_track).then_some(false));
     async move {
-        let tracks = may_track && loses_port(&nat, own, server).await == Some(true);
+        let tracks = may_track && loses_port(&nat, (own, seen), server).await == Some(true);
         nat.tracks_strangers.send_replace(Some(tracks));
     }
 }
 
 /// Has the server write to a new socket's port, and then asks it from there what it sees.
-async fn loses_port(nat: &Arc<Nat>, own: SocketAddr, server: SocketAddr) -> Option<bool> {
+async fn loses_port(
+    nat: &Arc<Nat>,
+    (own, seen): (SocketAddr, SocketAddr),
+    server: SocketAddr,
+) -> Option<bool> {
+    let SocketAddr::V4(mut to) = seen else { return None };
     let socket = UdpSocket::bind((own.ip(), 0)).await.ok()?;
     let port = socket.local_addr().ok()?.port();
+    to.set_port(port);
     let request = |token, request| Signal::Request { token, cookie: Cookie::default(), request };
     for _ in 0..2 {
-        send(nat, &Path::udp(server), &request(rand::random(), Request::Knock { port }));
+        send(nat, &Path::udp(server), &request(rand::random(), Request::Knock { to }));
     }
     openers::is_within(nat, server, None).await.then_some(())?;
     let (asked, mut buffer) = (rand::random(), [0; LEN_MAX]);

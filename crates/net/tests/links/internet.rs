@@ -63,7 +63,8 @@ pub(crate) fn skip(needs: &str) {
 }
 
 pub(crate) fn ip(number: u8) -> Ipv4Addr {
-    Ipv4Addr::new(10, 79, 0, number)
+    // Kept for benchmarks, and unlike a private address it counts as one on the internet.
+    Ipv4Addr::new(198, 18, 0, number)
 }
 
 /// Host `number`'s public address.

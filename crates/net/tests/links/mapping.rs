@@ -30,7 +30,7 @@ const ROUTER: &str = r#"<?xml version="1.0"?><!-- a router -->
 <controlURL>control?a&amp;b</controlURL><SCPDURL>/service</SCPDURL></service></serviceList></device></root>"#;
 
 /// Answers every call.
-const SOAP: &str = "<s:Envelope><s:Body><u:GetExternalIPAddressResponse><NewExternalIPAddress>10.79.0.3\
+const SOAP: &str = "<s:Envelope><s:Body><u:GetExternalIPAddressResponse><NewExternalIPAddress>198.18.0.3\
 </NewExternalIPAddress></u:GetExternalIPAddressResponse></s:Body></s:Envelope>";
 
 /// Reads a request, with its body if it is a call.
@@ -191,7 +191,7 @@ async fn a_router_whose_port_is_taken_gives_another_renews_it_and_takes_it_back(
     });
     let lease = device.router.ask(Protocol::Upnp).await.unwrap();
     let (outside, renewed) = (lease.outside, device.router.renew(&lease).await.unwrap());
-    assert_eq!((outside.ip().octets(), renewed.outside), ([10, 79, 0, 3], outside));
+    assert_eq!((outside.ip().octets(), renewed.outside), ([198, 18, 0, 3], outside));
     renewed.give_back().await;
     let last = device.requests.try_iter().last().unwrap();
     assert!(

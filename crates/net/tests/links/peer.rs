@@ -30,6 +30,7 @@ pub(crate) fn config(key: u8) -> Config {
         fills_wide_links: false,
         relays: Vec::new(),
         serve_relay: None,
+        public_address: None,
         seeders: Default::default(),
     }
 }

@@ -102,17 +102,13 @@ impl Scope {
     }
 
     pub(super) fn of(address: SocketAddr) -> Self {
-        // A carrier's own 100.64.0.0/10, and the old class E with its broadcast address.
-        let is_shared = |ip: Ipv4Addr| ip.to_bits() >> 22 == 0x6440_0000 >> 22;
+        // The old class E, with its broadcast address.
         let is_reserved = |ip: Ipv4Addr| matches!(ip.octets()[0], 0 | 240..);
         match address.ip().to_canonical() {
             ip if address.port() == 0 || ip.is_unspecified() || ip.is_multicast() => Self::Invalid,
             ip if ip.is_loopback() => Self::Machine,
             IpAddr::V4(ip) if is_reserved(ip) => Self::Invalid,
-            IpAddr::V4(ip) if ip.is_private() || ip.is_link_local() || is_shared(ip) => {
-                Self::Private
-            }
-            IpAddr::V6(ip) if ip.is_unique_local() || ip.is_unicast_link_local() => Self::Private,
+            ip if patchswarm_pacing::is_private(ip) => Self::Private,
             _ => Self::Public,
         }
     }

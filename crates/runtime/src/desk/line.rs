@@ -207,6 +207,7 @@ pub(crate) fn config(origin: &Origin, secret: [u8; 32]) -> Config {
         fills_wide_links: false,
         relays: vec![origin.address.clone()],
         serve_relay: None,
+        public_address: None,
         seeders: Arc::default(),
     }
 }

@@ -408,6 +408,7 @@ fn config_of(options: &Options, identity: &Identity) -> (Config, Option<Banned>)
     let banned = (role != Role::Player).then_some(banned);
     let config = Config {
         listen: options.listen.unwrap_or_else(|| default_listen(listed, origins)),
+        public_address: options.public_address,
         up_limit: options.limits.up,
         down_limit: options.limits.down,
         links_max: connections_max(role),
@@ -433,6 +434,7 @@ pub(super) fn base_config(manifest: &Manifest, secret: [u8; 32]) -> Config {
         fills_wide_links: false,
         relays: origins.iter().map(|origin| origin.address.clone()).collect(),
         serve_relay: None,
+        public_address: None,
         seeders: Arc::new(homes(manifest)),
     }
 }

@@ -20,6 +20,7 @@ mod mirror_probes;
 mod mirrors;
 mod outputs;
 mod own_address;
+mod port_faults;
 mod proof_reads;
 mod proofs;
 mod saving;
@@ -100,6 +101,8 @@ pub(crate) struct Driver {
     stage: Stage,
     stalls: Stalls,
     own_address: own_address::OwnAddress,
+    /// As last reported.
+    port_faults: Vec<crate::PortFault>,
     speedometer: Speedometer,
     totals: Totals,
     /// A resumed download has yet to find all that it had.
@@ -178,6 +181,7 @@ impl Driver {
             budget,
             stage: Stage::default(),
             own_address: Default::default(),
+            port_faults: Vec::new(),
             stalls: Stalls::new(at.now.monotonic),
             speedometer: Speedometer::default(),
             totals: Totals::default(),
@@ -219,7 +223,8 @@ impl Driver {
 
     fn tell_of_the_system(&mut self, options: &Options) {
         self.tell_of_clocks(options);
-        self.inputs.extend(self.links.network().own_address().map(Input::OwnAddress));
+        let own = options.public_address.map(Into::into).or(self.links.network().own_address());
+        self.inputs.extend(own.map(Input::OwnAddress));
     }
 
     pub(crate) async fn run(mut self) -> Result<Ending, Error> {
@@ -448,6 +453,7 @@ impl Driver {
         {
             self.news.push(Report::Census(census.clone()));
         }
+        self.mind_port();
         let surroundings = self.machine.node().surroundings().map(|it| Surroundings {
             is_unreached: self.own_address.tick(self.links.manifest(), self.links.network(), now),
             ..it

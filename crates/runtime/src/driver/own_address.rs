@@ -31,12 +31,18 @@ impl OwnAddress {
         self.has_been_reached |= matches!(input, Input::Linked { dialled: false, .. });
     }
 
+    /// A call says nothing of a later address. But one may come before we have first looked at the manifest.
+    fn set_listed(&mut self, listed: Option<&Origin>) {
+        if listed != self.listed.as_ref() {
+            let has_been_reached = self.has_been_reached && self.listed.is_none();
+            *self = Self { listed: listed.cloned(), has_been_reached, ..Self::default() };
+        }
+    }
+
     /// Says whether that address seems to lead elsewhere.
     pub(super) fn tick(&mut self, manifest: &Manifest, network: &Network, now: Time) -> bool {
         let listed = manifest.terms().origins.iter().find(|it| it.key == PeerId(network.id()));
-        if listed != self.listed.as_ref() {
-            *self = Self { listed: listed.cloned(), ..Self::default() };
-        }
+        self.set_listed(listed);
         if let Some((fault, _)) = self.probe.try_join_next().map(joined) {
             self.has_probe_failed = fault.is_some();
             self.has_been_reached |= fault.is_none();
@@ -49,5 +55,23 @@ impl OwnAddress {
             self.probe.spawn(examine(origin.clone(), network.clone()));
         }
         self.has_probe_failed && !self.has_been_reached
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use patchswarm_protocol::LinkId;
+
+    use super::*;
+
+    #[test]
+    fn a_call_before_the_first_tick_counts_until_the_address_changes() {
+        let (mut own, peer) = (OwnAddress::default(), PeerId([1; 32]));
+        own.note(&Input::Linked { link: LinkId(1), peer, seen_at: None, dialled: false });
+        let counts = ["first:1", "first:1", "second:1"].map(|address| {
+            own.set_listed(Some(&Origin { key: peer, address: address.into() }));
+            own.has_been_reached
+        });
+        assert_eq!(counts, [true, true, false]);
     }
 }

@@ -12,6 +12,11 @@ pub(super) fn is_seeder(manifest: &Manifest, peer: &PeerId, hello: &Hello) -> bo
     hello.seeder && hello.ticket.as_ref().is_some_and(entitles)
 }
 
+pub(super) fn is_listed(manifest: &Manifest, key: [u8; 32]) -> bool {
+    let regions = manifest.seeders().map(SeederList::regions);
+    regions.into_iter().flatten().flat_map(|it| it.iter()).any(|it| it.key.0 == key)
+}
+
 /// The seeders that are homes to players behind NATs.
 pub(super) fn homes(manifest: &Manifest) -> Seeders {
     let regions = manifest.seeders().filter(|list| list.is_long()).map(SeederList::regions);

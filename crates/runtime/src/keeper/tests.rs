@@ -64,6 +64,7 @@ impl Rig {
             secret: self.origin.to_bytes(),
             alpn: [b"swarm/".as_slice(), &[0; 32]].concat(),
             listen: ([127, 0, 0, 1], 0).into(),
+            public_address: None,
             up_limit: None,
             down_limit: None,
             frame_max: [1 << 16; 3],

@@ -58,6 +58,7 @@ async fn swarm(options: &Options, index: usize) -> Result<Outcome> {
         fills_wide_links: false,
         relays: Vec::new(),
         serve_relay: None,
+        public_address: None,
         seeders: Default::default(),
     })
     .await?;

@@ -36,16 +36,25 @@ pub(in crate::nat) async fn ask(
     }
     let address = address_of(nat, id).await?;
     let (reach, is_home) = (nat.introducers.reach_at(id), id.as_home().is_some());
-    let (server, token, cookie) =
-        lock(&nat.introducers.state).entry(id).map(|it| (it.key, it.token, it.cookie))?;
+    let (server, token, cookie, tunnel) = lock(&nat.introducers.state)
+        .entry(id)
+        .map(|it| (it.key, it.token, it.cookie, it.tunnel()))?;
     let request = request(&Registration { server, token, cookie, reach, is_home });
     if matches!(request, Request::Look | Request::Register { .. }) {
         let others = lock(&nat.introducers.state).entry(id)?.places.on_asked(Instant::now());
         let look = Signal::Request { token, cookie, request: Request::Look };
-        others.into_iter().for_each(|it| send(nat, &Path::udp(it), &look));
+        // UDP may be opened at any time.
+        let others = others.into_iter().chain(tunnel.and(Some(address)));
+        others.for_each(|it| send(nat, &Path::udp(it), &look));
     }
     let is_call = matches!(request, Request::Call { .. });
-    let (path, signal) = (Path::udp(address), Signal::Request { token, cookie, request });
+    let (path, signal) = match tunnel {
+        Some(at) => {
+            let port = nat.transport.sockets.bound()[0].port();
+            (Path::Tunnel(at), Signal::Tunnelled { port, token, cookie, request })
+        }
+        None => (Path::udp(address), Signal::Request { token, cookie, request }),
+    };
     match is_call {
         true => send_call(nat, &path, &signal).await,
         false => send(nat, &path, &signal),

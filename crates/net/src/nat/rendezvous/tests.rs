@@ -20,7 +20,7 @@ struct Player {
 /// Player `number`, behind the NAT with this address.
 fn player(number: u16, address: u16, kind: Kind) -> Player {
     let [high, low] = address.to_be_bytes();
-    let route = Route { remote: ([198, 18, high, low], number).into(), local: None };
+    let route = Route { remote: ([198, 18, high, low], number).into(), local: None, visitor: None };
     Player { number, route, reach: Reach { kind, ..Reach::default() } }
 }
 
@@ -127,12 +127,13 @@ fn a_registration_for_a_seeder_that_hands_out_another_servers_cookie_is_of_no_us
 
 #[test]
 fn a_permit_names_an_ipv6_address_only_if_that_has_answered() {
-    let address = |host| SocketAddrV6::new([0x2001, 0xdb8, host, 0, 0, 0, 0, 1].into(), 53, 0, 0);
+    let address = |host| SocketAddrV6::new([0x2001, 0xdb8, host, 0, 0, 0, 0, 1].into(), 5353, 0, 0);
     for is_own in [true, false] {
         let mut rig = Rig::new();
+        rig.rendezvous.ipv6 = Some(address(9));
         let [caller, callee] = [1, 2].map(|number| {
             let mut party = player(number, number, Kind::Symmetric);
-            let route = Route { remote: address(number).into(), local: None };
+            let route = Route { remote: address(number).into(), local: None, visitor: None };
             let cookie = rig.cookie(&Player { route, ..party });
             let address = address(if is_own { number } else { 3 });
             party.reach.ipv6 = Some(Ipv6Claim { address, cookie });
@@ -155,13 +156,13 @@ fn a_permit_names_an_ipv6_address_only_if_that_has_answered() {
 /// Each callee has another key, another IPv4 address and another part of the bystander's /48.
 #[test]
 fn an_unproved_address_is_named_only_at_need_and_within_its_sites_ration() {
-    let named = |server: Option<SocketAddrV6>, kind, calls: u16| {
+    let named = |server: Option<SocketAddrV6>, (kind, port), calls: u16| {
         let mut rig = Rig::new();
         rig.rendezvous.ipv6 = server;
         let claiming = |number, site| {
             let mut party = player(number, number, kind);
             let ip = [0x2001, 0xdb8, site, number, 0, 0, 0, 1].into();
-            party.reach.ipv6 = Some(SocketAddrV6::new(ip, 7000, 0, 0).into());
+            party.reach.ipv6 = Some(SocketAddrV6::new(ip, port, 0, 0).into());
             party
         };
         let is_named = |&number: &u16| {
@@ -175,9 +176,32 @@ fn an_unproved_address_is_named_only_at_need_and_within_its_sites_ration() {
         };
         (1..=calls).filter(is_named).count()
     };
-    assert_eq!(named(None, Kind::Symmetric, 2_000), 24_000 / 16);
-    assert_eq!(named(None, Kind::Cone, 1), 0);
-    assert_eq!(named("[2001:db8::1]:1".parse().ok(), Kind::Symmetric, 1), 0);
+    assert_eq!(named(None, (Kind::Symmetric, 7000), 2_000), 24_000 / 16);
+    assert_eq!(named(None, (Kind::Symmetric, 53), 1), 0);
+    assert_eq!(named(None, (Kind::Cone, 7000), 1), 0);
+    assert_eq!(named("[2001:db8::1]:1".parse().ok(), (Kind::Symmetric, 7000), 1), 0);
+}
+
+#[test]
+fn a_permit_names_a_public_address_only_if_a_knock_there_has_arrived() {
+    let mut rig = Rig::new();
+    let [mut seeder, caller] = [1, 2].map(|number| player(number, number, Kind::Symmetric));
+    let [own, bystanders, ours] = [[192, 0, 2, 1], [192, 0, 2, 2], [10, 0, 0, 1]]
+        .map(|it| SocketAddrV4::new(it.into(), 7400));
+    assert_eq!(rig.ask(&seeder, Request::Knock { to: ours }), None);
+    let forged = rig.send(&seeder, Cookie::default(), Request::Knock { to: own });
+    assert!(matches!(forged, Some((to, Signal::Sighting { .. })) if to == seeder.route));
+    let Some((to, Signal::Knocked { cookie, .. })) = rig.ask(&seeder, Request::Knock { to: own })
+    else {
+        panic!("no knock")
+    };
+    assert_eq!(to.remote, own.into());
+    let ways = [own, bystanders].map(|claimed| {
+        seeder.reach.public = Some((claimed, cookie));
+        rig.register(&seeder);
+        rig.meet(&caller, &seeder)
+    });
+    assert_eq!(ways, [Some(Way::Punch), Some(Way::Relay)]);
 }
 
 #[test]

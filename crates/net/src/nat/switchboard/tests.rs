@@ -1,15 +1,9 @@
 //! What a hostile seeder can make a player send to a third party, counted on loopback.
 
-use std::net::SocketAddr;
-
 use tokio::{net::UdpSocket, time::timeout};
 
 use super::*;
-use crate::{
-    Address, Config, Event, Network,
-    nat::signal::{Kind, Reach, Token},
-    wire::PACKET_HEADERS,
-};
+use crate::{Address, Config, Event, Network, nat::signal::Kind, wire::PACKET_HEADERS};
 
 /// A player that has linked with a seeder. The seeder's process is then replaced by a bare socket.
 struct Rig {
@@ -30,6 +24,7 @@ fn config(key: u8) -> Config {
         fills_wide_links: false,
         relays: Vec::new(),
         serve_relay: None,
+        public_address: None,
         seeders: Default::default(),
     }
 }
