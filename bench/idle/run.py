@@ -65,8 +65,7 @@ def measure(launch, args):
 
 def main():
     args = parse_arguments()
-    loopback.PROGRAM = args.program.resolve()
-    with Launch() as launch:
+    with Launch(args.program.resolve()) as launch:
         print(json.dumps(measure(launch, args), indent=2))
 
 
