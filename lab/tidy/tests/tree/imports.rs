@@ -84,7 +84,8 @@ impl Crate {
 
 impl Visit<'_> for Crate {
     fn visit_item_mod(&mut self, module: &ItemMod) {
-        if is_for_tests(&module.attrs) {
+        // Source that is borrowed by a path is read with the crate that owns it.
+        if is_for_tests(&module.attrs) || module.attrs.iter().any(|it| it.path().is_ident("path")) {
             return;
         }
         let name = module.ident.to_string();
