@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use patchswarm_net::{self as net, Config, Event, Events, Network};
 use patchswarm_protocol::wire::{self, Hello, Lane, Message};
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{Giver, Identity, PeerId, Voucher};
 
 use crate::load::SEEDER_UPLINK;
 use crate::stage::Stage;
@@ -17,6 +17,7 @@ pub(crate) struct Caller {
     stage: Arc<Stage>,
     network: Network,
     events: Events,
+    identity: Identity,
     hello: Hello,
     server: (PeerId, SocketAddr),
     link: Option<u64>,
@@ -46,7 +47,7 @@ impl Caller {
         let hello = Hello { ticket: Some(ticket), seeder, isolated: false, ..Hello::default() };
         let server = (stage.manifest.terms().origins[0].key, stage.address);
         let (stage, ending) = (stage.clone(), String::new());
-        Ok(Self { stage, network, events, hello, server, link: None, ending })
+        Ok(Self { stage, network, events, identity, hello, server, link: None, ending })
     }
 
     pub(crate) fn calling(self, server: (PeerId, SocketAddr)) -> Self {
@@ -56,6 +57,17 @@ impl Caller {
     /// In bits a second.
     pub(crate) fn limit(&self, up: Option<u64>, down: Option<u64>) {
         self.network.set_limits(up, down);
+    }
+
+    /// Tells the server that it has had so many blocks from it in all.
+    pub(crate) fn vouch(&self, blocks: u32) {
+        let giver = Giver::new(&self.server.0, true);
+        self.send(&Message::Voucher(Voucher::sign(
+            &self.stage.manifest,
+            &self.identity,
+            giver,
+            blocks,
+        )));
     }
 
     /// Known even to a caller that reads nothing.

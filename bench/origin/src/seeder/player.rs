@@ -55,6 +55,8 @@ pub(super) struct Player {
     caller: Caller,
     shared: Arc<Shared>,
     abuse: Option<Abuse>,
+    /// On all its links.
+    blocks_taken: u32,
     session: Session,
 }
 
@@ -83,7 +85,7 @@ impl Player {
         shared: Arc<Shared>,
         abuse: Option<Abuse>,
     ) -> Self {
-        Self { number, caller, shared, abuse, session: Session::default() }
+        Self { number, caller, shared, abuse, blocks_taken: 0, session: Session::default() }
     }
 
     pub(super) async fn run(mut self) {
@@ -150,6 +152,7 @@ impl Player {
                 self.ask_for_blocks();
             }
             Message::Block(block) => self.take(&block),
+            Message::GetVoucher(_) => self.caller.vouch(self.blocks_taken),
             Message::Shortfall { blocks, .. } => {
                 self.session.owed -= usize::from(blocks);
                 self.ask_for_blocks();
@@ -223,6 +226,7 @@ impl Player {
             seen.unsound += u64::from(!is_good);
             *seen.block_bytes.entry(self.number).or_default() += block.payload.len() as u64;
         });
+        self.blocks_taken += 1;
         self.session.owed -= 1;
         self.session.delivered.push_back(Instant::now());
         self.ask_for_blocks();
