@@ -13,11 +13,6 @@ use crate::{
 /// The most unused time that is saved up in front of a real link: a nap, and the queue that
 /// we aim for. With less, a thread that wakes late could never refill that queue.
 const LINK_DEPTH: Duration = Duration::from_millis(25);
-/// A thread whose timers keep ringing later than a nap explains is short of processor time. It may save up this
-/// many times as long as they do besides, or it could send for only a small part of the time between its turns.
-const DEPTH_PER_LATENESS: u32 = 2;
-/// What a nap explains, and the most that one timer counts for.
-const LATENESS: (Duration, Duration) = (Duration::from_millis(15), Duration::from_millis(115));
 /// A chunk lasts this long: short enough for Control to cut in, long enough for large send batches.
 const CHUNK_TIME: Duration = Duration::from_millis(5);
 /// The same while a configured limit sets the rate. The link is then faster than that, so a chunk
@@ -51,8 +46,6 @@ pub(crate) struct Budget {
     prepaid: usize,
     /// Bulk data waits until then, while the queue runs dry.
     draining_until: Option<Instant>,
-    /// How late the pump's timers have lately been. It is not kept while a game is played, which bursts would disturb.
-    lateness: Option<Duration>,
     epoch: Instant,
 }
 
@@ -71,7 +64,6 @@ impl Budget {
             rate,
             prepaid: 0,
             draining_until: None,
-            lateness: Some(Duration::ZERO),
             epoch: now,
         }
     }
@@ -96,12 +88,6 @@ impl Budget {
 
     pub(crate) fn set_playing(&mut self, is_playing: bool, now: Instant) {
         self.estimator.set_playing(self.seconds(now), is_playing);
-        self.lateness = (!is_playing).then(|| self.lateness.unwrap_or_default());
-    }
-
-    /// The pump was due so long ago.
-    pub(crate) fn on_timer(&mut self, late: Duration) {
-        self.lateness = self.lateness.map(|usual| (usual * 7 + late.min(LATENESS.1)) / 8);
     }
 
     pub(crate) fn assume(&mut self, speed: u64) {
@@ -209,8 +195,6 @@ impl Budget {
         // A rate above the uplink's speed is meant for a moment, and must not be saved up.
         let share = (self.estimator.speed() / self.rate).min(1.0);
         let depth = if self.is_at_limit() { LIMIT_DEPTH } else { LINK_DEPTH.mul_f64(share) };
-        let excess = self.lateness.unwrap_or_default().saturating_sub(LATENESS.0);
-        let depth = depth + excess * DEPTH_PER_LATENESS;
         self.bucket.charge(self.now - depth, Duration::from_secs_f64(bytes as f64 / self.rate));
         if let Some((limit, allowance)) =
             self.limit.zip(self.allowance.as_ref()).filter(|_| bytes > 0)
@@ -272,28 +256,6 @@ mod tests {
         uplink.pay(uplink.chunk_size());
         let [control, evidence, bulk] = Lane::ALL.map(|lane| uplink.wait(lane, now));
         assert!(control.is_zero() && evidence <= CHUNK_TIME && bulk > 4 * CHUNK_TIME);
-    }
-
-    #[test]
-    fn a_sender_that_has_few_turns_still_fills_its_line_unless_a_game_is_played() {
-        let percent_sent = |is_playing| {
-            let (mut now, gap) = (Instant::now(), Duration::from_millis(100));
-            let (mut uplink, mut sent) = (Budget::new(now), 0);
-            uplink.set_limit(Some(800_000), now);
-            uplink.set_playing(is_playing, now);
-            for _ in 0..100 {
-                now += gap;
-                uplink.on_timer(gap - CHUNK_TIME);
-                uplink.advance(uplink.prepaid, 0, now);
-                while uplink.wait(Lane::Bulk, now).is_zero() {
-                    uplink.pay(500);
-                    sent += 500;
-                }
-            }
-            sent / 10_000
-        };
-        let [alone, beside_a_game] = [false, true].map(percent_sent);
-        assert!((95..=100).contains(&alone) && beside_a_game <= 35, "{alone} {beside_a_game}");
     }
 
     #[test]

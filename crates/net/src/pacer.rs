@@ -53,8 +53,6 @@ pub(crate) struct Pacer {
     sweep_at: Instant,
     /// When the pacer's own task will pump if nobody rings. `None` once it has been rung.
     pump_at: Option<Instant>,
-    /// When the last pump said that the next was due, whether or not the bell has rung since.
-    due_at: Option<Instant>,
     /// A pump is under way, and will itself see what its changes call for.
     is_pumping: bool,
     /// When the configured limit last turned packets away.
@@ -146,7 +144,6 @@ impl Pacer {
             timers: BTreeSet::new(),
             sweep_at: now,
             pump_at: None,
-            due_at: None,
             is_pumping: false,
             dropped_at: None,
             scheduler: Scheduler::default(),

@@ -54,9 +54,6 @@ impl Pacer {
         out: &mut Vec<Outgoing>,
     ) -> Option<Instant> {
         self.is_pumping = true;
-        if let Some(due) = self.due_at.take_if(|due| *due <= now) {
-            self.budget.on_timer(now - due);
-        }
         self.take_receipts(now);
         self.sweep(now);
         let due: Vec<_> = self.timers.range(..=(now, u64::MAX)).map(|&(_, link)| link).collect();
@@ -90,7 +87,6 @@ impl Pacer {
         self.loans.lend(out);
         self.is_pumping = false;
         let next = (bytes < PUMP_MAX).then(|| self.next_pump(now)).filter(|&next| next > now);
-        self.due_at = next;
         match by {
             Task::Own => self.pump_at = next.or(Some(now)),
             Task::Helper if next.is_some() && next < self.pump_at => self.ring(),
