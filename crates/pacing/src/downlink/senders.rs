@@ -17,6 +17,9 @@ const YOUTH: f64 = 3.0;
 const BORNE_OUT: f64 = 2.0;
 /// A short buffer overflows before its delay shows, so heavy loss counts as this long a wait.
 const OVERFLOW_WAIT: f64 = 0.025;
+/// A nap and a sender's own queue may take this much too much off a wait. One that is lower has been
+/// excused for a pause or a tunnel, and would pass for the level of an empty queue.
+const EXCUSED_MAX: f64 = 0.012;
 /// Any sender can skip numbers, so a link's losses count only as far as it has a *say*. Each loss that
 /// counts earns so much more say, and so does each second, which the links share by their bytes. So liars
 /// who bring a third of those can only add a little to what the others have lost.
@@ -54,7 +57,9 @@ struct Sender {
 impl Senders {
     pub(super) fn waited(&mut self, link: u64, wait: f64, round_trip: f64) {
         let sender = self.0.entry(link).or_default();
-        sender.waits = (sender.waits.0 + wait, sender.waits.1 + 1.0);
+        if wait > -EXCUSED_MAX {
+            sender.waits = (sender.waits.0 + wait, sender.waits.1 + 1.0);
+        }
         let wait = wait.max(if sender.loss.overflow() > 0.0 { OVERFLOW_WAIT } else { 0.0 });
         sender.wait = Some(sender.wait.map_or(wait, |least| least.min(wait)));
         sender.round_trip = round_trip.min(ROUND_TRIP_MAX);

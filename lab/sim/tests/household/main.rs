@@ -124,6 +124,18 @@ fn alone_behind_a_queue_that_drops_we_fill_the_line_and_spare_the_game() {
 }
 
 #[test]
+fn waits_that_were_excused_by_seconds_do_not_hide_a_queue_that_drops() {
+    let mut home = Home::new(PIE, steady(5), 1);
+    for _ in 0..50 {
+        (0..5).for_each(|link| home.downlink.waited(link, -4.0, PIE.round_trip));
+        home.run(0.01);
+    }
+    home.run(5.0);
+    let outcome = home.run(10.0);
+    assert!(outcome.ours > 0.9 && outcome.game_lost < 0.005, "{outcome:?}");
+}
+
+#[test]
 fn random_loss_is_not_blamed_on_the_queue() {
     for (loss, seed) in [0.04, 0.02, 0.002, 0.0002].into_iter().zip(SEEDS) {
         let line = Line { loss, ..PLAIN };
