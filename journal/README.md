@@ -116,6 +116,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [The pace and a million players, in the flow model](a-million-in-the-model.md)
 - [An origin under load](origin-under-load.md)
 - [One budget of work](one-budget-of-work.md)
+- [Why a starved player stopped uploading](a-starved-player.md)
 - [Tagging far ahead](tagging-far-ahead.md)
 - [A seeder with 2,000 links](two-thousand-links.md)
 - [A cheaper seeder](a-cheaper-seeder.md)

@@ -19,7 +19,7 @@ An origin's tags go ahead of its mixes. The two fixed rates and the least size o
 
 | seeders' MB/s | before the outage | 20 to 30 s | 25 to 49 s | their cores |
 | --- | --- | --- | --- | --- |
-| fixed rate, seed 1 | 18 | 11.0 | 9.2 | 0.45, all that they have |
+| fixed rate, seed 1 | 18 | 11.0 | 9.3 | 0.45, all that they have |
 | share of time, seed 1, two runs | 18 | 18.3, 18.7 | 12.9, 13.4 | 0.33 to 0.41 |
 | share of time, seed 2 | 18.5 | 18.4 | 16.0 | 0.35 to 0.41 |
 

@@ -68,6 +68,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Jitter is taken for a full line](jitter-is-taken-for-a-full-line.md) | new | partly mended |
 | S3 | [Playing mode held a mirror to 4 Mbit/s](playing-mode-holds-a-mirror-to-4-mbit.md) | new | partly mended |
 | S3 | [Slow senders' own queues pass for the downlink's](slow-senders-queues-pass-for-the-downlinks.md) | new | open |
+| S3 | [With a key every second, a newcomer whose near servers are down hears of old culprits late](a-newcomer-needs-four-round-trips-to-hear-of-a-culprit.md) | new | open |
 | S3 | [With a long list of seeders, an address has several rations of probes](a-long-list-gives-an-address-several-rations.md) | B83 | partly mended |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
 | S3 | [`get` refuses a saved output under an expired channel](get-refuses-a-saved-output-under-an-expired-channel.md) | new | open |
@@ -788,6 +789,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A player exited without confirming a withdrawal that it had kept](a-player-exited-without-a-receipt.md) | new | mended |
 | S3 | [A player said that UDP was blocked while its links by UDP were working](udp-was-blamed-for-a-lost-handshake.md) | new | mended |
 | S3 | [A player that had moved kept to its old router's lease](a-moved-player-keeps-the-old-routers-lease.md) | new | mended |
+| S3 | [A player that was short of processor time never emptied its socket, and blamed the firewall](a-starved-player-never-emptied-its-socket.md) | new | mended |
 | S3 | [A player waited 22 s for its last two blocks, beside a seeder that was delivering](the-last-blocks-waited-out-backlogged-players.md) | new | mended |
 | S3 | [A player's new IPv6 address is never told](a-new-ipv6-address-is-never-told.md) | new | mended |
 | S3 | [A power cut could bring back the journal of a rewrite that had ended](finished-rewrite-came-back.md) | new | mended |
@@ -1023,6 +1025,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [With `--also`, a seeder of open releases could not replace a lost identity](also-could-not-replace-a-lost-identity.md) | new | mended |
 | S3 | [With `--state`, `status` and `verify` miss a withdrawal that `update` has met](status-forgets-a-withdrawal-under-another-state.md) | new | mended |
 | S3 | [With a long key interval, a player that waited for a key was told that nobody sent blocks](a-far-key-was-blamed-on-the-neighbours.md) | new | mended |
+| S3 | [With the origins down, audits took the seeders from their uploads](audits-took-the-seeders.md) | new | mended |
 | S3 | [`--max-disk` counted the whole game against a part](max-disk-counts-the-whole-game-against-a-part.md) | new | mended |
 | S3 | [`--up-mbit 0.01` sent nearly three times that](the-lowest-limits-were-not-kept.md) | O16 | mended |
 | S3 | [`/health` said nothing of a release under `--also` that had ended](an-ended-release-left-health-silent.md) | new | mended |

@@ -218,3 +218,37 @@ fn so_do_those_whose_attackers_return_under_dozens_of_keys() {
     let late = some_salt(|salt| any_is_late_under(&[33_003_554, 92_000_599], salt));
     assert!(!late, "known issue: evidence waited on a slow line");
 }
+
+const FAR_SURVIVORS: &str = r#"
+    name = "far-survivors"
+    seed = 1
+    patch_mib = 2
+    key_interval_s = 1
+    max_skew_s = 0.5
+    deadline_s = 60
+    seeder_list = true
+    group = [
+        { name = "origin", role = "origin", count = 1, up_mbit = 20, down_mbit = 50 },
+        { name = "seeder", role = "seeder", count = 1, up_mbit = 20, down_mbit = 50 },
+        { name = "far-origin", role = "origin", count = 1, up_mbit = 20, down_mbit = 50, site = "far" },
+        { name = "far-seeder", role = "seeder", count = 1, up_mbit = 20, down_mbit = 50, site = "far" },
+        { name = "early", role = "player", count = 5, up_mbit = 5, down_mbit = 5, nat = "cone" },
+        { name = "late", role = "player", count = 4, up_mbit = 2, down_mbit = 8, nat = "cone", arrive_s = [8, 12] },
+        { name = "corrupt", role = "player", count = 2, up_mbit = 20, down_mbit = 50, attack = "corrupt" },
+    ]
+    link = [{ sites = ["main", "main"], rtt_ms = 30 }, { sites = ["main", "far"], rtt_ms = 520 }]
+"#;
+
+/// See journal/bugs/a-newcomer-needs-four-round-trips-to-hear-of-a-culprit.md.
+#[test]
+#[should_panic(expected = "known issue: a newcomer waited for a far server's log")]
+fn a_newcomer_whose_near_servers_are_down_learns_of_old_culprits_in_time() {
+    let while_down = |groups: &[&str]| {
+        let crash = |it| format!("{{ at_s = 7, for_s = 9, kind = 'crash', group = '{it}' }},");
+        let faults = String::from_iter(groups.iter().map(crash));
+        unstressed(&format!("{FAR_SURVIVORS}fault = [{faults}]"), 0)
+    };
+    let (control, report) = (while_down(&["origin"]), while_down(&["origin", "seeder"]));
+    assert!(control.held() && control.injectors_expelled > 0, "{control}");
+    assert!(!is_late(&report), "known issue: a newcomer waited for a far server's log");
+}
