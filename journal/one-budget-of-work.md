@@ -25,6 +25,19 @@ An origin's tags go ahead of its mixes. The two fixed rates and the least size o
 
 From 30 s on the fast players have finished and the others' downlinks are full, so the seeders are asked for less. That, and not audits, is what lowers the third column now.
 
+## What it costs in expulsions
+
+Simulated: four seeders, 30 players, a key every 5 s, and four forgers who turn while both origins are down, so that only audits catch them.
+
+| | fixed rate | share of time |
+| --- | --- | --- |
+| seeders with time to spare: the slowest expulsion, two seeds | 0.85, 0.75 s | 0.85, 0.95 s |
+| seeders with 0.02 cores each: from the bad block to the last player, one seed | 1.05 s | 1.49 s |
+| the same: what the studio has sent by 38 s, of all that players need | 19.4% | 22.0% |
+
+Those starved seeders had themselves expelled nobody 15 s later, under either rule. The budget covers jobs, and not the packets and inputs that bring audits.
+At 0.005 cores they sent no more under the new rule than under the old. No expulsion was timed on real processes with every origin down.
+
 ## What we did not build
 
 - **Audits strictly behind blocks in the workers' queue.** A new origin tags for minutes, and a seeder that is short of cores always has a mix waiting, so audits would never run, just when they are the only justice.
