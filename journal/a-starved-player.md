@@ -9,6 +9,19 @@ The launch is that of [the budget for audits](one-budget-of-work.md#the-test). U
 A cgroup then holds all players to 0.38 cores, a load of 2.4, or the whole swarm to 0.37, a load of 3.5. Each figure is one run, from 20 s on, with up to five others beside it on four cores of a
 busy machine. Repeats differ by a quarter, so small differences mean nothing. All have the budget for audits. A trial build printed each peer's rates, round trips and jobs' times every second.
 
+## Before and after
+
+The programs before and after this page's mend and the budget for audits, side by side, on two fresh seeds, from 20 to 62 s. A few other changes lie between them.
+
+| | received, MB/s | mixed | received from players | links lost | slowest expulsion, s |
+| --- | --- | --- | --- | --- | --- |
+| players at 2.4: in proportion | 19.4 | 11.0 | 9.6 | | |
+| before | 16.4, 15.5 | 1.8, 1.7 | 1.2, 1.3 | 375, 413 | 13.9, 14.4 |
+| after | 25.1, 24.7 | 4.6, 4.5 | 2.9, 2.9 | 45, 39 | 5.9, 4.0 |
+| everyone at 3.5: in proportion | 13.1 | | | | |
+| before | 2.1, 2.7 | 1.6, 1.7 | 0.9, 1.1 | 297, 90 | 50, 40 |
+| after | 5.9, 6.0 | 1.9, 2.8 | 1.1, 1.2 | 277, 116 | **46**, 10.2 |
+
 ## Wrong guesses
 
 We expected the controllers to take the receivers' lateness for a queue. With every echo reporting no queue, and then every wait read as zero too, players mixed 4.3 and 4.1 MB/s, against 4.5.

@@ -22,6 +22,7 @@ An origin's tags go ahead of its mixes. The two fixed rates and the least size o
 | fixed rate, seed 1 | 18 | 11.0 | 9.3 | 0.45, all that they have |
 | share of time, seed 1, two runs | 18 | 18.3, 18.7 | 12.9, 13.4 | 0.33 to 0.41 |
 | share of time, seed 2 | 18.5 | 18.4 | 16.0 | 0.35 to 0.41 |
+| share of time, seed 3 | 18.4 | 18.5 | 13.0 | 0.35 to 0.41 |
 
 From 30 s on the fast players have finished and the others' downlinks are full, so the seeders are asked for less. That, and not audits, is what lowers the third column now.
 
