@@ -23,6 +23,10 @@ const AGE_PLANNED: Margin = Margin(1.15, 2.5);
 /// No hash is older than this when the save has read the rest.
 const AGE_MAX: Margin = Margin(1.25, 4.0);
 
+/// The generations that are open at the end are all written and read after it, and uploads slow a pass more than
+/// they do one read. So a deadline leaves this part of a pass for what is not done in time, up to so many seconds.
+const LEFT_OVER: (f64, f64) = (0.5, 20.0);
+
 /// A download that always seems about to end is read only so many times over.
 const PASSES_MAX: u64 = 3;
 
@@ -225,7 +229,9 @@ impl EarlyHashes {
         let is_early = self.can_stand && pass_s >= PASS_MIN_S && self.is_timed();
         let owed = self.parts.iter().filter(|it| !it.is_young(now, AGE_PLANNED.around(pass_s)));
         let owed_s = self.seconds_for(owed.map(|it| it.len).sum());
-        let seconds = if is_early { (owed_s - self.forecast.left_s(now)).max(0.0) } else { pass_s };
+        let left_over_s = (pass_s * LEFT_OVER.0).min(LEFT_OVER.1);
+        let seconds =
+            if is_early { (owed_s - self.forecast.left_s(now)).max(left_over_s) } else { pass_s };
         Duration::from_secs_f64(seconds)
     }
 

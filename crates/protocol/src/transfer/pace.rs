@@ -28,9 +28,12 @@ const START: (Duration, u32) = (Duration::from_secs(1), 40);
 /// players could have sent meanwhile.
 const EARLY_PARTS: f64 = 100.0;
 
-/// The last blocks come late by seconds, however long the download is. So it is early by at least so many,
-/// or by one part in the second figure of a short time.
+/// It is early by at least so many seconds, or by one part in the second figure of a short time.
 const EARLY_MIN: (f64, f64) = (3.0, 40.0);
+
+/// Blocks from peers come a second or two after they are due, however short the time is, as it may be after a
+/// restart. So peers aim to end at least so many seconds early, or by one part in the second figure of the time.
+const PEERS_EARLY_MIN: (f64, f64) = (4.5, 3.0);
 
 /// What a save takes besides its hashing, which the driver has timed.
 const SAVE_S: f64 = 1.0;
@@ -216,10 +219,13 @@ impl Pace {
         let all = plan.missing + self.afterwards.bytes as f64;
         let time = (deadline - plan.made_at).mul_f64(plan.missing / all.max(f64::MIN_POSITIVE));
         let time = time.saturating_sub(self.afterwards.time);
-        let span = Schedule::span_for(time.as_secs_f64());
+        let seconds = time.as_secs_f64();
+        let span = Schedule::span_for(seconds);
         let lag = SLACK.0.min(time / SLACK.1).as_secs_f64().min(span);
         let start = START.0.min(time / START.1);
-        let span = span - start.as_secs_f64() - if self.has_mirrors { lag } else { 0.0 };
+        let for_peers = (seconds - PEERS_EARLY_MIN.0.min(seconds / PEERS_EARLY_MIN.1)).min(span);
+        let lead = (span - for_peers).max(if self.has_mirrors { lag } else { 0.0 });
+        let span = span - start.as_secs_f64() - lead;
         let schedule = Schedule { amount: plan.missing, span };
         let elapsed = (now - (plan.made_at + start)).as_secs_f64();
         let at = |lag| schedule.shortfall(elapsed - lag, missing, downlink.best_rate);
@@ -227,7 +233,7 @@ impl Pace {
         let by_line = downlink.line.map(|line| schedule.beyond_the_line(elapsed, missing, line));
         Some(Shortfall {
             for_peers: by_line.into_iter().fold(at(0.0), f64::max),
-            for_mirrors: at(lag),
+            for_mirrors: at(lag.max(lead)),
         })
     }
 }

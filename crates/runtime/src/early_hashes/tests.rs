@@ -51,6 +51,7 @@ fn parts() -> EarlyHashes {
 #[test]
 fn a_steady_download_leaves_the_save_its_last_parts_and_is_read_about_once() {
     let Outcome { mut hashes, end, reads, .. } = download(|_| 4e7, |_| 5e8, parts());
+    assert_eq!(hashes.time_after_the_end(end).as_secs(), 20, "for what is open at the end");
     assert!(hashes.take_standing(end).len() >= PARTS - 3);
     assert!(reads < PARTS * 6 / 5, "{reads}");
     assert!(hashes.take_standing(end).is_empty(), "a second save reads everything");

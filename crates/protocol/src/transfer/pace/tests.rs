@@ -150,3 +150,11 @@ fn the_download_ends_sooner_once_the_disk_is_found_slow() {
     let seconds = paid_download(&mut pace, SIZE, FAST, |pace| pace.set_afterwards(slow));
     assert!((295.0..297.0).contains(&seconds), "{seconds} s");
 }
+
+#[test]
+fn a_player_that_restarts_just_before_the_deadline_leaves_time_for_late_blocks() {
+    let mut pace = Pace::default();
+    pace.set_signed(Time::ZERO, Some(Duration::from_secs(9)));
+    let seconds = paid_download(&mut pace, SIZE, FAST, |_| ());
+    assert!((5.0..6.5).contains(&seconds), "{seconds} s");
+}
