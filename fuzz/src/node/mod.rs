@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 
 use arbitrary::{Arbitrary, Unstructured};
 use patchswarm_protocol::wire::Message;
-use patchswarm_protocol::{ClockPolicy, Input, Role, TimeAnswer};
+use patchswarm_protocol::{ClockPolicy, Event, Input, Role, TimeAnswer};
 
 use crate::rig::{BLOCK_LEN, GENERATION_LEN, INTERVAL, Launch, Name, ORIGIN, Rig, id};
 use words::{Spoil, Who, Words};
@@ -19,8 +19,9 @@ use words::{Spoil, Who, Words};
 const STEPS_MAX: usize = 100;
 const BLOCKS_MAX: usize = 400;
 
-/// The declared cap for the largest launch here: its generations, and 96 blocks in memory.
-const UNCHECKED_MAX: usize = 3 * GENERATION_LEN + 96 * BLOCK_LEN;
+/// Blocks that may wait though nobody asked for them. Those that were asked for come on top: each refetch keeps
+/// its generation's, in memory and then on the shelf. [`BLOCKS_MAX`] of them are far within promise 6b's cap.
+const UNASKED_MAX: usize = 96;
 
 static LAUNCHES: LazyLock<[Launch; 3]> = LazyLock::new(|| {
     let open = Launch::new(2 * GENERATION_LEN, BLOCK_LEN, true);
@@ -120,10 +121,17 @@ pub fn run(as_origin: bool, script: Script) {
         rig.link(3);
     }
     let mut player = Player { rig, kept_back: Vec::new(), blocks: 0 };
+    let mut asked = 0;
     for step in script.steps {
         player.take(step);
         let rig = &mut player.rig;
-        assert!(rig.node.progress().unchecked_bytes <= UNCHECKED_MAX as u64);
+        for event in &rig.events {
+            if let Event::Asked { blocks, .. } = event {
+                asked += usize::from(*blocks);
+            }
+        }
+        let unchecked = rig.node.progress().unchecked_bytes as usize;
+        assert!(unchecked <= (UNASKED_MAX + asked) * BLOCK_LEN);
         // The node is to blame for its own memory only.
         rig.events.clear();
         rig.sent.drain(..rig.sent.len().saturating_sub(256));
