@@ -19,15 +19,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let mut draft = Draft::after(&ledger, ChangeId(rand::random()));
         if change.is_multiple_of(3) {
             let number = long_ago_ms + change / 3;
-            let entry = ReleaseEntry {
-                version: format!("0.9.{}", change / 3),
-                number,
-                signer: key.id(),
-                added_ms: number,
-                left_ms: Some(number),
-                ways_back: Vec::new(),
-                predecessors: Vec::new(),
-            };
+            let new = ReleaseEntry::new(format!("0.9.{}", change / 3), number, key.id(), number);
+            let entry = ReleaseEntry { left_ms: Some(number), ..new };
             draft.set_release(PatchId(rand::random()), entry);
         }
         ledger = draft.sign(&key, ledger.signed_ms())?;

@@ -32,15 +32,8 @@ pub(crate) struct Placing<'a> {
 pub(crate) fn enter(draft: &mut Draft, release: &Release, now_ms: u64) {
     let (manifest, index) = (release.manifest(), release.index());
     if draft.release(manifest.id()).is_none() {
-        let entry = ReleaseEntry {
-            version: index.version.chars().filter(|it| !it.is_control()).take(400).collect(),
-            number: index.number,
-            signer: manifest.publisher(),
-            added_ms: now_ms,
-            left_ms: None,
-            ways_back: Vec::new(),
-            predecessors: Vec::new(),
-        };
+        let version = index.version.chars().filter(|it| !it.is_control()).take(400).collect();
+        let entry = ReleaseEntry::new(version, index.number, manifest.publisher(), now_ms);
         draft.set_release(manifest.id(), entry);
     }
 }

@@ -87,17 +87,7 @@ impl Publisher {
         let store = NamedStore { address, url, direct, is_open: false };
         first.keys_mut().store = plan.mirrors.iter().any(|it| it.honest()).then_some(store);
         for number in (0..OLDER_RELEASES).filter(|_| plan.seed.is_multiple_of(3)) {
-            let (version, signer) = (number.to_string(), key.id());
-            let (number, added_ms, left_ms, ways_back) = (number.into(), 0, None, Vec::new());
-            let entry = ReleaseEntry {
-                version,
-                number,
-                signer,
-                added_ms,
-                left_ms,
-                ways_back,
-                predecessors: Vec::new(),
-            };
+            let entry = ReleaseEntry::new(number.to_string(), number.into(), key.id(), 0);
             first.set_release(PatchId(rng.random()), entry);
         }
         let mut last = first.sign(key, RELEASE_MS as u64).expect("the owner signs");

@@ -48,17 +48,8 @@ fn is_served(rig: &mut Rig, name: Name) -> bool {
 
 /// The launch's patch has come out at `added_ms`, and is on the beta alone.
 fn private_beta(rig: &Rig, ledger: &Ledger, added_ms: u64) -> Ledger {
-    let (patch, signer) = (rig.launch.manifest.id(), id(PUBLISHER));
-    let (version, ways_back) = Default::default();
-    let entry = ReleaseEntry {
-        version,
-        number: 1,
-        signer,
-        added_ms,
-        left_ms: None,
-        ways_back,
-        predecessors: Vec::new(),
-    };
+    let patch = rig.launch.manifest.id();
+    let entry = ReleaseEntry::new(String::new(), 1, id(PUBLISHER), added_ms);
     next(ledger, 2, |draft| {
         draft.set_release(patch, entry);
         draft.set_channel(CHANNEL, ChannelState { live: Some(OTHER), ..Default::default() });

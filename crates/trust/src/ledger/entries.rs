@@ -67,6 +67,14 @@ pub struct ReleaseEntry {
     pub predecessors: Vec<PatchId>,
 }
 
+impl ReleaseEntry {
+    /// A release as it is first entered.
+    pub fn new(version: String, number: u64, signer: PeerId, added_ms: u64) -> Self {
+        let (left_ms, ways_back, predecessors) = Default::default();
+        Self { version, number, signer, added_ms, left_ms, ways_back, predecessors }
+    }
+}
+
 /// A delta back. It is listed under the release that it leads to, and so outlasts the later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WayBack {

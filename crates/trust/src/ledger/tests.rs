@@ -37,17 +37,7 @@ fn release(number: u8) -> Manifest {
 }
 
 fn promote(draft: &mut Draft, channel: &str, manifest: &Manifest, at_ms: u64) {
-    let (version, signer) = ("1.0".into(), manifest.publisher());
-    let ways_back = Vec::new();
-    let entry = ReleaseEntry {
-        version,
-        number: 1,
-        signer,
-        added_ms: at_ms,
-        left_ms: None,
-        ways_back,
-        predecessors: Vec::new(),
-    };
+    let entry = ReleaseEntry::new("1.0".into(), 1, manifest.publisher(), at_ms);
     draft.set_release(manifest.id(), entry);
     let (live, valid_ms) = (Some(manifest.id()), Some(100));
     let state = ChannelState { live, valid_ms, promoted_ms: at_ms, ..ChannelState::default() };

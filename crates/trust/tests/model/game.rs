@@ -172,15 +172,7 @@ impl Rules {
 
     fn enter(&self, draft: &mut Draft, release: u8) -> ChannelState {
         let manifest = &self.releases[usize::from(release)];
-        let entry = ReleaseEntry {
-            version: release.to_string(),
-            number: release.into(),
-            signer: manifest.publisher(),
-            added_ms: 0,
-            left_ms: None,
-            ways_back: Vec::new(),
-            predecessors: Vec::new(),
-        };
+        let entry = ReleaseEntry::new(release.to_string(), release.into(), manifest.publisher(), 0);
         draft.set_release(manifest.id(), entry);
         ChannelState { live: Some(manifest.id()), ..ChannelState::default() }
     }
