@@ -88,8 +88,10 @@ fn refuses_late(scenario: &Scenario, (salt, deadline_s): (u8, f64)) -> bool {
 fn a_wrong_clock_is_refused_in_time_though_its_way_is_crowded_or_lied_about() {
     let launches = [(96_000_938, 7.0), (96_000_992, 21.0), (96_002_348, 72.0), (96_005_408, 16.0)];
     launches.into_par_iter().for_each(|(seed, until_s)| {
-        let late = (0..4).filter(|&salt| refuses_late(&random::scenario(seed), (salt, until_s)));
-        assert_eq!(Vec::from_iter(late), [0; 0], "seed {seed}");
+        for scenario in random::both_ways(random::scenario(seed)) {
+            let late = (0..4).filter(|&salt| refuses_late(&scenario, (salt, until_s)));
+            assert_eq!(Vec::from_iter(late), [0; 0], "seed {seed}, {}", scenario.seeder_list);
+        }
     });
 }
 

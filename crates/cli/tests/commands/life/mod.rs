@@ -19,7 +19,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use self::model::{Counts, Loss, Model, Order};
-use self::stage::{Disk, ORIGINS, Stage};
+use self::stage::{Disk, GRANTED_MACHINE, ORIGINS, Stage};
 use crate::lanes::{in_lanes, side_by_side};
 
 const PINNED: Range<u64> = 0..12;
@@ -88,11 +88,11 @@ impl Life {
 
     fn play(&mut self, actions: Vec<Action>) {
         self.stage.note(format!("round: {actions:?}"));
-        let orders = actions.iter().filter_map(|action| match action {
-            Action::Command { order, .. } => Some(order),
-            _ => None,
-        });
-        orders.for_each(|order| self.model.begin(order));
+        for action in &actions {
+            if let Action::Command { machine, order, .. } = action {
+                self.model.begin(order, *machine == GRANTED_MACHINE);
+            }
+        }
         let (stage, model) = (&self.stage, &self.model);
         let outcomes = side_by_side(&actions, |action| match action {
             Action::Command { machine, order, killed_after } => {

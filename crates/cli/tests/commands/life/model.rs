@@ -51,7 +51,10 @@ pub(super) struct Model {
     /// The same, by all commands so far. A rollback chooses among these.
     ever: BTreeMap<&'static str, BTreeSet<u32>>,
     is_rollback_in_this_round: bool,
+    is_revocation_in_this_round: bool,
     withdrawn: BTreeSet<u32>,
+    /// What granted keys have tried to push.
+    revocable: BTreeSet<u32>,
     /// What revoked keys have pushed.
     distrusted: BTreeSet<u32>,
     /// What any revocation has been told to keep.
@@ -121,20 +124,29 @@ impl Model {
     }
 
     /// A promotion may take effect from the moment at which its command starts.
-    pub(super) fn begin(&mut self, order: &Order) {
+    pub(super) fn begin(&mut self, order: &Order, is_granted: bool) {
         if let Order::Push { version, channel } | Order::Promote { version, channel } = order {
             for releases in [&mut self.possible, &mut self.of_this_round, &mut self.ever] {
                 releases.entry(channel).or_default().insert(*version);
             }
         }
-        if let Order::Revoke { keep } = order {
-            self.kept.extend(keep);
+        match order {
+            Order::Push { version, .. } if is_granted => _ = self.revocable.insert(*version),
+            Order::Revoke { keep } => {
+                self.kept.extend(keep);
+                self.is_revocation_in_this_round = true;
+            }
+            Order::Rollback { .. } => self.is_rollback_in_this_round = true,
+            _ => {}
         }
-        self.is_rollback_in_this_round |=
-            matches!(order, Order::Rollback { .. } | Order::Revoke { .. });
-        if self.is_rollback_in_this_round {
-            // A rollback of any channel may take each other one back too, and so may a revocation.
-            (self.possible, self.of_this_round) = (self.ever.clone(), self.ever.clone());
+        // A rollback of any channel may take each other one back too. A revocation does that only from a granted key's release.
+        for (&channel, ever) in &self.ever {
+            let is_revocable = !self.possible[channel].is_disjoint(&self.revocable);
+            if self.is_rollback_in_this_round || (self.is_revocation_in_this_round && is_revocable)
+            {
+                self.possible.insert(channel, ever.clone());
+                self.of_this_round.insert(channel, ever.clone());
+            }
         }
     }
 
@@ -178,6 +190,7 @@ impl Model {
         }
         (self.of_this_round, self.is_loss_in_this_round, self.is_rollback_in_this_round) =
             Default::default();
+        self.is_revocation_in_this_round = false;
     }
 
     fn confirm(&mut self, order: &Order) {

@@ -17,6 +17,8 @@ use crate::updates::assert_holds;
 use crate::web::{reply, scripted};
 
 pub(super) const ORIGINS: usize = 2;
+/// The studio machine that pushes with a granted key.
+pub(super) const GRANTED_MACHINE: usize = 1;
 /// The store's files that change. A restore puts back these, and leaves the objects.
 const COPIES: [&str; 4] = ["ledger", "live.channel", "beta.channel", "objects.statement"];
 
@@ -143,7 +145,7 @@ impl Stage {
     /// With an odd seed, a key that has just been granted signs the release.
     pub(super) fn push_patiently(&self, order: &Order) {
         let machine = (self.seed % 2) as usize;
-        if machine == 1 {
+        if machine == GRANTED_MACHINE {
             self.launch.succeed("grant last --out ci-1000.key");
             self.granted.store(1000, Ordering::Relaxed);
         }
@@ -183,7 +185,7 @@ impl Stage {
         };
         let may_be_granted =
             matches!(order, Order::Push { .. } | Order::Promote { .. } | Order::Rollback { .. });
-        let is_granted = machine == 1 && may_be_granted;
+        let is_granted = machine == GRANTED_MACHINE && may_be_granted;
         let line =
             if is_granted { format!("{line} --publisher-key ../ci-{granted}.key") } else { line };
         let mut command = self.launch.command(&format!("{line} --json"));
