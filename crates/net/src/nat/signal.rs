@@ -19,6 +19,9 @@ const MARK: u8 = 0x0b;
 /// A signal that an origin answers is padded to this, which is more than the answer to a stranger.
 const REQUEST_LEN_MIN: usize = 48;
 
+/// A request in a tunnel is padded to this. It has no headers of its own to pay for the probes that a reply draws.
+const TUNNELLED_LEN_MIN: usize = 76;
+
 /// An offer is padded to this. The probes that it draws are then under three times its size.
 const OFFER_LEN_MIN: usize = 96;
 
@@ -263,6 +266,7 @@ impl Signal {
     fn len_min(&self) -> usize {
         match self {
             Self::Request { .. } => REQUEST_LEN_MIN,
+            Self::Tunnelled { .. } => TUNNELLED_LEN_MIN,
             Self::Offer { .. } => OFFER_LEN_MIN,
             _ => 0,
         }
@@ -288,5 +292,16 @@ mod tests {
 
         let echo = Signal::Echo { nonce: token };
         assert!(echo.encode().len() <= Signal::probe(token, &[0; 32]).encode().len());
+    }
+
+    /// Each draws three probes to an address that nobody has proved.
+    #[test]
+    fn a_reply_in_a_tunnel_costs_its_sender_more_than_one_probe_by_ipv6() {
+        let (token, cookie, nonce) = Default::default();
+        let request = Request::Reply { nonce, accepted: true, spare: None };
+        let reply = Signal::Tunnelled { port: 1, token, cookie, request }.encode();
+        let with_headers = 40 + 8 + Signal::probe(nonce, &[0; 32]).encode().len();
+        assert!(Signal::decode(&reply).is_some());
+        assert_eq!(reply.get(..with_headers).map(Signal::decode), Some(None));
     }
 }

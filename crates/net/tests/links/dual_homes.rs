@@ -81,3 +81,24 @@ async fn two_homes_meet_by_ipv6_though_their_origin_has_none() {
     assert_eq!(reached, "2001:db8:3::2".parse::<IpAddr>().ok());
     assert!(internet.at_edge(3, "nft list table ip6 count").contains("packets 0 "));
 }
+
+/// The callee's router plays the bystander: it counts what comes by IPv6, and lets nothing through.
+#[tokio::test]
+async fn an_unproved_address_gets_under_three_times_what_its_claimant_has_sent() {
+    /// A callee's reply, with its headers.
+    const REPLY_LEN: usize = 76;
+    let Some(mut internet) = Internet::new() else { return };
+    let _origin = origin(&mut internet, 1, true).await;
+    let (callee, _power) = dual_home(&mut internet, 3).await;
+    let (mut caller, _caller_power) = dual_home(&mut internet, 4).await;
+    let rules = "type filter hook forward priority -1; policy drop; iifname wan counter;";
+    internet.at_edge(3, &format!("nft 'table ip6 count {{ chain in {{ {rules} }}; }}'"));
+    // A new address answers no neighbour for a moment.
+    sleep(Duration::from_secs(2)).await;
+    caller.network.dial(callee.network.id(), Address { direct: None, home: Some(0) });
+    let link = caller.linked().await;
+    assert_eq!(caller.network.connection(link).unwrap().udp_address, None);
+    let table = internet.at_edge(3, "nft list table ip6 count");
+    let bytes = table.split_whitespace().skip_while(|it| *it != "bytes").nth(1).unwrap();
+    assert!((1..3 * REPLY_LEN).contains(&bytes.parse().unwrap()), "{table}");
+}
