@@ -9,10 +9,10 @@ use ed25519_dalek::{Signer, SigningKey};
 use patchswarm_coding::Coefficients;
 use patchswarm_net::wire::Note;
 use patchswarm_protocol::Role;
-use patchswarm_protocol::wire::{Lane, Message};
+use patchswarm_protocol::wire::{Filing, Finding, Lane, Message, SHARDS, Way};
 use patchswarm_trust::{
-    Change, Digest, Entry, EntryKind, Identity, Layout, Listing, Manifest, PatchKind, PeerId,
-    Proof, Standing, Statement, Survey, Ticket,
+    Change, Digest, Entry, EntryKind, Giver, Identity, Layout, Listing, Manifest, PatchKind,
+    PeerId, Proof, Standing, Statement, Survey, Ticket, Voucher,
 };
 
 use crate::rig::{Flaw, Launch, ORIGIN, PUBLISHER, Rig, id, identity};
@@ -56,6 +56,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             [&[1], &folder[..folder.len() - 96], &folder[folder.len() - 32..]].concat(),
         ),
         tagged(NOTE, Note::default().encode().to_vec()),
+        tagged(NOTE, Note { wants_marks: true, ..Note::default() }.encode().to_vec()),
         tagged(EVIDENCE, proof.to_bytes()),
         tagged(KEY_TEXT, LAUNCH.ticket(2).to_string()),
         tagged(KEY_TEXT, identity(2).to_text()),
@@ -92,9 +93,23 @@ pub fn seeds() -> Vec<Vec<u8>> {
         seeds.push(tagged(STATEMENT, Statement::to_file([&statement])));
         messages.push(Message::Statement(Box::new(statement)));
     }
+    messages.extend(billing_messages());
     messages.extend(rig.sent.into_iter().map(|(_, message)| message));
     seeds.extend(messages.iter().map(|message| tagged(MESSAGE, message.encode())));
     seeds
+}
+
+fn billing_messages() -> [Message; 5] {
+    let voucher = Voucher::sign(&LAUNCH.manifest, &identity(2), Giver::new(&id(ORIGIN), true), 9);
+    let (taker, ticket) = (id(2), Some(LAUNCH.ticket(2)));
+    let filing = Filing { taker, voucher, ticket, sharers: 1, wants_clearing: true, path: vec![1] };
+    [
+        Message::GetVoucher(Some(voucher)),
+        Message::Voucher(voucher),
+        Message::Bookkeepers(vec![Way { lot: 1, hops: 1 }; SHARDS]),
+        Message::Filing(Box::new(filing)),
+        Message::Finding(Box::new(Finding { taker, evidence: vec![voucher; 2], path: vec![1] })),
+    ]
 }
 
 fn survey() -> Survey {
@@ -153,12 +168,13 @@ fn message(frame: &[u8]) {
             Message::Log(part) => _ = part.verify(manifest, &[]),
             Message::Survey(survey) => _ = (survey.verify(manifest), survey.picks(&id(2))),
             Message::Answer(answer) => _ = survey().accepts(manifest, &answer),
+            Message::Voucher(voucher) => _ = voucher.verify(manifest, &id(2)),
+            Message::Filing(filing) => _ = filing.voucher.verify(manifest, &filing.taker),
             _ => {}
         }
     }
 }
 
-/// Reads a lane as the transport does, in pieces of this size, until it ends or breaks a rule.
 fn note(bytes: &[u8]) {
     if let Some(note) = Note::decode(bytes) {
         assert_eq!(note.encode(), bytes);

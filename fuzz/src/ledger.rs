@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use ed25519_dalek::{Signer, SigningKey};
 use patchswarm_trust::{
     ChangeId, ChannelFile, ChannelState, Copies, Digest, Draft, EarlierChannel, Game, GameGrant,
-    GrantedKey, Hint, Keeper, KeyRole, Ledger, Manifest, Memory, Object, OpenPush, Relation,
-    ReleaseEntry, Servers, Statement, Terms, Ticket, WebUrl,
+    GrantedKey, Hint, Keeper, KeyRole, Ledger, Manifest, Memory, Object, OpenPush, PatchId,
+    Relation, ReleaseEntry, Servers, Statement, Terms, Ticket, WebUrl,
 };
 
 use crate::rig::{id, identity};
@@ -37,21 +37,13 @@ static LEDGERS: LazyLock<[Ledger; 2]> = LazyLock::new(|| {
     let (mut draft, patch) = (Draft::new(GAME.clone(), ChangeId([1; 16])), RELEASE.id());
     let grant = GrantedKey { name: "ci".into(), role: KeyRole::Push };
     draft.keys_mut().grants.insert(id(GRANTED), grant);
+    draft.keys_mut().grants.insert(id(7), GrantedKey { name: "old".into(), role: KeyRole::Ended });
     let live = ChannelState { live: Some(patch), valid_ms: Some(9), ..ChannelState::default() };
     draft.set_channel("live.channel", live);
     let first = draft.sign(&identity(OWNER), 1).unwrap();
     let mut draft = Draft::after(&first, ChangeId([2; 16]));
-    let (version, signer, ways_back) = ("1".into(), id(OWNER), Vec::new());
-    let entry = ReleaseEntry {
-        version,
-        number: 1,
-        signer,
-        added_ms: 1,
-        left_ms: None,
-        ways_back,
-        predecessors: Vec::new(),
-    };
-    draft.set_release(patch, entry);
+    let entry = ReleaseEntry::new("1".into(), 1, id(OWNER), 1);
+    draft.set_release(patch, ReleaseEntry { predecessors: vec![PatchId([7; 32])], ..entry });
     let (origins, mirrors) = (vec!["a:1".into(); 2], vec!["https://cdn/objects".into()]);
     draft.set_servers(patch, Servers { origins, mirrors, ..Servers::default() });
     draft.open_push(OpenPush { version: "2".into(), base: Some(patch), began_ms: 2 });

@@ -33,7 +33,9 @@ pub fn run(input: &[u8]) {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let datagrams = [calls().as_slice(), &[raw::probe(ORIGIN.id()), vec![0x20; 40]]].concat();
+    let tunnelled_look = [&[0x0b, 9, 80][..], &[0; 80]].concat();
+    let others = [raw::probe(ORIGIN.id()), tunnelled_look, vec![0x20; 40]];
+    let datagrams = [calls().as_slice(), &others].concat();
     let mut seeds = vec![
         tagged(REQUEST, raw::request("relay")),
         tagged(REQUEST, raw::request("tunnel")),

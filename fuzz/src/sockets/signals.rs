@@ -95,7 +95,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             signal(REQUEST, &call),
             signal(REQUEST, &[&[3], nonce, &[1], spare]),
         ];
-        let permit = [nonce, &[way], key.as_bytes(), seen, reach, &[way % 2, 0]].concat();
+        let permit = [nonce, &[way], key.as_bytes(), seen, reach, &[way % 2, way / 3]].concat();
         let introductions = [
             signal(INTRODUCTION, &[&[1], nonce, seen, &[1, 2]]),
             signal(INTRODUCTION, &[&[2], &permit]),
