@@ -4,6 +4,9 @@
 //! The handshake, cipher, channel, pacer, controllers, node and jobs are the product's own. It has no NAT
 //! traversal, TCP, mirrors, statements or state on disk, and is of no use to a player.
 
+// `cargo test --bins` builds a program's tests even if its manifest says that it has none.
+#![cfg(not(test))]
+
 mod calls;
 mod jobs;
 mod peer;
