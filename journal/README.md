@@ -94,6 +94,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Near first: regions, and thirty players behind one router](near-first.md)
 - [Filling a slow downlink](filling-a-slow-downlink.md)
 - [A full downlink](a-full-downlink.md): where 6% of a slow line went, and the queue that it costs to fill it
+- [Queues that drop](queues-that-drop.md): telling PIE from a lossy radio, leaving TCP its share, and ECN
 - [Five changes, measured together](five-changes-together.md)
 - [Why real launches were slower than simulated ones](one-disk-for-a-hundred.md)
 - [The coding kernel](coding-kernel.md)

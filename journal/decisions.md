@@ -81,7 +81,7 @@ A peer sends to each of its two dozen neighbours only now and then, so a congest
 the uplink's speed. One pacer finds it from one-way delays, keeps the queue short, and lets keys and evidence overtake blocks on
 all links. A QUIC library's own BBR did worse when we tried it.
 
-[Congestion control](congestion-control.md), [One governor for both directions](one-governor.md), [A full downlink](a-full-downlink.md), [BBR under the
+[Congestion control](congestion-control.md), [One governor for both directions](one-governor.md), [A full downlink](a-full-downlink.md), [Queues that drop](queues-that-drop.md), [BBR under the
 pacer](bbr-under-the-pacer.md)
 
 ## 10. A TLS handshake opens a link, and our own packets carry its data

@@ -119,6 +119,8 @@ def ping(programs, file, seed="1", series=None):
         if series:
             Path(series).write_text(json.dumps(pings))
         spreads = {g: game.spread([ping for name in names[g] for ping in pings[name]]) for g in names}
+        for name, spread in spreads.items():
+            spread["longest_wait_ms"] = max(it or float("inf") for it in report.result()["groups"][name]["players"]["wait_ms"])
         return {key: report.result()[key] for key in ("score_p99", "wait_p50_s")} | spreads
 
 

@@ -803,6 +803,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A proof that rotted was not fetched again until a restart](a-rotten-proof-was-not-fetched-again.md) | J11 | mended |
 | S3 | [A proxy of an unknown kind was silently gone past](an-unknown-proxy-was-gone-past.md) | new | mended |
 | S3 | [A public player whose UDP was blocked later took a minute to try TCP](udp-lost-later-went-unnoticed.md) | H7 | mended |
+| S3 | [A queue that drops starved the household](a-queue-that-drops-starved-the-household.md) | new | mended |
 | S3 | [A read-only backup makes `withdraw` and `amend` fail](a-read-only-backup-fails-withdraw-and-amend.md) | new | mended |
 | S3 | [A read-only old release keeps the live one from starting](a-read-only-old-release-keeps-the-live-one-from-starting.md) | new | mended |
 | S3 | [A refusal waited for an origin that might have thawed, beyond the time allowed](a-refusal-waited-for-a-thaw-too-often.md) | new | mended |

@@ -18,5 +18,8 @@ Found as new. Severity S3. Partly mended.
 
 **What was tried.** Taking the jitter off outside playing mode too. With even jitter the model's line is full with that and without, and its queue grew from 8 to 21 ms, so the change was dropped. It was not tried on a real line.
 Without it, five real downloads over 20 Mbit/s with 100 ms of jitter averaged 5.7, 11.5, 12.6, 16.6 and 19.7. The slowest had one source, and a buffer of 50 ms.
+Taking off only the jitter beyond 30 ms did not fill the model's line either. No packet overtakes another, so at full rate each waits nearly the most, and the steps between waits stay small.
+On real processes, 100 ms of such jitter left 3.6 and 5.6 of 20 Mbit/s with one and five senders, and 60 ms left 12.7. The delay rises with the rate, just as a queue's does.
+What would tell them apart is a race: more is carried while the delay grows no further. That was not built.
 
 **Still open.** Outside playing mode, a line with about 100 ms of jitter may carry only a quarter of its speed or less, though the download finishes. The expected failure is `nor_does_a_plain_download`, whose model line is about two thirds full.
