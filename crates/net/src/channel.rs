@@ -325,8 +325,7 @@ impl Channel {
         self.flight.traffic.received_bytes += (len + PACKET_HEADERS) as u64;
         let is_newest = number >= self.arrivals.end();
         self.arrivals.add(number, ack_delay, now);
-        let missed = &mut self.flight.traffic.missed_packets;
-        *missed = self.arrivals.missing().max(*missed);
+        self.flight.traffic.missed_packets = self.arrivals.missed();
         if ack_delay.is_some() && !has_bulk {
             self.arrivals.never_hold();
         }

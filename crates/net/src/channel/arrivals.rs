@@ -15,6 +15,8 @@ const PACKETS_PER_ACK: u32 = 20;
 /// Or this long after a packet out of order, on a path that has reordered within the second figure.
 /// Such packets are then too common to get an acknowledgement each.
 const DISORDER_DELAY: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(10));
+/// On such a path, a packet counts as missed only once it is at least this late.
+const MISSED_AFTER: Duration = Duration::from_millis(25);
 /// Each packet is named in this many acknowledgements, in case some are lost.
 const REPEATS: usize = 4;
 /// The most ranges in one: 10 ms of 500 Mbit/s, four times over, with 7% lost.
@@ -36,6 +38,9 @@ pub(super) struct Arrivals {
     late: Vec<(u32, usize)>,
     late_at: Option<Instant>,
     count: u32,
+    /// A recent moment, the [end](Self::end) then, and how many below that have still not come.
+    awaited: Option<(Instant, u32, u32)>,
+    missed: u32,
     /// Packets that wait to be acknowledged, and when that is due.
     owed: Option<(u32, Instant)>,
     latest_at: Option<Instant>,
@@ -61,9 +66,25 @@ impl Arrivals {
         self.seen.as_slice().last().map_or(0, |range| range.end)
     }
 
-    /// How many numbers below the highest have not come.
-    pub(super) fn missing(&self) -> u64 {
-        (self.end() - self.count).into()
+    /// How many packets have been given up. More are late at a higher rate, so if those counted,
+    /// the downlink's controller would see loss rise and fall with the rate, as a full queue's does.
+    pub(super) fn missed(&self) -> u64 {
+        self.missed.into()
+    }
+
+    fn count_missed(&mut self, number: u32, now: Instant) {
+        let (end, missing) = (self.end(), self.end() - self.count);
+        let reorders = self.reorders(now);
+        let (since, below, awaited) = self.awaited.get_or_insert((now, 0, 0));
+        *awaited = awaited.saturating_sub((number < *below).into());
+        if !reorders || now - *since >= MISSED_AFTER {
+            self.missed = self.missed.max(if reorders { *awaited } else { missing });
+            self.awaited = Some((now, end, missing));
+        }
+    }
+
+    fn reorders(&self, now: Instant) -> bool {
+        self.late_at.is_some_and(|at| now - at < DISORDER_DELAY.1)
     }
 
     /// Records a packet. `delay` is how long its acknowledgement may wait, if it needs one.
@@ -76,6 +97,7 @@ impl Arrivals {
         }
         self.seen.insert(number..number + 1);
         self.count += 1;
+        self.count_missed(number, now);
         if let ranges @ [_, second, ..] = self.seen.as_slice()
             && ranges.len() > GAPS_MAX
         {
@@ -84,12 +106,11 @@ impl Arrivals {
         }
         let Some(delay) = delay else { return };
         let (count, due) = self.owed.unwrap_or((0, now + delay));
-        let reorders = || self.late_at.is_some_and(|at| now - at < DISORDER_DELAY.1);
         let delay = match delay {
             _ if delay > ACK_DELAY => delay,
             _ if count + 1 >= PACKETS_PER_ACK => Duration::ZERO,
             _ if is_in_order => delay,
-            _ if reorders() => delay.min(DISORDER_DELAY.0),
+            _ if self.reorders(now) => delay.min(DISORDER_DELAY.0),
             // The sender should hear of a loss at once.
             _ => Duration::ZERO,
         };
@@ -141,5 +162,38 @@ impl Arrivals {
             *named < REPEATS
         });
         Some(Ack { delay: now - self.latest_at?, ranges })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every fourth packet is 12 ms late and every hundredth is lost, at a rate that rises and falls.
+    #[test]
+    fn late_packets_neither_pass_for_lost_ones_nor_hide_them() {
+        let (mut arrivals, mut now, mut number) = (Arrivals::default(), Instant::now(), 0);
+        let mut late = std::collections::VecDeque::new();
+        for per_ms in [1, 20, 1] {
+            let (first, before) = (number, arrivals.missed());
+            for _ in 0..1_000 {
+                now += Duration::from_millis(1);
+                for next in number..number + per_ms {
+                    match next {
+                        _ if next % 100 == 50 => {}
+                        _ if next % 4 == 1 => {
+                            late.push_back((now + Duration::from_millis(12), next))
+                        }
+                        _ => arrivals.add(next, Some(ACK_DELAY), now),
+                    }
+                }
+                number += per_ms;
+                while let Some((_, next)) = late.pop_front_if(|it| it.0 <= now) {
+                    arrivals.add(next, Some(ACK_DELAY), now);
+                }
+            }
+            let (lost, missed) = (u64::from(number - first) / 100, arrivals.missed() - before);
+            assert!(missed >= lost * 4 / 5 && missed <= lost + 12, "{missed} of {lost}");
+        }
     }
 }
