@@ -33,8 +33,10 @@ const BLAMING_MEMORY: (f64, f64) = (40.0, 6.0);
 const TIGHT_MEMORY: (f64, f64) = (8.0, 16.0);
 /// A dip leaves this share of the rate.
 const DIP_SHARE: f64 = 0.65;
-/// It lasts for so many packets, and between so many seconds.
-const DIP_LENGTH: (f64, (f64, f64)) = (300.0, (0.25, 1.0));
+/// It lasts for so many packets, or fewer if those would hold the second figure's losses.
+const DIP_PACKETS: (f64, f64) = (300.0, 5.0);
+/// And between so many seconds.
+const DIP_LENGTH: (f64, f64) = (0.25, 1.0);
 /// It begins only behind a queue under the first figure, which it empties in the second.
 const DIP_DRAIN: (f64, f64) = (0.03, 0.08);
 /// Seconds between dips: while the queue is suspected, and to check a finding that it is innocent.
@@ -175,8 +177,9 @@ impl Drops {
         let is_due = self.dip.is_none_or(|last| now - last.until > gap);
         let is_heavy = self.losses_per_s > HEAVY;
         if may_test && is_due && is_heavy && wait < self.empty_level + DIP_DRAIN.0 {
-            let (rate, (packets, (shortest, longest))) = (DIP_SHARE * rate, DIP_LENGTH);
-            let until = now + (packets * PACKET / rate).clamp(shortest, longest);
+            let (rate, Tally { packets, lost }) = (DIP_SHARE * rate, self.without);
+            let packets = DIP_PACKETS.0.min(DIP_PACKETS.1 * packets / lost.max(1.0));
+            let until = now + (packets * PACKET / rate).clamp(DIP_LENGTH.0, DIP_LENGTH.1);
             self.dip = Some(Dip { from: now, until, rate });
         }
     }
