@@ -44,7 +44,8 @@ Our own writes void their generation's hash on their way to the disk. Network an
 A part is owed again once its hash would be too old at the expected end, so a download that slows down is covered by going round. It goes round at most three times.
 
 Until then it reads the part that has lain longest, for a hundredth of the disk's time. That part is the first to leave the cache, so a small patch shows the cache's speed and a large one the disk's.
-The pace is told each second how long the hashing will outlast the download: nothing with a watch, and a whole pass without one.
+The pace is told each second how long the hashing will outlast the download: a whole pass without a watch, and with one half a pass or 20 s, whichever is less.
+We first left nothing. With disks of 150 MB/s, most players of `kestrel-20th-due` then saved 3 to 12 s after their last byte, and over half missed the deadline.
 
 ## Figures
 
@@ -56,11 +57,18 @@ The pace is told each second how long the hashing will outlast the download: not
 | `get`, a folder | 1.08 | 0.04 |
 | `update`, a first install | 3.90 | 0.78 |
 
+In two more such installs, the last check had 8 and 16 MiB left to read, and took 20 ms. The other half second passed before the peer had saved its objects.
+
+With 6,144 MiB at 2 Gbit/s on another machine, by turns, `get` went from 2.56 and 2.89 s to 0.04 to 0.06. **`update` gained nothing there:** 2.01 and 2.40 s before, and 1.09, 2.64 and 2.86 now.
+Its whole wait was 29.8 and 31.2 s before, and 29.7, 32.1 and 35.7 now. That machine's host held it up most in the two slow runs, and we did not record where their time went.
+
 In the simulator, `kestrel-20th` with disks of 500 MB/s made its last save at 335.8 s before, and at 332.8 s now, on seed 1.
 
 ## What is left
 
 - **Windows and macOS still read what they wrote after the last byte,** though their pace now goes by the disk's speed. On NTFS a handle can be told to leave the file's times alone, and the
   old comparison would then show only others' writes. Wine cannot show whether that holds, so it was not built.
+- An update waits until the peer has synced and renamed its objects, though it has applied them all by then.
 - A restart hashes all that it finds, and those hashes do not count for the save. A player that crashes in its last seconds reads the patch twice.
+  With disks of 150 MB/s, such a player of `kestrel-20th-due` saves at 378 s, for a deadline of 360.
 - A rewrite in place lies between an update's download and its check, so such an update checks nothing early.

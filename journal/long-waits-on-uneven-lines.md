@@ -1,7 +1,7 @@
 # Full lines in a long download
 
 This follows [Prices or forecasts](prices-or-forecasts.md), whose rule was tuned on launches of half a minute. Figures are simulated, one run each on the seeds that we tuned on.
-Runs of one setting differ by about 0.02. [Performance](../docs/performance.md) has the fresh seeds.
+Runs of one setting differ by about 0.02. [Performance](../docs/performance.md#launches-of-some-minutes) has the fresh seeds.
 
 ## The problem
 
@@ -47,7 +47,7 @@ In the launch of 240, the first slow players' lines are now 87% full or more fro
 ## What lost
 
 - **Serving full lines with no slack.** It was the aim as first put, and it is the worst row above. Uplinks are full for the first 240 s, so whatever the 60 Mbit/s lines gain, the cable players lose.
-- **More links for a player at the largest share** changed nothing in the launch of 240. But its slowest waited 253 s, not 297, so the large launch may have a further cause.
+- **More links for a player at the largest share** changed nothing in the launch of 240. But its slowest waited 253 s, not 297, so the large launch has a further cause: there the worst is still 279 s.
 - **Counting on 5% less of a line for catching up** was 0.03 worse in the fluid model.
 - **Letting the slowest lines give way** gained 0.025 in the fluid model, and was not built. They are a fifth of the players, wait four times as long as the rest, and set the last save.
 

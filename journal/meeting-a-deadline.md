@@ -25,7 +25,17 @@ Seed 7, one run each, on a later build than the first miss.
 The 17 s were 2.5% of the time, 1 s for the save, 2 s for hashing at an assumed speed, and 5 s of lead over mirrors that this launch does not have. Now they are 1% or 3 s,
 the same 1 s, [the hashing that will really be left](after-the-last-byte.md), and the lead only if there are mirrors. Most players save 1 to 2 s after the schedule's end.
 
+A player that crashed at 345 s and was back at 351 then saved at 359.4 and 360.0 s, on two more seeds. It planned anew for the 9 s that were left, and so to end only 1.2 s early.
+Peers now aim at least 4.5 s early, or a third of a short time. On five fresh seeds the last save came at 356.5 to 358.0 s.
+
 ## What stands in the way
 
-The last to save is a player that crashes at 345 s and is back at 351. It takes 3 s to find its senders again, and then fills its line.
-Players' uplinks are full from their first seconds to the end, so the pace itself has only its last 3 or 4 s to give.
+The bill is 33.4% at the median of those seeds, against a floor of 28%. The pace has little more to give. These shares are counted from the reports, and were not each removed in a run.
+
+| | points of the bill |
+| --- | --- |
+| Players' uplinks carry 90.3% of their speed as blocks, where headers alone would allow 94.7%. That includes the pacer's margin, newcomers' first seconds and restarts. | about 3 |
+| Attackers download, from the studio and from players | about 1.5 |
+| The download ends 3 to 4 s early | about 0.7 |
+
+`million-50th` sends 49.7%, against a floor of 42%. Attackers take 1.9 points, keeping bytes from crossing oceans costs 0.8, and ending 4 s early of 144 costs about 1.3. The rest has not been traced.
