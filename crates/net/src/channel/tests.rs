@@ -297,6 +297,17 @@ fn a_packet_that_was_taken_for_a_replay_is_never_acknowledged() {
 }
 
 #[test]
+fn a_late_packet_is_acknowledged_however_many_gaps_came_after_it() {
+    let (mut arrivals, now) = (Arrivals::default(), Instant::now());
+    let mut ack_after = |number| {
+        arrivals.add(number, Some(ACK_DELAY), now);
+        arrivals.take_ack(now).unwrap()
+    };
+    (0..40).step_by(2).for_each(|number| drop(ack_after(number)));
+    assert!(ack_after(1).ranges.iter().any(|range| range.contains(&1)));
+}
+
+#[test]
 fn short_packets_that_end_no_frame_get_few_answers_and_a_frame_its_own_at_once() {
     let note = Part::Note(Note { wants_echo: true, ..Note::default() });
     for part in [Part::Ping(0), Part::Credit([0; 3]), Part::Challenge(1), note] {
