@@ -1,16 +1,96 @@
 # Real lines
 
-Every line in the lab carried 1,500 bytes, in order, behind a plain queue, so no score showed what players meet. Scenario files now have
-[a `line`](../scenarios/README.md), and `bench/paths/real_paths.py` compares a lone player with TCP on random such lines.
+Every line in the lab carried 1,500 bytes, in order, behind a plain queue, so no score showed what players meet. A trial of troubles from
+other programs' public reports found that a path of 1,492 bytes cost each new link 2 to 5 s, that reordering left a player a fifth of its line,
+and that a policer of UDP kept it from TCP.
+
+## The instrument
+
+A group in a scenario now has [a `line`](../scenarios/README.md). The kernel here has no netem, PIE or policer, so the test bed does them in a thread between two
+TAP devices. It shares its PIE and its policer with the simulator. The search for a size, the rule for reordering and the race with TCP live in `crates/pacing`, so
+the simulator runs the product's own; [its page](../lab/sim/README.md#troubled-lines) says what it only models.
+
+`bench/paths/real_paths.py` draws paths of 8 to 300 Mbit/s and 8 to 200 ms, each with at least one trouble. A player, CUBIC and BBR then fetch 25 s of the
+downlink's worth at once, each on a home of its own. A figure below is our wait over the better TCP's, from one run on four cores. Seed 1 was used for tuning.
+
+**The limit.** A full packet carries 1,436 bytes of ours and 1,448 of TCP's, and we also pay for a handshake, coefficients, tags and a synced file. Short paths with nothing
+left to gain come out at 1.02 to 1.03. A tunnel adds TCP's own headers to ours, which is 2.6% more. So a policed path is at 1.05 before its race has cost anything.
+
+| | before | after |
+| --- | --- | --- |
+| seed 1, 24 paths: within 1.05 | 4 | |
+| the same: not finished in 75 s | 10 | 0 |
+| seed 1, 7 paths that are narrow and not policed | 1.07 to 1.26 | 1.01 to 1.04 |
+| seed 1, 4 paths that reorder, with neither | 1.16 to over 2.7 | 0.97 to 1.02 |
+| seed 1, 8 policed paths | over 2.6 | 1.06 to 1.41 |
+| **seed 2, 30 fresh paths: within 1.05** | | **21**; median 1.029 |
+| its 25 paths with no policer | | 21 within 1.05, and the worst 1.07 |
+| its 5 policed paths | | 1.055, 1.06, 1.075, and 1.61 and 1.64 at round trips of 150 ms or more |
+
+The target was 1.05 on every path, and it is missed. The seed 1 rows were each measured just after their own change, and seed 2 with the downlink's answer to managed queues as well.
 
 ## The size of packets
 
-A link starts at 1,200 bytes, and its first probe tries the most. A wrong suspicion costs one probe, so three telling losses are enough to fall back.
+A link starts at 1,200 bytes, and its first probe tries the most. Halving the rest takes at most three more. A clean link pays for one padded packet, and for 1% more
+headers during one round trip.
+
+A path that shrinks used to need three round trips that each ended in a timer, because falling back was costly. Now a wrong fall costs one probe. So three
+losses are enough, if no full packet that was sent after them has arrived. An overflowing queue seldom looks like that. The window's one cut is not undone.
+
+**Batches** were first treated only as a shrinking path: used until they failed. The path that drops them went from unfinished to 1.074. Each link lost its first flight, the receiver took that
+for a full line, and the rate needed 3 s to recover. So links now begin without batches, and the first probe is one: a full packet and a short one. Each
+tells its own story, since a narrow path drops only the first. That path then scored 1.001.
 
 ## Reordering
 
-The sender learns how late packets come. The receiver names late packets in its acknowledgements, and no longer counts them as missed.
+We expected the sender's threshold of three packets to be the whole cause. There were four. These are the seconds for 100 MiB at 100 Mbit/s and 30 ms, with one packet in five
+5 ms late and the race switched off:
+
+| what is left out | seconds |
+| --- | --- |
+| nothing | 9.3 |
+| the sender learns lateness | 11.5 |
+| the receiver does not count late packets as missed | 11.3 |
+| a cut of the window is undone | 9.4 |
+| late packets are named in acknowledgements | 9.3 |
+| learning and undoing | 56.3 |
+| all four | 50.2 |
+
+So undoing gains nothing here beside learning, and nearly everything without it. It stays for lateness that is new. Naming shows no gain on this path. Without it a packet that comes
+more than four acknowledgements late may never be named, and is sent again however patient the sender is.
+
+Each packet out of order also drew an acknowledgement at once. On a path that has reordered, those now wait 10 ms. That was not measured by itself.
 
 ## A race with TCP
 
-A host whose download loss holds down moves its links with sources to TCP, and keeps them there if it then receives more.
+The old rule looked only at links under 1 Mbit/s, timed 24 exchanges by TCP, and closed the link. It asked whether TCP loses packets, which is not the question. These were considered:
+
+| way | verdict |
+| --- | --- |
+| raise the old rule's limit | Not built. It takes 9 s, and an idle TCP exchange passes any line that is merely full |
+| a speed test by TCP | Not built. It wastes the studio's bytes, and anyone could ask for it |
+| move the link into a tunnel, and compare | Built. The trial carries real blocks, and the link keeps its place and its requests |
+
+A policer holds down the host and not one link, and in a swarm the links to sources may be nearly idle. So the host is judged, and all its links to sources move together.
+A link is believed to miss no more than it brings, and only bytes by TCP can win, so a neighbour cannot cheaply push a player onto TCP.
+
+The first version won most races and still scored 1.04 to 1.32, and lost one that it should have won. TCP hands over packets in order, so its repairs and its slow start show as delay, and
+the downlink's controller took that for its own queue. On a path of 282 Mbit/s with 0.2% of loss and reordering:
+
+| a tunnel's waits are | Mbit/s by TCP |
+| --- | --- |
+| believed | 40 to 65, and the race is lost |
+| ignored by the sender's uplink only | 25 to 30, likewise |
+| ignored by the receiver's downlink | about 230 |
+| excused up to a round trip and 20 ms | about 230, but on another path, of 162 ms, the start took 6 s |
+
+Ignoring them would leave a player on TCP with no measure of its line. So up to 60 ms are excused, and everything in the first 16 round trips. The path went from unfinished to 1.18.
+The price is that such a player may keep a queue of that length outside playing mode, which was not measured.
+
+## What stands in the way
+
+- **A long policed path is found late.** At 162 ms the first flight overflows the policer, and the rate then creeps from 3 to 10 Mbit/s for 5 s with little loss. The race starts after 6 to 8 s, and TCP's
+  opening and slow start take 2 s more. Racing on the first lossy span would be quicker, but then UDP's rate is not yet known, and a stray burst of loss would leave a good line on TCP.
+- **Short policed paths** are at the tunnel's limit, plus the half second of the race.
+- **Four paths with no policer** scored 1.05 to 1.07. The three that reorder gave 0.98 to 1.01 in a second run of the same build, so something strikes only now and then. It is not traced.
+  We guessed that late packets still pass for drops while the rate grows, and gave each gap 30 ms before it counted as missed. That scored 0.98 to 1.06 on the same three, and was not kept.
