@@ -87,6 +87,25 @@ the downlink's controller took that for its own queue. On a path of 282 Mbit/s w
 Ignoring them would leave a player on TCP with no measure of its line. So up to 60 ms are excused, and everything in the first 16 round trips. The path went from unfinished to 1.18.
 The price is that such a player may keep a queue of that length outside playing mode, which was not measured.
 
+## A whole launch
+
+These are the scores of `real-homes` in the simulator, on seeds that were not used for tuning:
+
+| seed | clean lines | real lines | real, without the one policer |
+| --- | --- | --- | --- |
+| 11 | 1.262 | 1.322 | 1.266 |
+| 12 | 1.257 | 1.302 | 1.271 |
+| 13 | 1.219 | 1.263 | 1.219 |
+
+The target was a gap of 0.05, which two of the three meet. Nearly all of the gap is the policed player. It can give others only 5 of its 50 Mbit/s, which is 3% of the launch's uplink,
+and the bound does not know that. Before the race with TCP that player never finished.
+
+On real processes there is no sound figure yet. We ran real lines, clean lines and libtorrent at once on 32 cores, and that saturated them. Every player saved and no promise broke, but the
+scores were 1.84 to 1.94 on real lines and 1.93 to 2.02 on clean ones. The slowest 1% waited 166 to 174 s, and with libtorrent, which had no attackers, 148 to 159 s. A copy of the launch with
+a patch of 110 MiB, under `--slower 4` on four shared cores, scored 1.43 against 1.37.
+
+The other target was half of libtorrent's wait for the slowest 1%. This launch cannot show that: its slowest lines need 107 s for the patch, which is two thirds of libtorrent's wait.
+
 ## What stands in the way
 
 - **A long policed path is found late.** At 162 ms the first flight overflows the policer, and the rate then creeps from 3 to 10 Mbit/s for 5 s with little loss. The race starts after 6 to 8 s, and TCP's
