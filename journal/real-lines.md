@@ -112,4 +112,6 @@ The other target was half of libtorrent's wait for the slowest 1%. This launch c
   opening and slow start take 2 s more. Racing on the first lossy span would be quicker, but then UDP's rate is not yet known, and a stray burst of loss would leave a good line on TCP.
 - **Short policed paths** are at the tunnel's limit, plus the half second of the race.
 - **Four paths with no policer** scored 1.05 to 1.07. The three that reorder gave 0.98 to 1.01 in a second run of the same build, so something strikes only now and then. It is not traced.
-  We guessed that late packets still pass for drops while the rate grows, and gave each gap 30 ms before it counted as missed. That scored 0.98 to 1.06 on the same three, and was not kept.
+  We guessed that late packets still pass for drops while the rate grows, and gave each gap 30 ms before it counted as missed. That scored 0.98 to 1.06 on the same three, so it was not the cause. A like wait has since come in for the sake of managed queues.
+- **A race can start behind a very short buffer** that another download keeps full. Links that open behind that queue take it for the path's own delay, so it reads as a policer. With 15 ms of buffer TCP lost the race. With 5 ms
+  it sometimes won, and a server's BBR then made a game lose 15% of its packets. The verdict cannot tell a rate that was taken from the household from one that was idle.
