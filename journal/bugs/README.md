@@ -962,6 +962,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Playing mode kept a trickle's speed on TCP](playing-mode-keeps-the-trickles-speed-on-tcp.md) | new | mended |
 | S3 | [Publishing the same file with the same keys gave the withdrawn patch again](publishing-again-gave-the-withdrawn-patch.md) | new | mended |
 | S3 | [Redirects led from HTTPS to HTTP](redirects-led-from-https-to-http.md) | new | mended |
+| S3 | [Refused offers ended the probing for accepted ones](refused-offers-ended-the-probing-for-accepted-ones.md) | new | mended |
 | S3 | [Releases that changed places lost their labels](releases-that-change-places-swap-their-labels.md) | new | mended |
 | S3 | [Rot in an earlier release fails an origin's health](rot-in-an-earlier-release-fails-an-origins-health.md) | new | mended |
 | S3 | [Rot that a server found at its start was mended, but not reported](rot-at-a-start-was-not-reported.md) | new | mended |

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::Line;
 
 /// One launch: the patch, who takes part, their links and what goes wrong.
+///
+/// A fleet's summaries carry it as postcard, which cannot read it if a field is skipped when empty.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Scenario {
@@ -121,7 +123,7 @@ pub struct Group {
     #[serde(default)]
     pub udp_blocked: bool,
     /// What their lines do to packets.
-    #[serde(default, skip_serializing_if = "Line::is_clean")]
+    #[serde(default)]
     pub line: Line,
     /// Peers whose groups give the same name here have one IP address, and a port each.
     pub address: Option<String>,

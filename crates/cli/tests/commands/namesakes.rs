@@ -45,7 +45,9 @@ fn a_copy_from_before_a_rollback_installs_the_rollback_though_its_file_was_begun
     [1, 2].iter().for_each(|&it| _ = launch.succeed(&promotion(it, FIRST)));
     launch.copy("first", "second");
     std::fs::remove_file(launch.path(FIRST)).unwrap();
-    launch.succeed(&promotion(1, FIRST));
+    // The site is now as empty as a mount point.
+    launch.fail(&promotion(1, FIRST), 7, "--origins-down");
+    launch.succeed(&format!("{} --origins-down", promotion(1, FIRST)));
     let mut origin = origin(&launch, FIRST, "");
     expect(&mut origin, "progress", &launch, 1);
     assert_gives(&launch, SECOND, "v1");

@@ -74,7 +74,8 @@ fn the_units_commands_serve_the_channel_that_their_environment_names() {
     for (unit, port) in units.into_iter().zip([launch.port, 0]) {
         let line =
             unit.lines().find_map(|it| it.strip_prefix("ExecStart=/usr/local/bin/patchswarm"));
-        let mut command = launch.command(&line.unwrap().replace("${CREDENTIALS_DIRECTORY}/key", "r1/origin-0.key"));
+        let mut command = launch
+            .command(&line.unwrap().replace("${CREDENTIALS_DIRECTORY}/key", "r1/origin-0.key"));
         command.args(["--json", "--no-http", "--listen", &format!("127.0.0.1:{port}")]);
         let key = pin(&launch).replace("--publisher ", "");
         command.env("PATCHSWARM_FOLLOW", &url).env("PATCHSWARM_PUBLISHER", key);

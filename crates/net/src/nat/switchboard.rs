@@ -41,6 +41,8 @@ struct Switchboard {
     rendezvous: Rendezvous,
     ipv6_checked_at: Option<Instant>,
     offers: VecDeque<AbortOnDropHandle<()>>,
+    /// Offers that get only a reply. They have places of their own, or refusals would end our probing.
+    replies: VecDeque<AbortOnDropHandle<()>>,
     /// A permit is used once, however often it comes.
     settled: LruCache<Nonce, Settled>,
     /// Who was behind each offer that we have lately taken.
@@ -64,10 +66,18 @@ pub(super) async fn run(nat: Arc<Nat>, mut signals: mpsc::Receiver<(Path, Signal
     };
     let rendezvous = Rendezvous::new(keeper, nat.transport.id(), rand::random(), Instant::now())
         .among_regions(nat.config.seeders.regions().len());
-    let (offers, taken, taken_from, ipv6_checked_at) = Default::default();
+    let (offers, replies, taken, taken_from, ipv6_checked_at) = Default::default();
     let settled = LruCache::sparse(SETTLED_MAX);
-    let mut board =
-        Switchboard { nat, rendezvous, ipv6_checked_at, offers, settled, taken, taken_from };
+    let mut board = Switchboard {
+        nat,
+        rendezvous,
+        ipv6_checked_at,
+        offers,
+        replies,
+        settled,
+        taken,
+        taken_from,
+    };
     while let Some((path, signal)) = signals.recv().await {
         board.handle(path, signal);
     }
@@ -175,11 +185,12 @@ impl Switchboard {
         let attempt = (accepted && before.is_none()).then(|| {
             Attempt::new(nat.clone(), nonce).by_way_of(spare).permitted(from, permit, Side::Callee)
         });
-        self.offers.retain(|offer| !offer.is_finished());
-        if self.offers.len() == OFFERS_MAX {
-            self.offers.pop_front();
+        let tasks = if attempt.is_some() { &mut self.offers } else { &mut self.replies };
+        tasks.retain(|task| !task.is_finished());
+        if tasks.len() == OFFERS_MAX {
+            tasks.pop_front();
         }
-        self.offers.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
+        tasks.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
             ask(&nat, from, |_| Request::Reply { nonce, accepted, spare: spare.map(|it| it.port) })
                 .await;
             if let Some(attempt) = attempt {
