@@ -90,7 +90,8 @@ The commit "Try fuller downlinks and answers to dropped packets, behind variable
 | each drop triples the unused part | TCP gained at most 4 points in its first 20 s, and alone with 0.05% of random loss we fell from 96% to 94% |
 | a dip begins only in a round with a loss | One point more in the first 7 s alone, and one less behind a short buffer |
 
-One bug showed only on real processes. A wait that was excused by seconds, for a tunnel, set the level of an empty queue, and no dip could begin for minutes. Such waits are now left out.
+Three faults showed only outside that model. On a slow line a dip took a whole second, so it now ends once it could have held five losses.
+Late packets counted as missed, more of them at a higher rate, just as a queue's drops do. They now count only after 25 ms. And a wait that was excused by seconds, for a tunnel, set the level of an empty queue, and no dip could begin for minutes. Such waits are now left out.
 
 We did not build a lower aim for the delay. It needs readings that are good to 2 ms, which naps and senders' own queues rule out, and the system's arrival times do not exist on Windows.
 
