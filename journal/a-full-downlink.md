@@ -64,7 +64,7 @@ With both of those, and [the answer to queues that drop](queues-that-drop.md). E
 | last save, s | 331.4 (332.7) | 319.7 (320.2) | 317 |
 | slowest 1%, s | 247.3 (251.7) | 232.9 (233.0) | 227 |
 
-With 312 players and listed seeders, one seed ended at 320.1 s, and its slowest 1% waited 235.9.
+With 312 players and listed seeders, one seed ended at 320.1 s, and its slowest 1% waited 235.9. On seeds 101 to 105, `launch-100` scored 1.153 for 1.150 at the median, and `home-networks` 1.712 for 1.724.
 
 On real processes, `bench/paths/manners.py ping bench/paths/slow-lines.toml SEED` ran on four cores of a busy machine, with seeds 11 to 13. The line allows about 104.5 s.
 
