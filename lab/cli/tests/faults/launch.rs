@@ -74,9 +74,9 @@ impl Outcome {
         }
     }
 
-    /// A count in the report, by its JSON pointer. Counts by kind are left out when zero.
+    /// A count in the report, by its JSON pointer, or a share rounded up. Counts by kind are left out when zero.
     pub(crate) fn figure(&self, pointer: &str) -> u64 {
-        self.report.pointer(pointer).and_then(Value::as_u64).unwrap_or(0)
+        self.report.pointer(pointer).and_then(Value::as_f64).map_or(0, |it| it.ceil() as u64)
     }
 
     /// Fails the test unless this holds, and then keeps the run.
