@@ -45,3 +45,54 @@ One leech with 1 Gbit/s called all of 300 listed seeders, for a patch of 256 MiB
 | seeders far down its order trust with 8 blocks, and vouchers are filed at every tenth and not every quarter | 2.3 | 2.8 |
 
 The first version had a second fault, mended in the same step. Sources elect bookkeepers only when the first voucher comes, so in that first second each took itself for the bookkeeper, and 190 cleared the leech where 127 may.
+
+With a patch of 2 GiB and 200 seeders it took 1.45 patches at full speed, on a fresh seed. The rest above 1.2 is mostly what its first 28 choices give on trust, and what flows until the findings are back.
+Launches with thousands of seeders and a leech that calls them all have not been run.
+
+## An honest player that restarts
+
+Blocks that are on their way when a player stops are never vouched for. We had allowed 128 MiB and a 32nd for that, and an independent check showed that this is too little:
+at 900 Mbit/s over 150 ms, four crashes took a download of 2 GiB from 33 s to 73. Now the end of a link writes off up to a quarter of what was vouched for on it.
+The price is that an attacker which keeps calling anew can take a quarter more than it vouches for.
+
+## On fresh seeds, and what is left
+
+Seeds 101 to 105, with [the pace that meets its deadline](meeting-a-deadline.md) and [nothing from across an ocean](nothing-from-across-an-ocean.md). Every promise held.
+The floor is a fluid in which each uplink of that very draw carries 92.3% as blocks, from its arrival until it leaves or has sent its three copies, with no attacker.
+
+| | the bill: median; worst | floor | aim | across oceans: median; worst |
+| --- | --- | --- | --- | --- |
+| `million-50th` | 49.7; 51.4% | 42.8% | 46% | 1.3; 1.4% |
+| `kestrel-20th-due` | 35.0; 35.9% | 30.0 to 32.3% | 31% | |
+| `million-160`, one seed | 45.4% | | | 0.6% |
+
+Both aims are missed. The second came from a floor of 28% for the whole crowd, but these 61 players have less uplink each. On seed 1 the points above the floor were:
+
+| | `million-50th` | `kestrel-20th-due` |
+| --- | --- | --- |
+| newcomers' uplinks idle for their first 5 to 10 s | 2.3 | 0.7 |
+| the studio's blocks to attackers | 1.9 | 1.0 |
+| the pace ends about 4 s early | 1.2 | 1.0 |
+| uplinks idle at the end, when their regions have few takers left | 1.2 | |
+| players' blocks to attackers | 0.7 | 0.2 |
+| not traced | | 0.4 |
+
+The first and third are seconds, so they shrink as a launch grows longer. We tried to remove the first by letting a player take what its uplink carries in 10 s ahead of its pace (commit 475ce063).
+Players then sent 0.7 points more in the first minute, but the bill fell by only 0.3, and 0.4 points more crossed oceans. More stock, or more links from the start, gained nothing further. So it went again.
+
+**Mixed, and never sent.** About 6% of the blocks that players mix never arrive. Slow uplinks mix 1.1 to 5 times what they can carry, while what arrives from them fills 95% of them or more.
+So those blocks are taken back before they leave, and cost processor time and next to no uplink. That is not mended.
+
+## Real processes
+
+With `--net kernel` on 32 idle cores, 7b128498 and 09d31eb2 by turns, on three fresh seeds. The first launch has two sites 120 ms apart, each with two seeders and eleven players, a goal of 45 s for 160 MiB, and one leech.
+Every promise held. The later build has other changes too.
+
+| | before | after |
+| --- | --- | --- |
+| across the ocean | 17.7, 15.8, 22.5% | 2.2, 1.8, 1.6% |
+| blocks that the leech took | 4,960, 4,952, 5,688 | 3,943, 3,912, 3,899 |
+| `launch-100`'s score | 1.154, 1.176, 1.154 | 1.159, 1.149, 1.150 |
+| `home-networks`' score | 1.818, 1.674, 1.697 | 1.770, 1.669, 1.675 |
+
+The later build's leech had about 1.5 patches. The earlier one's had only about 2, so this launch tests the allowance less hard than the simulated ones do.

@@ -33,6 +33,10 @@ const ASKED_EVERY: (u32, u32) = (3, 8);
 /// A player that crashes forgets its last blocks, so the most grows by one for so many that are vouched for.
 const VOUCHED_PER_LOST: u32 = 32;
 
+/// On a fast and long path, tens of MiB are on their way when a player stops, and it can never vouch for those.
+/// So the end of a link writes off one block for so many that were vouched for on it.
+const VOUCHED_PER_WRITE_OFF: u32 = 4;
+
 /// Beyond that trust, each block comes so many times later than the last, until a voucher does.
 const UNVOUCHED_SLOWING: (f64, i32) = (4.0, 10);
 
@@ -73,6 +77,8 @@ struct Account {
     had_when_asked: u32,
     /// Blocks that it has had beyond our trust, since its last voucher.
     unvouched_turns: u8,
+    /// What it had vouched for when its last link ended.
+    vouched_before: u32,
     /// The count that we last filed.
     filed: u32,
     /// How often we have filed for it as an outsider, and when we next may.
@@ -116,7 +122,9 @@ impl Accounts {
     pub(super) fn unlinked(&mut self, link: LinkId) {
         self.outsiders.remove(&link);
         let Some(Taker { peer, ticket, .. }) = self.takers.remove(&link) else { return };
-        if self.accounts.peek(&peer).is_some_and(|it| it.vouched() > it.filed) {
+        let Some(account) = self.accounts.peek_mut(&peer) else { return };
+        account.write_off();
+        if account.vouched() > account.filed {
             self.due.insert(peer, ticket);
         }
     }
@@ -248,6 +256,13 @@ impl Taker {
 impl Account {
     fn vouched(&self) -> u32 {
         self.voucher.map_or(0, |it| it.blocks)
+    }
+
+    fn write_off(&mut self) {
+        let vouched = self.vouched();
+        let on_the_link = vouched - std::mem::replace(&mut self.vouched_before, vouched);
+        self.had = self.had.saturating_sub(on_the_link / VOUCHED_PER_WRITE_OFF).max(vouched);
+        self.had_when_asked = self.had_when_asked.min(self.had);
     }
 
     fn is_outsider(&self, taker: &Taker) -> bool {

@@ -147,6 +147,19 @@ fn a_key_that_does_not_vouch_gets_next_to_nothing_until_it_does() {
 }
 
 #[test]
+fn a_player_that_keeps_stopping_with_blocks_on_their_way_is_not_slowed() {
+    let mut rig = Rig::with_block_cost(&Launch::of_generations(200), Role::Seeder, BLOCK_COST);
+    // It loses a sixth of all that is sent to it.
+    rig.admits = |sent| sent - sent / 6;
+    let mut player = Leech::link(&mut rig, TAKER);
+    for _ in 0..12 {
+        assert!(player.take(&mut rig, seconds(2)) > 300, "after {} blocks", player.had);
+        let ticket = rig.launch.ticket(TAKER);
+        player.call_again(&mut rig, ticket);
+    }
+}
+
+#[test]
 fn a_bookkeeper_adds_up_all_givers_and_they_share_the_slow_rate() {
     let mut rig = seeder();
     let file = |rig: &mut Rig, giver, blocks| {
