@@ -508,6 +508,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A rewrite in place began on bytes that nobody had read](a-rewrite-begins-on-a-source-that-nobody-read.md) | new | mended |
 | S2 | [A rewrite in place began without the room to finish](a-rewrite-began-without-room-to-finish.md) | new | mended |
 | S2 | [A rewrite in place of a pak with holes filled the disk](a-pak-with-holes-filled-the-disk.md) | new | mended |
+| S2 | [A rollback found a player's allowance spent](a-rollback-found-the-allowance-spent.md) | new | mended |
 | S2 | [A rollback goes back to a moved origin's old address](a-rollback-goes-back-to-a-moved-origins-old-address.md) | new | mended |
 | S2 | [A rollback with no withdrawal misses those who pre-loaded](a-rollback-misses-those-who-pre-loaded.md) | new | mended |
 | S2 | [A rotten origin took so long to mend itself that polluters went unnoticed](rotten-origin-mends-slowly.md) | C5 | mended |

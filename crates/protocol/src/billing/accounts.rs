@@ -129,6 +129,10 @@ impl Accounts {
         }
     }
 
+    pub(super) fn forget_all(&mut self) {
+        self.accounts.clear();
+    }
+
     /// The link has come to go through a relay, or no longer does.
     pub(crate) fn path_changed(&mut self, cx: &Context, link: LinkId, neighbour: Neighbour) {
         self.unlinked(link);

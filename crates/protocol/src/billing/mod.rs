@@ -12,7 +12,7 @@ mod post;
 mod signing;
 mod ways;
 
-use patchswarm_trust::Voucher;
+use patchswarm_trust::{Ledger, Manifest, Voucher};
 
 use self::accounts::Accounts;
 use self::books::Books;
@@ -47,6 +47,15 @@ impl Billing {
         self.accounts.unlinked(link);
         self.ways.unlinked(link);
         self.post.unlinked(link);
+    }
+
+    /// When a channel turns to this release, as in a rollback, players that have had it once need much of it again.
+    /// So every allowance begins anew. Only the studio can bring that about.
+    pub(crate) fn ledger_changed(&mut self, cx: &Context, former: &Manifest) {
+        if live_on(&cx.manifest).any(|name| live_on(former).all(|it| it != name)) {
+            self.accounts.forget_all();
+            self.books = Books::default();
+        }
     }
 
     /// Sends off the filings that are due.
@@ -118,6 +127,12 @@ impl Billing {
             Some(_) => {}
         }
     }
+}
+
+/// The channels whose live release this is.
+fn live_on(manifest: &Manifest) -> impl Iterator<Item = &str> {
+    let channels = manifest.ledger().into_iter().flat_map(Ledger::channels);
+    channels.filter(|(_, it)| it.live == Some(manifest.id())).map(|(name, _)| name)
 }
 
 /// On an open patch anybody can say that it is a seeder, and nothing is filed.

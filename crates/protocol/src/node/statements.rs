@@ -21,7 +21,8 @@ impl Node {
         }
         while let Some(output) = self.statements.poll() {
             if let Output::Statements(Order::Changed(manifest)) = &output {
-                self.cx.manifest = Arc::new(manifest.clone());
+                let former = std::mem::replace(&mut self.cx.manifest, Arc::new(manifest.clone()));
+                self.billing.ledger_changed(&self.cx, &former);
                 self.mesh.ledger_changed(&mut self.cx);
             }
             self.cx.outputs.push_back(output);

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use patchswarm_protocol::wire::{Filing, Finding, Message, SHARDS, Way};
 use patchswarm_protocol::{Fault, Input, Role};
-use patchswarm_trust::{Giver, Ticket, Voucher};
+use patchswarm_trust::{ChannelState, Giver, Ticket, Voucher};
 
+use crate::ledgers::{CHANNEL, next, promoted, with_ledger};
 use crate::paced::{BLOCK_COST, millis, seconds};
 use crate::rig::{
     BLOCK_LEN, Flaw, GENERATION_LEN, Launch, Name, ORIGIN, OWN_PEER, Rig, id, identity,
@@ -133,6 +134,33 @@ fn beyond_its_allowance_a_key_is_slowed_whatever_ticket_it_shows_and_no_other_is
     leech.call_again(&mut rig, renewed);
     assert!(is_about(leech.rate(&mut rig), SLOW));
     assert!(is_about(Leech::link(&mut rig, HONEST).take(&mut rig, seconds(2)), ALLOWANCE));
+}
+
+#[test]
+fn allowances_begin_anew_when_a_channel_goes_back_to_the_release_and_at_no_other_change() {
+    let mut rig =
+        Rig::with_block_cost(&Launch::of_generations(GENERATIONS), Role::Seeder, BLOCK_COST);
+    let first = with_ledger(&mut rig, None);
+    rig.link_seeder(SEEDER);
+    let mut leech = Leech::link(&mut rig, TAKER);
+    assert!(is_about(leech.take(&mut rig, seconds(2)), ALLOWANCE));
+
+    let same = next(&first, 2, |_| {});
+    let replaced = promoted(&rig, &same, 3);
+    for ledger in [&same, &replaced] {
+        rig.bring(SEEDER, ledger);
+        assert!(is_about(leech.rate(&mut rig), SLOW));
+    }
+
+    // A new run of the player, which counts from the voucher that it is handed.
+    rig.hang_up(TAKER);
+    rig.blocks_left.clear();
+    let state = ChannelState { live: Some(rig.launch.manifest.id()), ..Default::default() };
+    rig.bring(SEEDER, &next(&replaced, 4, |it| it.set_channel(CHANNEL, state)));
+    let ticket = rig.launch.ticket(TAKER);
+    leech.call_again(&mut rig, ticket);
+    assert!(is_about(leech.take(&mut rig, seconds(2)), ALLOWANCE));
+    assert!(is_about(leech.rate(&mut rig), SLOW));
 }
 
 #[test]

@@ -59,7 +59,7 @@ pub(crate) struct Rig {
     pub(crate) jobs: Vec<Job>,
     /// What a neighbour vouches for when it is asked, of the blocks that have left for it.
     pub(crate) admits: fn(u32) -> u32,
-    blocks_left: BTreeMap<Name, u32>,
+    pub(crate) blocks_left: BTreeMap<Name, u32>,
     /// Whether the node has asked for a save, and not taken that back.
     pub(crate) saving: bool,
     pub(crate) referee: Referee,
