@@ -169,6 +169,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [What the random launches found](what-the-simulator-found.md)
 - [Suspicions that did not hold](suspicions-that-did-not-hold.md)
 - [An independent check](an-independent-check.md)
+- [Trying the new features together](trying-the-new-features-together.md)
 - [Reading the replaced tests](reading-the-replaced-tests.md)
 - [Checking the ledger's tests](checking-the-ledgers-tests.md): promise 8, the three additions, and 254 tests that went
 - [Attacking the yes, the spool and the install's state](attacking-the-yes.md)
