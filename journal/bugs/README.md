@@ -55,6 +55,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
 | S3 | [A played copy with no record pre-loads the whole build](a-played-copy-with-no-record-pre-loads-the-whole-build.md) | B112 | partly mended |
 | S3 | [A seeder that calls the origin on a private network is only relayed](a-seeder-that-calls-the-origin-privately-is-only-relayed.md) | new | partly mended |
+| S3 | [A very short buffer passes for a policer](a-very-short-buffer-passes-for-a-policer.md) | new | open |
 | S3 | [A wrong clock is not refused while an origin's only true time server has nothing to second it](a-lone-true-time-server-is-not-believed.md) | new | no fix is possible |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | partly mended |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
