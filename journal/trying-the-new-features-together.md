@@ -31,6 +31,7 @@ It looks like [evidence on slow lines](bugs/evidence-waits-on-slow-lines.md), an
 | A pace meets its deadline (later) | `get --deadline 30s` for 400 MiB, once with a pause of 8 s. | Beside one slow player, 25.5 and 25.4 s. Alone, 10.9 and 18.9 s, since a lone player is not paced. |
 | 1 to 6 on real lines | Eight drawn launches of 20 processes under `--net kernel`, two of them later. Each had small packets, reordering, PIE, policers, strict NATs, repeated new ports, two attackers, six kinds of fault for players, and both origins away for 10 to 30 s. | All 112 players saved, with no violation, and scores from 1.9 to 3.1. Two launches had one block excused under 4e. |
 | The same, simulated | 35 more of those launches; `--random 150 --real-lines` from seed 818100000; `--believable` from 818200000. | All 35 held, 149 of 150, and seven of seven, with up to 567 players; an eighth, of over a thousand, was stopped for lack of time. |
+| 8, with both mends | `--random 60 --withdrawals` from seed 818300000, and the rollback above once more. | All 60 held. The way back took 4.1 s. |
 | A missing site may hold a withdrawal; an origin with no release answers | After a withdrawal, an origin started with an empty store. Then the site was emptied, an origin started from an old copy of the release's folder, and players came with a stale channel. | `withdraw` had its receipt. Players exited with 11, with 13 while the site was missing, and with 11 once it was back. |
 | Bad input at a server's port | 100,000 random datagrams and 300 random streams. | The origin stayed healthy, and served the next player. |
 
