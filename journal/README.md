@@ -172,6 +172,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Trying the new features together](trying-the-new-features-together.md)
 - [Reading the replaced tests](reading-the-replaced-tests.md)
 - [Checking the ledger's tests](checking-the-ledgers-tests.md): promise 8, the three additions, and 254 tests that went
+- [Checking the tests that changed with vouchers, real lines and repaired paths](checking-the-changed-tests.md)
 - [Attacking the yes, the spool and the install's state](attacking-the-yes.md)
 - [Wrong answers that nothing tells apart](what-cannot-be-told-apart.md)
 - [Attacking channels, hotfixes and the install pipeline](attacking-a-live-game.md)

@@ -6,6 +6,7 @@
 
 mod words;
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use arbitrary::{Arbitrary, Unstructured};
@@ -19,7 +20,7 @@ use words::{Spoil, Who, Words};
 const STEPS_MAX: usize = 100;
 const BLOCKS_MAX: usize = 400;
 
-/// Blocks that may wait though nobody asked for them. Those that were asked for come on top: each refetch keeps
+/// Blocks that may wait though nobody asked for them. Those that answer a request come on top: each refetch keeps
 /// its generation's, in memory and then on the shelf. [`BLOCKS_MAX`] of them are far within promise 6b's cap.
 const UNASKED_MAX: usize = 96;
 
@@ -121,17 +122,25 @@ pub fn run(as_origin: bool, script: Script) {
         rig.link(3);
     }
     let mut player = Player { rig, kept_back: Vec::new(), blocks: 0 };
-    let mut asked = 0;
+    let (mut owed, mut answers) = (BTreeMap::<_, usize>::new(), 0);
     for step in script.steps {
         player.take(step);
         let rig = &mut player.rig;
         for event in &rig.events {
-            if let Event::Asked { blocks, .. } = event {
-                asked += usize::from(*blocks);
+            match event {
+                Event::Asked { peer, generation, blocks } => {
+                    *owed.entry((*peer, *generation)).or_default() += usize::from(*blocks);
+                }
+                Event::Recv { from, block, .. } => {
+                    let owed = owed.entry((*from, block.generation)).or_default();
+                    answers += usize::from(*owed > 0);
+                    *owed = owed.saturating_sub(1);
+                }
+                _ => {}
             }
         }
         let unchecked = rig.node.progress().unchecked_bytes as usize;
-        assert!(unchecked <= (UNASKED_MAX + asked) * BLOCK_LEN);
+        assert!(unchecked <= (UNASKED_MAX + answers) * BLOCK_LEN);
         // The node is to blame for its own memory only.
         rig.events.clear();
         rig.sent.drain(..rig.sent.len().saturating_sub(256));
