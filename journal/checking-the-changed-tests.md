@@ -22,6 +22,12 @@ That is within the measure that N2 has always had for hearsay and for a seeder's
 
 N2 cannot be whole again without giving up such meetings, since one of two firewalled homes must send first. A reply of 198 bytes would end the amplification, but would still hide the liar's address. We did not build that.
 
+## Promise 1d and early hashes
+
+By its words, rot "even in a part already hashed" never reaches the output. Another program's write is still always found. A medium that changes by itself never was, once that part had been read, and no program could find it.
+But [that window has grown](after-the-last-byte.md#what-promise-1d-demands): from one pass by all threads to one by a single thread, plus a quarter and 4 s. The list of promises said nothing of either, and now does.
+The simulator cannot show the difference, since its watch sees all rot.
+
 ## What stands
 
 - The checker's rule for clocks is stricter than it was, but in one corner: an origin that loses its time servers during a wait gets the round trip to another origin for all of that wait.
