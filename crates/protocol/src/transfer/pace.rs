@@ -132,6 +132,8 @@ pub(super) struct Shortfall {
     pub(super) for_peers: f64,
     /// What even they have left. A mirror goes last, since it gives only whole generations.
     pub(super) for_mirrors: f64,
+    /// What is behind by more than the [`SLACK`]. Mirrors may wait longer than that, but only since peers aim early.
+    pub(super) beyond_slack: f64,
 }
 
 /// What a downlink is known to carry, in bytes a second.
@@ -204,11 +206,13 @@ impl Pace {
         let by_rate = self.least_rate.as_mut().map(|(rate, debt)| {
             let slack = *rate * SLACK.0.as_secs_f64();
             let debt = debt.advance(now, missing, *rate, missing + slack);
-            Shortfall { for_peers: debt - slack / 2.0, for_mirrors: debt - slack }
+            let beyond_slack = debt - slack;
+            Shortfall { for_peers: debt - slack / 2.0, for_mirrors: beyond_slack, beyond_slack }
         });
         by_deadline.into_iter().chain(by_rate).reduce(|a, b| Shortfall {
             for_peers: a.for_peers.max(b.for_peers),
             for_mirrors: a.for_mirrors.max(b.for_mirrors),
+            beyond_slack: a.beyond_slack.max(b.beyond_slack),
         })
     }
 
@@ -234,6 +238,7 @@ impl Pace {
         Some(Shortfall {
             for_peers: by_line.into_iter().fold(at(0.0), f64::max),
             for_mirrors: at(lag.max(lead)),
+            beyond_slack: at(lag),
         })
     }
 }

@@ -45,7 +45,7 @@ pub(crate) struct Paid {
     room: Option<f64>,
     /// The bytes that mirrors should make up.
     pub(crate) for_mirrors: f64,
-    /// We are halfway to needing a mirror for the pace, so nobody should be spared for being far.
+    /// We have used up half of the pace's slack, so nobody should be spared for being far.
     pub(super) is_late: bool,
     /// How many players to be linked to, so that sources can be spared.
     pub(crate) players_wanted: usize,
@@ -134,7 +134,7 @@ impl Download {
         let downlink = Downlink { best_rate: self.outlook.speed_max * block, line };
         let shortfall = pace.shortfall(cx.now, missing, downlink);
         self.paid.for_mirrors = shortfall.map_or(0.0, |it| it.for_mirrors.min(missing) / scale);
-        self.paid.is_late = shortfall.is_some_and(|it| it.for_peers + it.for_mirrors > 0.0);
+        self.paid.is_late = shortfall.is_some_and(|it| it.for_peers + it.beyond_slack > 0.0);
 
         // What no player gives must be paid for in any case, so waiting would save nothing.
         let is_new = cx.now - *self.paid.began_at.get_or_insert(cx.now) < PLAYERS_PATIENCE;
