@@ -36,8 +36,18 @@ The simulator cannot show the difference, since its watch sees all rot.
 - A player whose line loses TCP too may now leave UDP for a race, and must be back within 5 s.
 - The simulator's handshakes now wait each for itself, as the transport's do. [Its troubled lines](../lab/sim/README.md#troubled-lines) flatter the product: TCP costs nothing, a NAT that tracks strangers does nothing,
   and ECN's marks do not wait in the queue. A launch that holds there says little about those three.
+- Writing off unvouched blocks at a link's end lets a key that keeps calling again take 1.5 patches, by the rule's arithmetic. Promise B4 now says so.
 - `kestrel-1k-whole` has gained NATs, a list of seeders and two last players, so its earlier figures are of another launch.
 
 ## Fuzzing, and the patches that break the product
 
-FUZZ
+`ledger`, `formats`, `channel`, `signals` and `relay` ran for 170 s each, and `player` and `origin` for 410 s, on a busy machine and with new seeds for vouchers, predecessors and tunnelled requests.
+They found nothing. The last two ran only about 50,000 inputs each, which says little.
+
+No patch of `scripts/remove-rules` and no flaw of `scripts/break-builds` was stale. The checker caught all 12 flaws that we ran: those that lie in changed files, and those of the clocks.
+
+## Two faults that the check came across
+
+- A plain `scripts/test` did not build, since `cargo test --bins` compiles the tests of the modules that the loop's skeleton borrows.
+- `nor_does_it_keep_a_player_behind_its_pace` failed once peers aimed up to 4.5 s early. A download counted as late halfway to the mirrors' schedule, and that was now further off, so a seemingly full downlink was believed for longer.
+  Lateness goes by the slack again. The test is unchanged.
