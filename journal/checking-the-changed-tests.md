@@ -44,7 +44,7 @@ The simulator cannot show the difference, since its watch sees all rot.
 `ledger`, `formats`, `channel`, `signals` and `relay` ran for 170 s each, and `player` and `origin` for 410 s, on a busy machine and with new seeds for vouchers, predecessors and tunnelled requests.
 They found nothing. The last two ran only about 50,000 inputs each, which says little.
 
-No patch of `scripts/remove-rules` and no flaw of `scripts/break-builds` was stale. The checker caught all 12 flaws that we ran: those that lie in changed files, and those of the clocks.
+No patch of `scripts/remove-rules` and no flaw of `scripts/break-builds` was stale. The tests caught all 18 removals that lie in changed files. The checker caught all 12 flaws that we ran: those that lie in changed files, and those of the clocks.
 
 ## Two faults that the check came across
 
