@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use patchswarm_trust::{PeerId, Ticket};
 
-use super::dialling::{HANDSHAKE_MAX, Want};
+use super::dialling::Want;
 use super::history::Outcome;
 use super::places::Priority;
 use super::{Link, Mesh, Neighbour, listed, turn_away};
@@ -88,11 +88,9 @@ impl Mesh {
             return Some(CloseReason::Rewiring);
         }
         // It dialled us meanwhile, and has a hello on that link only. Changing would lose what is
-        // under way there. And after a slow handshake, each end might give up the link that the other keeps.
+        // under way there.
         let is_new = |link: &Link| {
-            let is_heard = cx.now - link.heard_at < grace;
-            let new_for = if is_heard { grace.max(HANDSHAKE_MAX) } else { grace };
-            link.role.is_some() && !link.is_given_up && cx.now - link.opened_at < new_for
+            link.role.is_some() && !link.is_given_up && cx.now - link.opened_at < grace
         };
         let crossed = self.links_to(&peer).find(|(_, link)| dialled && is_new(link));
         if let Some(id) = crossed.map(|(id, _)| id) {

@@ -54,7 +54,7 @@ pub(super) const LOW_LIMIT: u64 = 100_000;
 
 /// The least time that a dial is counted on for, and the longest handshake that can lengthen it.
 const PATIENCE_MIN: Duration = Duration::from_millis(200);
-pub(super) const HANDSHAKE_MAX: Duration = Duration::from_secs(3);
+const HANDSHAKE_MAX: Duration = Duration::from_secs(3);
 
 const ASK_PAUSE_MIN: Duration = Duration::from_millis(500);
 const ASK_PAUSE_MAX: Duration = Duration::from_secs(8);

@@ -288,19 +288,3 @@ fn a_handshake_that_waited_out_our_pause_does_not_put_off_the_next_dial() {
     assert!(dials_again(Duration::ZERO));
     assert!(dials_again(INTERVAL * 20), "known issue: a pause was taken for a slow handshake");
 }
-
-/// Had it the hello, the other end would choose between the links too, and might choose the other.
-#[test]
-fn a_slow_dial_that_a_neighbours_call_has_overtaken_is_closed_before_its_hello() {
-    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
-    assert!(rig.link(10));
-    let call = rig.link_to(10);
-    for _ in 0..3 {
-        rig.wait(INTERVAL / 2);
-        rig.say(10, Message::Status(rig.plain_status()));
-    }
-    rig.sent.clear();
-    rig.connect(10, true);
-    assert!(!rig.sent.iter().any(|(_, it)| matches!(it, Message::Hello(_))));
-    assert_eq!(rig.link_to(10), call);
-}
