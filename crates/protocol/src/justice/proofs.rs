@@ -107,6 +107,8 @@ pub(crate) struct Proofs {
     searches: [VecDeque<(Time, PeerId)>; 2],
     /// Those that have waited long enough, but that an origin is about to send.
     due_from_origins: Vec<(Time, PeerId)>,
+    /// Our children, and those who wait for an owed proof themselves. They join its search a tick after the others.
+    asked_last: Vec<(LinkId, PeerId)>,
     /// When a proof last came.
     got_at: Time,
     /// Culprits that were unlisted when we got their proofs, with the neighbours that know of them.
@@ -326,7 +328,7 @@ impl Proofs {
         &mut self,
         cx: &mut Context,
         culprits: &Culprits,
-        patience: Duration,
+        (routes, patience): (&Routes, Duration),
         logs_grew_at: Option<Time>,
     ) {
         let (now, interval) = (cx.now, cx.interval);
@@ -368,7 +370,7 @@ impl Proofs {
                 self.due_from_origins.extend(is_wanted.then_some((since, name)));
             }
         }
-        self.search(cx);
+        self.search(cx, routes);
         self.refill(cx);
         for (link, name) in self.fetcher.forget_silent(cx) {
             if !culprits.is_known(&name) {
