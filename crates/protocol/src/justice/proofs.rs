@@ -107,8 +107,6 @@ pub(crate) struct Proofs {
     searches: [VecDeque<(Time, PeerId)>; 2],
     /// Those that have waited long enough, but that an origin is about to send.
     due_from_origins: Vec<(Time, PeerId)>,
-    /// Our children, and those who wait for an owed proof themselves. They join its search a tick after the others.
-    asked_last: Vec<(LinkId, PeerId)>,
     /// When a proof last came.
     got_at: Time,
     /// Culprits that were unlisted when we got their proofs, with the neighbours that know of them.
@@ -328,7 +326,7 @@ impl Proofs {
         &mut self,
         cx: &mut Context,
         culprits: &Culprits,
-        (routes, patience): (&Routes, Duration),
+        patience: Duration,
         logs_grew_at: Option<Time>,
     ) {
         let (now, interval) = (cx.now, cx.interval);
@@ -370,7 +368,7 @@ impl Proofs {
                 self.due_from_origins.extend(is_wanted.then_some((since, name)));
             }
         }
-        self.search(cx, routes);
+        self.search(cx);
         self.refill(cx);
         for (link, name) in self.fetcher.forget_silent(cx) {
             if !culprits.is_known(&name) {

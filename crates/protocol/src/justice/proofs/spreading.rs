@@ -85,12 +85,8 @@ impl Proofs {
         self.proxy_fetches.done(&culprit);
         (self.got_at, self.has_news) = (cx.now, true);
         for (&link, neighbour) in &mut self.links {
-            // It has waited once already, so it stays among those whom we do not put off.
-            if Some(link) != from && neighbour.waits_for.contains(&culprit) {
-                neighbour.news.push(culprit);
-            } else {
-                neighbour.waits_for.remove(&culprit);
-            }
+            let waits = neighbour.waits_for.remove(&culprit) && Some(link) != from;
+            neighbour.news.extend(waits.then_some(culprit));
         }
     }
 
