@@ -69,6 +69,25 @@ The 22 late launches of [an earlier sweep](clocks-by-true-time.md#results) are m
 
 Those are the slowest of four salts. The third, 5101650, needs [an address that the player was never told](bugs/a-path-known-only-by-hearsay.md), and is an expected failure.
 
+## Fresh launches
+
+`patchswarm-lab sim --random 10000 --seed 97000000`, once each. A launch counts in every column that it breaks. The older program has its own checker, which lacks the additions to promises 4 and 5e and so asks for more, but for its excuses of an origin's doubt.
+We ran the first 3,600 of these seeds during the work, and changed nothing on their account.
+
+| program | late with an expulsion or a proof | fails on clocks | a player never finishes |
+| --- | --- | --- | --- |
+| 7b128498 | 9 | 31 | 3 |
+| 1c3373c7 | 11 | 3 | 3 |
+| 1c3373c7, 1,000 others with `--wrong-origins` | 4 | 0 | 0 |
+
+The late ones are 97000987, 97002629, 97003609, 97004068, 97005637, 97005688, 97007642, 97008315, 97008754, 97009170, 97009567, and with `--wrong-origins` 97130032, 97210094, 97610099 and 97770085. Those on clocks are 97004455, 97005094, 97006994, and the unfinished 97000800, 97001779, 97006155.
+Of those on clocks we traced 97004455 and 97005094, where [only a peer behind a NAT could have called](bugs/a-wrong-clock-finds-an-origin-late.md). The unfinished are untraced.
+
 ## What stands in the way
 
+- **Seed 77002227 is late under four salts of eight, and salt 0 is one,** so `launches_that_were_traced_expel_in_time` fails. Fourteen seeders turn at once beyond a bridge of 0.86 Mbit/s. The bridge asks colluders and its own children for a proof for 1.5 s before a holder,
+  and the offer, the request and the proof then each wait 0.3 to 0.7 s on its line. Asking children last, and not putting off a neighbour that has waited, left it 0.2 s late and turned another pinned launch red. Both trials are in the history.
+- **`RETURNING_ATTACKERS` passes its limit of 4 `T` under five salts of eight,** with 2.9 to 4.7.
+- **Two slow dials that cross can lose both links,** as in seed 97000987, since each end goes by its own patience. A mend is in the history. We took it out, since a pinned launch was late with it and we had not found out why.
+- **A newcomer five hops from an origin gets its first stamp only just in time** in seed 44001082, which is late under about one salt in three to eight. Each forwarder on a full line gathers seals for `T/4`.
 - **Seed 96006670 cannot meet its deadline.** Eleven players behind symmetric NATs have one lasting supplier, of 3.2 Mbit/s. Their copies alone take 161 s of it with the packets' headers, and the deadline is 189 s, with the last arriving at about 13 s. Blocks have 2.0 Mbit/s. Holding tripwires to a 128th of the line did not help.
