@@ -2,12 +2,15 @@
 
 use patchswarm_trust::PeerId;
 
-use super::{BACKLOG, PUSHES_PER_INTERVAL, Proofs};
+use super::{BACKLOG, PUSHES_PER_INTERVAL, Proofs, URGENT_PER_INTERVAL, Urgency};
 use crate::context::Context;
 use crate::freshness::Routes;
 use crate::justice::Culprits;
 use crate::wire::Tally;
 use crate::{LinkId, Output, Role};
+
+/// Children that are sent a proof with no offer. The others can then have it from those.
+const HANDED_DOWN_MAX: usize = 2;
 
 impl Proofs {
     /// A neighbour whose tally differs from ours most likely lacks our newest culprits.
@@ -42,6 +45,7 @@ impl Proofs {
                 informed.push(link);
             }
         }
+        self.hand_down(cx, culprit, from, routes);
         self.obtained(cx, culprit, from, is_listed);
         if is_listed {
             return;
@@ -67,6 +71,33 @@ impl Proofs {
             self.announce(cx, culprit, &informed);
         } else {
             self.held_back.push_back((cx.now, culprit, informed));
+        }
+    }
+
+    /// A player sends a proof that it has hurried for straight to a few of the children that wait for it.
+    /// Their routes lead through us, and an offer would cost them a round trip on a line that may be full.
+    fn hand_down(
+        &mut self,
+        cx: &mut Context,
+        culprit: PeerId,
+        from: Option<LinkId>,
+        routes: &Routes,
+    ) {
+        if cx.is_source() || self.wanted.get(&culprit) != Some(&Urgency::Owed) {
+            return;
+        }
+        let mut left = HANDED_DOWN_MAX;
+        for (&link, neighbour) in &mut self.links {
+            if left > 0
+                && Some(link) != from
+                && routes.is_child(cx, link)
+                && neighbour.waits_for.contains(&culprit)
+                && self.pace.urgent.spend(cx.now, cx.interval / URGENT_PER_INTERVAL, cx.interval)
+            {
+                left -= 1;
+                neighbour.waits_for.remove(&culprit);
+                cx.outputs.push_back(Output::SendUrgentProof(link, culprit));
+            }
         }
     }
 
