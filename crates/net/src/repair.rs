@@ -1,8 +1,8 @@
 //! Finds a link a new path after our outside address has changed.
 //!
 //! A neighbour's NAT drops what comes from the new address, so the neighbour cannot follow us by itself. We
-//! call it through its home, as for a dial, and keep the link. Only the end that has moved does so, once
-//! for each move, so no neighbour can have us spend probes. The link takes the path that is found only if
+//! call it through its home, as for a dial, and keep the link. Only the end that has moved does so, a few
+//! times for each move, so no neighbour can have us spend probes. The link takes the path that is found only if
 //! that answers a [challenge](crate::route), so nobody without its keys can redirect it.
 
 use std::{
@@ -19,6 +19,8 @@ use crate::{host::Host, nat};
 const ANSWER_SLACK: Duration = Duration::from_millis(50);
 /// How often the new path is tried. Together they outlast a lost challenge each way.
 const TRIES: usize = 4;
+/// How often the neighbour is called. A busy one can miss a meeting, and the link would then time out.
+const MEETINGS: usize = 3;
 
 pub(crate) async fn after_each_move(host: &Host, link: u64) -> Infallible {
     let mut moves = host.nat.moves.watch();
@@ -49,10 +51,12 @@ async fn repair(host: &Host, link: u64) -> Option<()> {
         if !is_unanswered {
             sleep(patience).await;
         }
-        let path = nat::meet_again(&host.nat, &peer, home).await?;
-        for _ in 0..TRIES {
-            host.pacer_of(link).try_path(link, &path, Instant::now());
-            sleep(patience).await;
+        for _ in 0..MEETINGS {
+            let Some(path) = nat::meet_again(&host.nat, &peer, home).await else { continue };
+            for _ in 0..TRIES {
+                host.pacer_of(link).try_path(link, &path, Instant::now());
+                sleep(patience).await;
+            }
         }
         None
     };
