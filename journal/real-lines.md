@@ -100,9 +100,27 @@ These are the scores of `real-homes` in the simulator, on seeds that were not us
 The target was a gap of 0.05, which two of the three meet. Nearly all of the gap is the policed player. It can give others only 5 of its 50 Mbit/s, which is 3% of the launch's uplink,
 and the bound does not know that. Before the race with TCP that player never finished.
 
-On real processes there is no sound figure yet. We ran real lines, clean lines and libtorrent at once on 32 cores, and that saturated them. Every player saved and no promise broke, but the
-scores were 1.84 to 1.94 on real lines and 1.93 to 2.02 on clean ones. The slowest 1% waited 166 to 174 s, and with libtorrent, which had no attackers, 148 to 159 s. A copy of the launch with
-a patch of 110 MiB, under `--slower 4` on four shared cores, scored 1.43 against 1.37.
+**On real processes the target is missed on all three seeds,** by gaps of 0.11, 0.07 and 0.07. These launches ran one at a time and by turns, on a 32-core EPYC, at `5397d8c0` with the `quick` profile.
+The seeds are fresh. All 39 players saved in each, and no promise broke.
+
+```sh
+TMPDIR=/dev/shm target/quick/patchswarm-lab run scenarios/real-homes.toml --net kernel --seed 6701 [--clean-lines]
+```
+
+| seed | lines | score | median wait, s | slowest 1%, s | `studio_bill` | cores busy: mean, peak | score of `cable-pie` | of `campus` | of `mobile` | of `dsl` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6701 | clean | 1.237 | 91.0 | 122.2 | 0.451 | 20%, 36% | 1.23 | 1.13 | 1.09 | 1.13 |
+| | real | **1.351** | 96.8 | 121.2 | 0.464 | 28%, 60% | 1.30 | 1.26 | 1.17 | 1.13 |
+| 6702 | clean | 1.216 | 100.2 | 121.6 | 0.421 | 18%, 34% | 1.17 | 1.17 | 1.19 | 1.13 |
+| | real | **1.291** | 106.1 | 123.1 | 0.430 | 26%, 44% | 1.25 | 1.26 | 1.22 | 1.15 |
+| 6703 | clean | 1.246 | 88.4 | 121.9 | 0.453 | 17%, 36% | 1.21 | 1.14 | 1.18 | 1.14 |
+| | real | **1.313** | 92.4 | 122.4 | 0.463 | 23%, 46% | 1.24 | 1.23 | 1.19 | 1.14 |
+
+The median player waits 4.5 to 6.4% longer on real lines. The slowest 1% wait within 1.5 s of what they do on clean ones, since their own downlinks set that wait. The simulator blames the policed player's lost uplink, but no real run left out the policer to test that.
+The four groups shown are not the worst: our script sorted the groups wrongly, so we don't know which one sets the score. In the real run of 6701 the cores waited 111 s in all for the virtual machine's host,
+against 26 s or less in the others, so the largest gap may be partly noise.
+
+An earlier attempt ran real lines, clean lines and libtorrent at once, which saturated the cores: it scored 1.84 to 2.02 on either kind of line, and the slowest 1% waited 166 to 174 s against 148 to 159 s with libtorrent, which had no attackers.
 
 The other target was half of libtorrent's wait for the slowest 1%. This launch cannot show that: its slowest lines need 107 s for the patch, which is two thirds of libtorrent's wait.
 
