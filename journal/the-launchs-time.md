@@ -52,3 +52,40 @@ The lines' figures are counted from the peers' records. Processor and disk times
 - **Attackers took 3% of all blocks.** A flooder took 3.1 patches in both runs.
 - **3 to 6% of the blocks that players mix never arrive.**
 - **With a disk's speed charged, 3,022 links to honest peers were cut as stalled.** The wide run, which has no such disk, cut none.
+
+## After it
+
+The same two runs, with [full downlinks](a-full-downlink.md), hashing before the last byte, less slack for full lines, allowances, and the mends for real lines. Those pages say what each gains by itself.
+Each is one run of seed 1, on a machine of the same size. Later mends of allowances and proofs are not in them.
+
+| | length, at `6df408dc` | width, at `d71c4e19`, times 20 |
+| --- | --- | --- |
+| **last save; over the limit** | **6,389; 1.009** | **6,410; 1.012** |
+| arrived: half, 90%, last | 538, 1,201, 1,800 | 528, 1,230, 1,800 |
+| first block | 539, 1,202, 1,801 | 544, 1,246, 1,816 |
+| last block | 4,982, 5,502, 6,383 | 4,956, 5,514, 6,404 |
+| saved | 4,988, 5,518, 6,389 | 4,960, 5,518, 6,410 |
+| the long tail, from 90% to the last | 871 | 892 |
+| a wait: typical; slowest 1% | 4,380; 4,615 | 4,346; 4,676 |
+| the first 90%'s wait: receiving at the line's rate | 38.2% | 38.0% |
+| waiting for senders, and headers | 60.9% | 60.9% |
+| waiting for the disk, to save | 0.2% | 0.1% |
+| crashed; joining; waiting for a key | 0.6%; 0.01%; 0 | 0.6%; 0.3%; 0 |
+| uplinks filled with payload until 90% had saved: players; servers | 89.9%; 90.8% | 90.9%; 89.4% |
+| the same after that | 34.6%; 9.8% | 45.9%; 7.6% |
+| a running player's processor; its disk | 12% of a core; 8% busy | 12%; not charged |
+| a seeder's processor, over the whole launch | 65% of a core | 68% |
+| the last 1% | ten on slow lines, who came at 1,569 on average, and were receiving for 93.5% of their wait | 238 on slow lines; 1,534; 93% |
+| the studio's bill | 52.9%, from 53.4% | 52.6% |
+| violations | none | none |
+
+## What stands in the way
+
+- **The last save is within 1% of its limit.** The tail is the late arrivals' own lines, and no other machine can take that work over. Only smaller headers could lower the limit, by up to 4%.
+- **The typical wait is about 9% over its limit, and has not moved.** Uplinks carry 90% of payload where 92.8% is possible, and attackers take 3% of all blocks. The rest is the end of the launch, when those who leave take their uplinks with them.
+- **Flooders still take 2.4 to 2.5 patches each,** down from 3.1. The allowance covers only what the studio sends.
+- **3,727 links to honest peers were cut as stalled in the long run.** We blamed the hashing before the save, and that guess was wrong: the hashing has gone and the count has risen. No launch of 900 s or less has shown it. It is untraced.
+- **The worst slow player of the 25,000 waited 279 s,** where the median of its kind is 231. A launch of 240 players did not show it.
+- **Processor time on real machines is the next bottleneck for scale,** and these runs only charge it at a price. [The packet loop's skeleton](a-packet-loop-without-tasks.md) has the measurements.
+
+The four runs used 74 core-hours of borrowed machines.
