@@ -124,6 +124,14 @@ An earlier attempt ran real lines, clean lines and libtorrent at once, which sat
 
 The other target was half of libtorrent's wait for the slowest 1%. This launch cannot show that: its slowest lines need 107 s for the patch, which is two thirds of libtorrent's wait.
 
+**A launch without troubles is no slower.** `launch-100 --net kernel` ran in the same way on seeds 6711 to 6713, each build in its own lab. All 95 players saved in each, and no promise broke.
+Much besides this page's changes lies between the two builds. The host was busiest in the first pair of runs, so we read no saving of processor time into the 33.3.
+
+| build | score | median wait, s | slowest 1%, s | CPU-seconds a GB | a player's MiB |
+| --- | --- | --- | --- | --- | --- |
+| `7b128498` | 1.188, 1.228, 1.168 | 41.1, 40.0, 40.1 | 42.2, 43.9, 41.8 | 33.3, 24.5, 24.5 | 51, 49, 50 |
+| `b3fd9451` | 1.164, 1.165, 1.160 | 40.5, 40.2, 40.1 | 41.5, 40.9, 40.8 | 25.7, 24.7, 24.3 | 52, 52, 53 |
+
 ## What stands in the way
 
 - **A long policed path is found late.** At 162 ms the first flight overflows the policer, and the rate then creeps from 3 to 10 Mbit/s for 5 s with little loss. The race starts after 6 to 8 s, and TCP's
