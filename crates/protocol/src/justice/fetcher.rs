@@ -178,6 +178,11 @@ impl<K: Copy + Ord> Fetcher<K> {
         owed.sum::<usize>() >= WINDOW_FIRST
     }
 
+    /// How long ago `key` was first asked for, while more neighbours may be asked.
+    pub(super) fn age(&self, cx: &Context, key: &K) -> Option<Duration> {
+        self.flights.get(key).map(|it| cx.now - it.since)
+    }
+
     /// Oldest first.
     pub(super) fn owed_by(&self, link: LinkId) -> &[K] {
         self.links.get(&link).map_or(&[], |supplier| &supplier.owed)

@@ -83,7 +83,9 @@ impl Proofs {
         from: Option<LinkId>,
         routes: &Routes,
     ) {
-        if cx.is_source() || self.wanted.get(&culprit) != Some(&Urgency::Owed) {
+        // After a quick fetch they have time for that, and an offer wastes no copy on one that has it by now.
+        let was_quick = self.fetcher.age(cx, &culprit).is_some_and(|it| it < cx.interval / 4);
+        if cx.is_source() || was_quick || self.wanted.get(&culprit) != Some(&Urgency::Owed) {
             return;
         }
         let mut left = HANDED_DOWN_MAX;
