@@ -47,6 +47,10 @@ pub(crate) struct Seals {
     retry: bool,
     /// The last batch had nobody to go to.
     stranded: bool,
+    /// Since when no batch has had anybody to go to.
+    stranded_since: Option<Time>,
+    /// When a route ended over an interval of that. The peers behind us have waited as long for a stamp.
+    rescued_at: Option<Time>,
     /// Batches in a row that no parent has answered in time.
     unanswered: u32,
     /// A slowly falling maximum of the time that a stamp takes.
@@ -90,6 +94,8 @@ impl Seals {
             sent_at: None,
             retry: false,
             stranded: false,
+            stranded_since: None,
+            rescued_at: None,
             unanswered: 0,
             round_trip,
             passed_down: Allowance::default(),
@@ -141,6 +147,10 @@ impl Seals {
         let gap = match cx.role {
             Role::Origin => Duration::from_millis(4),
             Role::Seeder => cx.interval / 50,
+            // A new route spreads a hop at a time, and each hop's first seals would wait for a whole gap.
+            Role::Player if self.rescued_at.is_some_and(|at| cx.now - at < cx.interval / 2) => {
+                (self.round_trip / 8).clamp(cx.interval / 50, cx.interval / 4)
+            }
             // Slow stamps are waiting in a queue, which more seals would only lengthen.
             Role::Player => (self.round_trip / 2).clamp(cx.interval / 16, cx.interval / 4),
         };
@@ -203,7 +213,11 @@ impl Seals {
         let batch = Batch { parents, ..self.close_batch(cx, waiting) };
         if batch.parents.is_empty() {
             self.stranded = true;
+            self.stranded_since.get_or_insert(cx.now);
             return;
+        }
+        if self.stranded_since.take().is_some_and(|since| cx.now - since > cx.interval) {
+            self.rescued_at = Some(cx.now);
         }
         for &parent in &batch.parents {
             cx.send(parent, Message::Seal(batch.tree.root()));
