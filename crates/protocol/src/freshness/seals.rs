@@ -49,7 +49,7 @@ pub(crate) struct Seals {
     stranded: bool,
     /// Since when no batch has had anybody to go to.
     stranded_since: Option<Time>,
-    /// When a route ended over an interval of that. The peers behind us have waited as long for a stamp.
+    /// When a route ended over two intervals of that. The peers behind us have waited as long for a stamp.
     rescued_at: Option<Time>,
     /// Batches in a row that no parent has answered in time.
     unanswered: u32,
@@ -216,7 +216,7 @@ impl Seals {
             self.stranded_since.get_or_insert(cx.now);
             return;
         }
-        if self.stranded_since.take().is_some_and(|since| cx.now - since > cx.interval) {
+        if self.stranded_since.take().is_some_and(|since| cx.now - since > cx.interval * 2) {
             self.rescued_at = Some(cx.now);
         }
         for &parent in &batch.parents {
