@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use clap::Args;
 use patchswarm_protocol::wire::{Address, Contact};
+use patchswarm_runtime::service::Login;
 use patchswarm_runtime::{
     Controls, Error, Goal, Limits, Loaded, Manners, Options, Part, RATES, Report, Trust,
     cancel_download, check_rates, files, load_manifest_unless_stopped,
@@ -140,6 +141,9 @@ pub(crate) struct PeerArgs {
     /// A file with this peer's ticket; origins and open patches need none
     #[arg(long, value_name = "FILE")]
     pub(crate) ticket: Option<PathBuf>,
+    /// A file with the player's login token, for which the game's service gives a ticket; it is read only if one is needed
+    #[arg(long, value_name = "FILE")]
+    login_file: Option<PathBuf>,
     /// The most to send, in Mbit/s
     #[arg(long, value_name = "N", value_parser = parse_mbit)]
     up_mbit: Option<u64>,
@@ -253,7 +257,7 @@ impl OriginArgs {
 impl SeedArgs {
     pub(crate) fn releases(&self) -> Releases {
         if let Some(store) = self.store.clone() {
-            return Releases::Followed { channels: self.follow.clone(), store };
+            return Releases::Followed { channels: self.follow.clone().into(), store };
         }
         let given = self.manifest.clone().zip(self.path.clone());
         let (manifest, path) = given.expect("only --follow does without them");
@@ -335,6 +339,7 @@ impl PeerArgs {
             keeper: None,
             needs_confirmation: false,
             ticket: self.ticket.as_deref().map(files::read_ticket).transpose()?,
+            login: self.login_file.clone().map(Login::in_file),
             limits: self.limits(),
             map_port: self.map_port,
             public_address: self.public_address,

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use patchswarm_monitor::Monitor;
 use patchswarm_protocol::Role;
 use patchswarm_runtime::{Options, files};
 use patchswarm_server::{Config, Event};
@@ -40,6 +41,7 @@ pub(crate) fn serve(
         trust: peer.trust(),
         state: peer.state.clone(),
         http: peer.http.endpoint(),
+        monitor: Monitor::new(if origin.is_some() { Role::Origin } else { Role::Seeder }),
         options: &options,
     };
     tune_process(config.role());

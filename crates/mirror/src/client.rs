@@ -1,5 +1,6 @@
 //! The requests. Whatever a server sends, they take bounded time and memory.
 
+mod call;
 mod connector;
 mod generation;
 mod piece;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
+pub use self::call::{Call, Reply};
 use self::request::{Request, tell_if_slow};
 pub use self::small::{SmallFile, Wanted};
 use crate::body::Body;

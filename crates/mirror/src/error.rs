@@ -14,6 +14,8 @@ pub enum FetchError {
     Url(#[from] patchswarm_trust::UrlError),
     #[error("cannot be reached, since the proxy in {variable} cannot be used: {why}")]
     UnusableProxy { variable: String, why: String },
+    #[error("is not reached by HTTPS, so no token is sent there")]
+    Insecure,
     #[error("answered {0}")]
     Status(StatusCode),
     #[error("answered {0} some time ago, and a cache on the way still repeats that")]
@@ -88,6 +90,7 @@ impl FetchError {
             Self::Unreachable(_)
             | Self::Url(_)
             | Self::UnusableProxy { .. }
+            | Self::Insecure
             | Self::Busy { .. }
             | Self::Redirect(_)
             | Self::Slow

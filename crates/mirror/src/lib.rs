@@ -27,7 +27,7 @@ mod retry;
 mod throttle;
 mod uplink;
 
-pub use client::{Client, LazyClient, SmallFile, Wanted};
+pub use client::{Call, Client, LazyClient, Reply, SmallFile, Wanted};
 pub use error::{FetchError, Miss};
 pub use mirror::Mirror;
 pub use need::Reason;

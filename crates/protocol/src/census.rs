@@ -1,7 +1,8 @@
 //! Counts the swarm by asking a random sample of it, at a cost that does not grow with its size.
 //!
 //! An origin's survey goes down the routes, as keys do. The peers that it picks answer, and the
-//! answers go back the way that it came. Only the dashboard reads the result.
+//! answers go back the way that it came. Only the dashboard reads the result. A survey also brings
+//! every peer the studio's least speed.
 //!
 //! An origin that restarts with an earlier clock numbers its surveys too low. Peers then send the
 //! later one that they hold back up the routes, and the origin goes on from there.
@@ -9,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use patchswarm_trust::{Answer, PeerId, Standing, Survey, Ticket};
+use patchswarm_trust::{Answer, PeerId, Signature, Standing, Survey, Ticket};
 use serde::Serialize;
 
 use crate::context::Context;
@@ -75,6 +76,8 @@ pub(crate) struct Surveys {
     pub(crate) failures: Failures,
     /// Whether we are an origin that has been told to survey.
     pub(crate) asking: bool,
+    /// The least speed that our surveys state, in kbit/s.
+    pub(crate) least_kbit: u32,
     /// When it first had anyone to ask.
     company_since: Option<Time>,
     /// The latest number that the swarm has from us, in this run or an earlier one.
@@ -132,8 +135,15 @@ impl Surveys {
         let one_in = self.census.as_ref().map_or(1, Census::next_one_in).max(floor);
         // Peers take a survey that is no later than the last for a replay.
         self.issued_ms = cx.wall_ms.max(self.issued_ms + 1);
-        let survey = Survey::issue(&cx.manifest, &cx.identity, origin, self.issued_ms, one_in);
-        self.begin(cx, routes, survey, routes.origins());
+        let (at_ms, least_kbit, signature) = (self.issued_ms, self.least_kbit, Signature([0; 64]));
+        let survey = Survey { origin, at_ms, one_in, least_kbit, signature };
+        self.begin(cx, routes, survey.signed(&cx.manifest, &cx.identity), routes.origins());
+    }
+
+    /// The highest least speed that an origin has lately stated, in bytes a second.
+    pub(crate) fn least_speed(&self, cx: &Context) -> f64 {
+        let recent = self.rounds.values().filter(|round| !round.is_stale(cx));
+        f64::from(recent.map(|round| round.survey.least_kbit).max().unwrap_or(0)) * 125.0
     }
 
     /// Passes a new survey on. If it picks us, returns the part of our answer that is about traffic.

@@ -140,6 +140,10 @@ pub enum Input {
     Time(TimeAnswer),
     /// An origin is to count the swarm from now on; see [`crate::Node::census`].
     StartSurveys,
+    /// The least speed that an origin's surveys are to state, in kbit/s, or 0 for none.
+    LeastSpeed(u32),
+    /// A later list of seeders, for an origin or a seeder. It is ignored unless the game's keys have signed it.
+    Seeders(std::sync::Arc<patchswarm_trust::SeederList>),
 }
 
 /// What one time server read, at some moment after the query was sent to it.

@@ -4,14 +4,19 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use patchswarm_trust::{PeerId, Ticket};
+use patchswarm_trust::{PeerId, SeederList, Ticket};
 use tokio::sync::watch;
 
 use crate::{Error, Goal, Limits, Manners, check_rates};
 
 /// Steers a [`Peer`](crate::Peer) from any thread. No call waits, and after the end none matters.
 #[derive(Clone, Debug)]
-pub struct Controls(watch::Sender<Wishes>, Arc<Mutex<WantedProofs>>, Arc<Mutex<Vec<Ticket>>>);
+pub struct Controls(
+    watch::Sender<Wishes>,
+    Arc<Mutex<WantedProofs>>,
+    Arc<Mutex<Vec<Ticket>>>,
+    Arc<Mutex<Option<Arc<SeederList>>>>,
+);
 
 /// Culprits whose proofs have been asked for.
 #[derive(Debug, Default)]
@@ -36,6 +41,7 @@ pub(crate) struct Wishes {
     /// What must follow the download, once somebody has said.
     pub(crate) time_afterwards: Option<Duration>,
     pub(crate) bytes_afterwards: u64,
+    pub(crate) least_kbit: u32,
     pub(crate) unconfirmed: bool,
     pub(crate) leave: bool,
     pub(crate) stop: bool,
@@ -68,12 +74,13 @@ impl Controls {
             goal: (goal, Instant::now()),
             time_afterwards: None,
             bytes_afterwards: 0,
+            least_kbit: 0,
             unconfirmed: false,
             leave: false,
             stop: false,
             discard: false,
         };
-        Self(watch::Sender::new(wishes), Arc::default(), Arc::default())
+        Self(watch::Sender::new(wishes), Arc::default(), Arc::default(), Arc::default())
     }
 
     /// Stops fetching and serving blocks. Links stay up, so that resuming is quick.
@@ -172,6 +179,22 @@ impl Controls {
         self.2.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
+    /// Has an origin's surveys state this least speed, below which players turn to the mirrors. 0 is none.
+    pub fn set_least_speed(&self, kbit: u32) {
+        self.0.send_if_modified(|wishes| std::mem::replace(&mut wishes.least_kbit, kbit) != kbit);
+    }
+
+    /// Gives a running origin or seeder a later list of seeders.
+    pub fn set_seeders(&self, list: Arc<SeederList>) {
+        let former = self.3.lock().unwrap_or_else(PoisonError::into_inner).replace(list.clone());
+        self.0.send_if_modified(|_| former.is_none_or(|it| !Arc::ptr_eq(&it, &list)));
+    }
+
+    /// The latest that has been [set](Self::set_seeders).
+    pub fn seeders(&self) -> Option<Arc<SeederList>> {
+        self.3.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
     /// Ends the peer as soon as no polluter would go free for it. It trades no more blocks, and stays
     /// for up to two key intervals while it has a block to judge or evidence to hand in.
     pub fn leave(&self) {
@@ -223,6 +246,7 @@ impl Controls {
         culprits.extend(self.wanted_proofs().ever.difference(&given));
         culprits.into_iter().for_each(|culprit| other.fetch_proof(culprit));
         self.tickets().into_iter().for_each(|ticket| other.set_ticket(ticket));
+        self.seeders().into_iter().for_each(|list| other.set_seeders(list));
         other.0.send_if_modified(|theirs| {
             // An update may have worked that out before its owner takes over.
             ours.time_afterwards = ours.time_afterwards.or(theirs.time_afterwards);

@@ -115,6 +115,8 @@ pub enum Error {
          with --ticket"
     )]
     NoTicket(PeerId),
+    #[error(transparent)]
+    Service(#[from] crate::service_error::ServiceError),
     #[error("{reason} for the peer key {peer}")]
     BadTicket { peer: PeerId, reason: VerifyError },
 
@@ -231,6 +233,7 @@ impl Error {
             | Self::NotAnOrigin(_)
             | Self::NoTicket(_)
             | Self::BadTicket { .. } => Code::Credentials,
+            Self::Service(error) => error.code(),
             Self::WrongSize { .. }
             | Self::Mismatch(_)
             | Self::NoObject(_)

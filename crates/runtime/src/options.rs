@@ -54,6 +54,8 @@ pub struct Options {
     pub needs_confirmation: bool,
     /// Needed by all but origins, unless the patch is open.
     pub ticket: Option<Ticket>,
+    /// For a player that has no ticket that fits: with this, it asks the studio's service for one.
+    pub login: Option<crate::login::Login>,
     /// The rates to start with.
     pub limits: Limits,
     // Gains direct links behind strict NATs (waits of 12 to 13 s, not 51). Off because it changes
@@ -181,6 +183,7 @@ impl Options {
             keeper: None,
             needs_confirmation: false,
             ticket: None,
+            login: None,
             limits: Limits::default(),
             map_port: false,
             public_address: None,

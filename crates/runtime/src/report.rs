@@ -156,6 +156,9 @@ pub struct Status {
     /// The links on this peer's port, with those of other patches and of strangers.
     #[serde(skip)]
     pub port_links: usize,
+    /// The place in the list of seeders of a player's nearest region.
+    #[serde(skip)]
+    pub region: Option<usize>,
     /// The protocol's own figures.
     #[serde(flatten)]
     pub detail: Progress,
@@ -216,6 +219,7 @@ impl Speedometer {
         let left_s = (bytes_per_s > 0).then(|| (total - done_bytes).div_ceil(bytes_per_s));
         Status {
             port_links: 0,
+            region: None,
             total_bytes: total,
             done_bytes,
             bytes_per_s,

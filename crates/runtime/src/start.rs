@@ -128,7 +128,7 @@ fn open(
     }
     let mut clock = Clock::new(options.clock_shift.as_deref())?;
     ensure_unexpired(options, clock.read().now.wall_ms)?;
-    let (identity, ticket) = credentials(options, &state)?;
+    let (identity, ticket) = credentials(options, &state, controls)?;
     let record = Record::open(options.record.as_deref())?;
     let evidence = state.evidence()?;
     let floods = evidence.recover()?;
@@ -267,7 +267,11 @@ fn give_name_back(options: &Options, state: &Arc<State>, stopped: GiveUp) -> Res
     Ok(())
 }
 
-fn credentials(options: &Options, state: &State) -> Result<(Identity, Option<Ticket>), Error> {
+fn credentials(
+    options: &Options,
+    state: &State,
+    controls: &Controls,
+) -> Result<(Identity, Option<Ticket>), Error> {
     let manifest = &options.manifest;
     if let Part::Origin { key, .. } = &options.part {
         let index = manifest.origin_index(&key.id()).ok_or(Error::NotAnOrigin(key.id()))?;
@@ -282,7 +286,14 @@ fn credentials(options: &Options, state: &State) -> Result<(Identity, Option<Tic
     let identity = state.identity()?;
     let peer: PeerId = identity.id();
     let fitting = options.ticket.clone().filter(|it| it.may_admit(manifest, &peer).is_ok());
-    let ticket = fitting.or_else(|| state.ticket(&peer)).or_else(|| options.ticket.clone());
+    let mut ticket = fitting.or_else(|| state.ticket(&peer));
+    if let (None, Some(login), false) = (&ticket, &options.login, manifest.terms().open) {
+        let given = ticket.insert(crate::service::ticket_for(login, manifest, peer, controls)?);
+        if let Err(error) = state.keep_ticket(given) {
+            tracing::warn!(%error, "the next run will ask for a ticket again");
+        }
+    }
+    let ticket = ticket.or_else(|| options.ticket.clone());
     match &ticket {
         Some(ticket) => {
             ticket

@@ -2,8 +2,9 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
-use patchswarm_monitor::Endpoint;
+use patchswarm_monitor::{Endpoint, Monitor};
 use patchswarm_protocol::Role;
 use patchswarm_runtime::{Limits, Loaded, Options, Part, Report, Trust};
 use patchswarm_trust::PatchId;
@@ -25,6 +26,8 @@ pub struct Config<'a> {
     pub state: Option<PathBuf>,
     /// Where it serves its health, its metrics and an origin's dashboard.
     pub http: Endpoint,
+    /// Gathers what those show. It must be for the server's [role](Self::role).
+    pub monitor: Monitor,
     /// All that is the same for a player's peer, such as limits.
     pub options: &'a MakeOptions<'a>,
 }
@@ -37,11 +40,15 @@ pub enum Releases {
     /// Whatever these channels list.
     Followed {
         /// Their paths or URLs.
-        channels: Vec<PathBuf>,
+        channels: Channels,
         /// The folder into which releases are fetched, and from which old ones are deleted.
         store: PathBuf,
     },
 }
+
+/// The paths or URLs of the channels to follow. Clones share the list, which may grow while the server runs.
+#[derive(Clone, Debug, Default)]
+pub struct Channels(Arc<Mutex<Vec<PathBuf>>>);
 
 /// See [`Releases::Given`].
 #[derive(Clone, Debug)]
@@ -111,6 +118,37 @@ pub enum Event<'a> {
         /// Why.
         message: &'a str,
     },
+}
+
+impl Channels {
+    /// Adds all that are new, in one step. A server deletes the releases that none of its channels lists.
+    pub fn add(&self, locations: impl IntoIterator<Item = PathBuf>) {
+        let mut all = crate::lock(&self.0);
+        for location in locations {
+            if !all.contains(&location) {
+                all.push(location);
+            }
+        }
+    }
+
+    /// In the order in which they were added.
+    pub fn all(&self) -> Vec<PathBuf> {
+        crate::lock(&self.0).clone()
+    }
+
+    pub(crate) fn at(&self, place: usize) -> PathBuf {
+        crate::lock(&self.0)[place].clone()
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        crate::lock(&self.0).len()
+    }
+}
+
+impl From<Vec<PathBuf>> for Channels {
+    fn from(locations: Vec<PathBuf>) -> Self {
+        Self(Arc::new(Mutex::new(locations)))
+    }
 }
 
 impl Config<'_> {

@@ -25,7 +25,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use patchswarm_runtime::Controls;
 
-pub use crate::config::{Config, Event, Given, MakeOptions, OriginConfig, Releases};
+pub use crate::config::{Channels, Config, Event, Given, MakeOptions, OriginConfig, Releases};
 pub use crate::error::Error;
 
 /// Serves until `controls` are stopped, or nothing can be served. `events` is called from several threads.

@@ -104,7 +104,7 @@ impl<'a> Server<'a> {
             state,
             controls,
             owner,
-            monitor: Monitor::new(config.role()),
+            monitor: config.monitor.clone(),
             sources: Sources::new(keepers.clone(), config.origin.as_ref())?,
             keepers,
             events,

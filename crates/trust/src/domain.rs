@@ -37,8 +37,13 @@ pub(crate) const MANIFEST_LABEL: &[u8] = b"patchswarm manifest\n";
 /// The label of a ticket for all of a studio's patches. The admission key stands in for the patch id.
 const STUDIO_TICKET_LABEL: &[u8] = b"patchswarm studio ticket\n";
 
-/// The label of a list of seeders, and the first bytes of its file. It belongs to no one patch.
-pub(crate) const SEEDER_LIST_LABEL: &[u8] = b"patchswarm seeders 1\n";
+/// The labels of a list of seeders, and the first bytes of its file. It belongs to no one patch. The second format
+/// adds the regions' names and the barred accounts.
+pub(crate) const SEEDER_LIST_LABELS: [&[u8]; 2] =
+    [b"patchswarm seeders 1\n", b"patchswarm seeders 2\n"];
+
+/// The label of a peer's request to the studio's service.
+const REQUEST_LABEL: &[u8] = b"patchswarm request\n";
 
 impl Kind {
     /// The only newline ends the label, so no label starts another. None starts as a TLS
@@ -88,8 +93,13 @@ impl Message {
         Self(postcard::to_extend(fields, label.to_vec()).expect("these fields are plain data"))
     }
 
-    pub(crate) fn seeder_list(fields: &impl serde::Serialize) -> Self {
-        Self(postcard::to_extend(fields, SEEDER_LIST_LABEL.to_vec()).expect("a list is plain data"))
+    pub(crate) fn seeder_list(format: usize, fields: &impl serde::Serialize) -> Self {
+        let label = SEEDER_LIST_LABELS[format].to_vec();
+        Self(postcard::to_extend(fields, label).expect("a list is plain data"))
+    }
+
+    pub(crate) fn request(body: &[u8]) -> Self {
+        Self([REQUEST_LABEL, body].concat())
     }
 
     /// Appends a field whose length the message's type fixes.
@@ -129,6 +139,7 @@ pub(crate) enum Derive {
     LedgerBody,
     Cohort,
     ChannelName,
+    Account,
 }
 
 impl Derive {
@@ -152,6 +163,7 @@ impl Derive {
             Self::LedgerBody => "patchswarm 1 ledger body",
             Self::Cohort => "patchswarm 1 cohort",
             Self::ChannelName => "patchswarm 1 channel name",
+            Self::Account => "patchswarm 1 account",
         }
     }
 
@@ -222,6 +234,7 @@ mod tests {
             LedgerBody,
             Cohort,
             ChannelName,
+            Account,
         ];
         let outputs = BTreeSet::from(uses.map(|derive| derive.hash(&[b"the same input"])));
         assert_eq!(outputs.len(), uses.len());

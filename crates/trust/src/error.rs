@@ -35,6 +35,9 @@ pub enum VerifyError {
     /// The ticket had expired before the release came out.
     #[error("the ticket had expired before this release came out; ask the publisher for a new one")]
     TicketExpired,
+    /// The studio's list of seeders bars the ticket's account.
+    #[error("the studio has banned the account of the ticket")]
+    TicketBarred,
     /// No chain has a key with this index.
     #[error("no key chain has a key {0}")]
     KeyIndex(u32),

@@ -42,6 +42,7 @@ mod object;
 mod page;
 mod proof;
 mod register;
+mod request;
 mod seeder_list;
 mod stamp;
 #[cfg(feature = "stand-in-signatures")]
@@ -85,7 +86,7 @@ pub use object::{OBJECT_LEN_MAX, Object};
 pub use page::{Page, PageId, PageKey, PageTagger, TagPage};
 pub use proof::{Conviction, Proof, ProofError, Quote};
 pub use register::{PeerSet, Register};
-pub use seeder_list::{ListedSeeder, SeederList, SeederListError};
+pub use seeder_list::{ListNotes, ListedSeeder, SeederList, SeederListError};
 pub use stamp::{Fresh, LedgerMark, Stamp, Word};
 #[cfg(feature = "stand-in-signatures")]
 pub use stand_in::{StandIn, take_signature_counts};

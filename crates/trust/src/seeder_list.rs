@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::domain::{Message, SEEDER_LIST_LABEL};
+use crate::domain::{Derive, Message, SEEDER_LIST_LABELS};
 use crate::{Identity, PeerId, Signature};
 
 /// A list whose signature and limits have been checked.
@@ -16,7 +16,17 @@ use crate::{Identity, PeerId, Signature};
 pub struct SeederList {
     signer: PeerId,
     regions: Vec<Vec<ListedSeeder>>,
+    notes: ListNotes,
     signature: Signature,
+}
+
+/// What a list from the studio's service says besides.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListNotes {
+    /// The name of each region, in the list's order, or of none.
+    pub names: Vec<String>,
+    /// The [marks](SeederList::mark_of) of the accounts whose tickets admit to nothing, in their order.
+    pub barred: Vec<[u8; 8]>,
 }
 
 /// One entry of a [`SeederList`].
@@ -64,41 +74,81 @@ impl SeederList {
     /// With no more seeders than this, the origins can meet everyone, and are much of the launch's uplink.
     pub const SHORT_MAX: usize = 16;
 
+    /// The attackers of five full launches, in half a megabyte that every newcomer fetches.
+    pub const BARRED_MAX: usize = 1 << 16;
+
+    /// The most bytes in a region's name.
+    pub const NAME_LEN_MAX: usize = 32;
+
     /// The most bytes that a valid list's file can have.
-    pub const LEN_MAX: usize = 52 * Self::SEEDERS_MAX + 256;
+    pub const LEN_MAX: usize = 52 * Self::SEEDERS_MAX + 8 * Self::BARRED_MAX + 1024;
 
     /// Follows the name of the manifest or channel that a list lies beside.
     pub const SUFFIX: &str = ".seeders";
 
     /// Signs the seeders of each region. Their order makes no difference.
     pub fn sign(
-        mut regions: Vec<Vec<ListedSeeder>>,
+        regions: Vec<Vec<ListedSeeder>>,
         publisher: &Identity,
     ) -> Result<Self, SeederListError> {
+        Self::sign_with(regions, ListNotes::default(), publisher)
+    }
+
+    /// The same, with `notes`.
+    pub fn sign_with(
+        mut regions: Vec<Vec<ListedSeeder>>,
+        mut notes: ListNotes,
+        signer: &Identity,
+    ) -> Result<Self, SeederListError> {
         regions.iter_mut().for_each(|region| region.sort_unstable());
-        check(&regions)?;
-        let signature = publisher.sign(&Message::seeder_list(&(publisher.id(), &regions)));
-        Ok(Self { signer: publisher.id(), regions, signature })
+        notes.barred.sort_unstable();
+        check(&regions, &notes)?;
+        let list = Self { signer: signer.id(), regions, notes, signature: Signature([0; 64]) };
+        Ok(Self { signature: signer.sign(&list.message()), ..list })
     }
 
     /// Reads a list's file. Anyone can sign one, so see whose it is.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, SeederListError> {
         let read = || {
-            let body = bytes.strip_prefix(SEEDER_LIST_LABEL)?;
+            let mut labels = SEEDER_LIST_LABELS.iter().enumerate();
+            let (format, body) =
+                labels.find_map(|(at, it)| Some((at, bytes.strip_prefix(*it)?)))?;
             let ((_, count), _) = postcard::take_from_bytes::<(PeerId, usize)>(body).ok()?;
             (count <= Self::REGIONS_MAX && bytes.len() <= Self::LEN_MAX).then_some(())?;
-            let ((signer, regions, signature), rest) = postcard::take_from_bytes(body).ok()?;
-            let list = Self { signer, regions, signature };
+            let ((signer, regions), rest) = postcard::take_from_bytes(body).ok()?;
+            let (notes, rest) = match format {
+                0 => (ListNotes::default(), rest),
+                _ if usize::from(*rest.first()?) > Self::REGIONS_MAX => return None,
+                _ => postcard::take_from_bytes(rest).ok()?,
+            };
+            let (signature, rest) = postcard::take_from_bytes(rest).ok()?;
+            let list = Self { signer, regions, notes, signature };
             list.signer.verify(&list.message(), &list.signature).ok()?;
-            rest.is_empty().then_some(list)
+            (rest.is_empty() && format == list.format()).then_some(list)
         };
         let list = read().ok_or(SeederListError::Malformed)?;
-        check(&list.regions).map(|()| list)
+        check(&list.regions, &list.notes).map(|()| list)
     }
 
     /// Whether these bytes begin as a list's file does, and so are not a web server's own page.
     pub fn looks_like_file(bytes: &[u8]) -> bool {
-        bytes.starts_with(SEEDER_LIST_LABEL)
+        SEEDER_LIST_LABELS.iter().any(|it| bytes.starts_with(it))
+    }
+
+    /// How a list names the [account](crate::GameGrant::account) of a ticket.
+    pub fn mark_of(account: &[u8]) -> [u8; 8] {
+        *Derive::Account.hash(&[account]).first_chunk().expect("a hash has 32 bytes")
+    }
+
+    /// Whether this account's tickets admit to nothing.
+    pub fn bars(&self, account: &[u8]) -> bool {
+        let barred = &self.notes.barred;
+        !barred.is_empty() && barred.binary_search(&Self::mark_of(account)).is_ok()
+    }
+
+    /// The name of a region, if the list has names.
+    pub fn name_of(&self, region: usize) -> Option<&str> {
+        self.notes.names.get(region).map(String::as_str)
     }
 
     /// The list as a file.
@@ -133,12 +183,26 @@ impl SeederList {
         })
     }
 
+    /// A list has the first format that can hold it.
+    fn format(&self) -> usize {
+        usize::from(self.notes != ListNotes::default())
+    }
+
     fn message(&self) -> Message {
-        Message::seeder_list(&(self.signer, &self.regions))
+        match self.format() {
+            0 => Message::seeder_list(0, &(self.signer, &self.regions)),
+            format => Message::seeder_list(format, &(self.signer, &self.regions, &self.notes)),
+        }
     }
 }
 
-fn check(regions: &[Vec<ListedSeeder>]) -> Result<(), SeederListError> {
+fn check(regions: &[Vec<ListedSeeder>], notes: &ListNotes) -> Result<(), SeederListError> {
+    let ListNotes { names, barred } = notes;
+    let are_names_sound = [0, regions.len()].contains(&names.len())
+        && names.iter().all(|it| it.len() <= SeederList::NAME_LEN_MAX);
+    if !are_names_sound || barred.len() > SeederList::BARRED_MAX || !barred.is_sorted() {
+        return Err(SeederListError::Malformed);
+    }
     if regions.len() > SeederList::REGIONS_MAX || regions.iter().any(Vec::is_empty) {
         return Err(SeederListError::Regions);
     } else if regions.iter().map(Vec::len).sum::<usize>() > SeederList::SEEDERS_MAX {
@@ -188,14 +252,20 @@ mod tests {
 
     #[test]
     fn no_byte_can_be_changed_dropped_or_added() {
-        let file = sign(vec![vec![seeder(0), seeder(1)], vec![seeder(2)]]).unwrap().to_bytes();
-        for at in 0..file.len() {
-            let mut changed = file.clone();
-            changed[at] ^= 1;
-            assert!(SeederList::from_bytes(&changed).is_err(), "{at}");
-            assert!(SeederList::from_bytes(&file[..at]).is_err(), "{at}");
+        let noted = ListNotes { names: vec!["eu".into(), "us".into()], barred: vec![[7; 8]] };
+        for notes in [ListNotes::default(), noted] {
+            let regions = vec![vec![seeder(0), seeder(1)], vec![seeder(2)]];
+            let list = SeederList::sign_with(regions, notes, &identity(PUBLISHER)).unwrap();
+            let file = list.to_bytes();
+            assert_eq!(SeederList::from_bytes(&file), Ok(list));
+            for at in 0..file.len() {
+                let mut changed = file.clone();
+                changed[at] ^= 1;
+                assert!(SeederList::from_bytes(&changed).is_err(), "{at}");
+                assert!(SeederList::from_bytes(&file[..at]).is_err(), "{at}");
+            }
+            assert!(SeederList::from_bytes(&[&file[..], &[0]].concat()).is_err());
         }
-        assert!(SeederList::from_bytes(&[&file[..], &[0]].concat()).is_err());
     }
 
     #[test]

@@ -14,6 +14,8 @@ pub struct Survey {
     pub at_ms: u64,
     /// How many peers each answer stands for.
     pub one_in: u32,
+    /// The studio's least speed in kbit/s, below which a player turns to the mirrors, or 0 for none.
+    pub least_kbit: u32,
     /// By that origin.
     pub signature: Signature,
 }
@@ -60,19 +62,25 @@ pub struct Standing {
     pub kib_left: u32,
     /// Whether it wants more, and has had nothing for a while.
     pub stalled: bool,
+    /// Whether it would take more: it downloads to no pace, and its line is not full.
+    pub is_short: bool,
 }
 
 impl Survey {
     /// Signs as the manifest's origin number `origin`.
     pub fn issue(manifest: &Manifest, by: &Identity, origin: u8, at_ms: u64, one_in: u32) -> Self {
-        let signature = by.sign(&question(manifest, origin, at_ms, one_in));
-        Self { origin, at_ms, one_in, signature }
+        Self { origin, at_ms, one_in, least_kbit: 0, signature: Signature([0; 64]) }
+            .signed(manifest, by)
+    }
+
+    /// The same survey with this origin's signature.
+    pub fn signed(self, manifest: &Manifest, by: &Identity) -> Self {
+        Self { signature: by.sign(&self.question(manifest)), ..self }
     }
 
     /// Checks the origin's signature.
     pub fn verify(&self, manifest: &Manifest) -> Result<(), VerifyError> {
-        let signed = question(manifest, self.origin, self.at_ms, self.one_in);
-        manifest.origin_key(self.origin)?.verify(&signed, &self.signature)
+        manifest.origin_key(self.origin)?.verify(&self.question(manifest), &self.signature)
     }
 
     /// Drawn from the signature, so nobody can choose a key that will be picked.
@@ -122,6 +130,7 @@ impl Survey {
             from_mirrors,
             kib_left,
             stalled,
+            is_short,
         } = standing;
         Message::new(Kind::Answer, manifest.id())
             .field(self.signature.0)
@@ -130,15 +139,16 @@ impl Survey {
             .field(bytes_per_s.to_le_bytes())
             .field([from_servers, from_mirrors])
             .field(kib_left.to_le_bytes())
-            .field([u8::from(stalled)])
+            .field([stalled, is_short].map(u8::from))
     }
-}
 
-fn question(manifest: &Manifest, origin: u8, at_ms: u64, one_in: u32) -> Message {
-    Message::new(Kind::Survey, manifest.id())
-        .field([origin])
-        .field(at_ms.to_le_bytes())
-        .field(one_in.to_le_bytes())
+    fn question(&self, manifest: &Manifest) -> Message {
+        Message::new(Kind::Survey, manifest.id())
+            .field([self.origin])
+            .field(self.at_ms.to_le_bytes())
+            .field(self.one_in.to_le_bytes())
+            .field(self.least_kbit.to_le_bytes())
+    }
 }
 
 #[cfg(test)]
@@ -153,7 +163,9 @@ mod tests {
         let survey = Survey::issue(&manifest, &identity(ORIGINS[0]), 0, 7, 625);
         assert_eq!(survey.verify(&manifest), Ok(()));
         let forged = Survey::issue(&manifest, &identity(STRANGER), 0, 7, 625);
-        for false_survey in [Survey { one_in: 1, ..survey }, forged] {
+        for false_survey in
+            [Survey { one_in: 1, ..survey }, Survey { least_kbit: 1, ..survey }, forged]
+        {
             assert_eq!(false_survey.verify(&manifest), Err(VerifyError::Signature));
         }
     }

@@ -89,6 +89,7 @@ impl GameGrant {
             _ if manifest.game().is_none_or(|it| it.id() != self.game) => {
                 Err(VerifyError::TicketGame)
             }
+            _ if manifest.bars(&self.account) => Err(VerifyError::TicketBarred),
             _ if !self.channels.is_empty() && !is_on_a_channel => Err(VerifyError::TicketChannel),
             Some((expires_ms, added_ms)) if added_ms >= expires_ms => {
                 Err(VerifyError::TicketExpired)
@@ -145,6 +146,12 @@ impl Ticket {
     pub fn for_game(grant: GameGrant, peer: &PeerId, issuer: &Identity) -> Self {
         let signature = issuer.sign_with_ed25519(&game_message(peer, &grant));
         Self { issuer: issuer.id(), grant: Grant::Game(Arc::new(grant)), signature }
+    }
+
+    /// The grant of a ticket for a game, if the `admission` key has given it to `peer`.
+    pub fn game_grant(&self, admission: PeerId, peer: &PeerId) -> Option<&GameGrant> {
+        let Grant::Game(grant) = &self.grant else { return None };
+        admission.verify(&game_message(peer, grant), &self.signature).is_ok().then_some(grant)
     }
 
     /// Whether the issuer vouches that the key is a seeder's.

@@ -282,7 +282,13 @@ fn ledger() -> Ledger {
         revoked: [PeerId([3; 32])].into(),
         origins: vec![RosterOrigin { key: PeerId([4; 32]), address: Some("a:1".into()) }],
         admission: Some(PeerId([5; 32])),
-        store: Some(NamedStore { address: "s".into(), url, direct, is_open: true }),
+        store: Some(NamedStore {
+            address: "s".into(),
+            url,
+            direct,
+            is_open: true,
+            services: vec!["v".into()],
+        }),
         amnesties: [Amnesty { from_ms: 6, until_ms: 7 }].into(),
     };
     draft.withdraw(patch, Statement::issue(&manifest(), &identity(), withdrawal()));
@@ -335,7 +341,7 @@ fn ledger_and_channel_files() {
         &[1], &[3; 32],
         &[1], &[4; 32], b"\x01\x03a:1",
         &[1], &[5; 32],
-        b"\x01\x01s\x01u\x01\x01d\x01",
+        b"\x01\x01s\x01u\x01\x01d\x01\x01\x01v",
         &[1, 6, 7],
         &[1], set_by,
     ].concat();

@@ -59,6 +59,7 @@ mod status;
 mod swarm;
 mod switching;
 mod updater;
+mod waits;
 
 pub use error::Error;
 pub use install::{Condition, Fault, Installed, Phase, Problem, Report, installed, verify};

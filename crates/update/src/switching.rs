@@ -71,7 +71,8 @@ pub(crate) fn options_for(
     pace: &Pace,
 ) -> Result<runtime::Options, Error> {
     let (since, mut asked_for) = (Instant::now(), None);
-    while !manifest.terms().open {
+    // With a login, the peer gets its own ticket if it needs one.
+    while !manifest.terms().open && peer.login.is_none() {
         let (key, release) = (runtime::peer_key(&peer.state)?, manifest.id());
         let fits = |ticket: &Ticket| ticket.may_admit(&manifest, &key).is_ok();
         let given = || pace.controls.tickets().into_iter().chain(peer.ticket.clone()).find(fits);

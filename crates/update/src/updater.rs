@@ -19,6 +19,7 @@ use crate::install::{
 use crate::origins::{self, ensure_unexpired};
 use crate::preload::preload;
 use crate::swarm::Swarm;
+use crate::waits::Stopwatch;
 use crate::{Condition, Error, Installed, Parts, Release, Report, installed, switching};
 
 /// An update never waits for its owner, so beyond this many reports are lost. Progress is left out
@@ -142,9 +143,18 @@ impl Updater {
             controls.go_on_unconfirmed();
         }
         let (tell, reports) = report_queue();
+        let stopwatch = Arc::new(Stopwatch::start(&options.peer));
+        let watching = stopwatch.clone();
+        let tell = move |report| {
+            watching.observe(&report);
+            tell(report);
+        };
         let pace = Pace::new(controls.clone(), Arc::new(tell));
-        let thread =
-            thread::Builder::new().name("update".into()).spawn(move || run(options, &pace));
+        let thread = thread::Builder::new().name("update".into()).spawn(move || {
+            let ended = run(options, &pace);
+            stopwatch.finish();
+            ended
+        });
         Ok(Self { controls, reports, thread: Some(thread.map_err(runtime::Error::System)?) })
     }
 

@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::Empty;
+use http_body_util::Full;
 use hyper::Uri;
 use hyper::header::{HeaderMap, HeaderValue, USER_AGENT};
 use hyper::rt::{Read, ReadBufCursor, Write};
@@ -36,7 +36,7 @@ const PROBE_EVERY: Duration = Duration::from_secs(15);
 const PROBES_MAX: u32 = 3;
 
 /// It speaks HTTP/1.1 alone. HTTP/2 would put every range on one TCP connection, which a lossy path slows more.
-pub(super) type Http = Client<Connector, Empty<Bytes>>;
+pub(super) type Http = Client<Connector, Full<Bytes>>;
 type Connector = BoxCloneSyncService<Uri, MaybeHttpsStream<Route>, BoxError>;
 
 #[derive(Clone)]

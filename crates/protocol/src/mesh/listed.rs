@@ -8,9 +8,10 @@ mod sweep;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use patchswarm_trust::{ListedSeeder, PeerId, SeederList, Ticket};
+use patchswarm_trust::{ListedSeeder, PeerId, SeederList, Ticket, VerifyError};
 use rand::RngExt;
 
 use super::dialling::{DIALS, SEEDERS_MAX, SEEDERS_WANTED, Want, period};
@@ -143,6 +144,27 @@ impl Listed {
 }
 
 impl Mesh {
+    /// A server goes by a later list from now on, but keeps the seeders that it has chosen. It leaves the
+    /// neighbours whose accounts the list bars.
+    pub(crate) fn take_list(&mut self, cx: &mut Context, list: Arc<SeederList>) {
+        let Some(manifest) = cx.manifest.with_seeders(list).ok().filter(|_| cx.is_source()) else {
+            return;
+        };
+        cx.manifest = Arc::new(manifest);
+        let is_barred =
+            |it: &Arc<Ticket>| it.covers(&cx.manifest) == Err(VerifyError::TicketBarred);
+        let barred =
+            self.admitted().filter(|(_, link)| link.ticket.as_ref().is_some_and(is_barred));
+        for id in Vec::from_iter(barred.map(|(id, _)| id)) {
+            self.close(cx, id, CloseReason::NoTicket);
+        }
+    }
+
+    /// A player's region, by its place in the list.
+    pub(crate) fn region(&self) -> Option<usize> {
+        self.listed.ours
+    }
+
     /// A dial has got through. A seeder of our region is asked at once whom it knows.
     pub(super) fn reached_listed(&mut self, cx: &mut Context, id: LinkId, peer: &PeerId) {
         let Some(&(region, history)) = self.listed.called.get(peer) else { return };

@@ -21,6 +21,7 @@ impl Node {
         }
         while let Some(output) = self.statements.poll() {
             if let Output::Statements(Order::Changed(manifest)) = &output {
+                let manifest = &manifest.with_seeders_of(&self.cx.manifest);
                 let former = std::mem::replace(&mut self.cx.manifest, Arc::new(manifest.clone()));
                 self.billing.ledger_changed(&self.cx, &former);
                 self.mesh.ledger_changed(&mut self.cx);

@@ -12,6 +12,11 @@ impl Node {
         self.surveys.census.as_ref()
     }
 
+    /// The place in the list of seeders of the region that a player has found to be the nearest.
+    pub fn region(&self) -> Option<usize> {
+        self.mesh.region().filter(|_| self.cx.role == Role::Player)
+    }
+
     /// At such an origin, what it knows besides.
     pub fn surroundings(&self) -> Option<Surroundings> {
         let is_heard = |&link: &LinkId| self.mesh.silence(&self.cx, link) < self.cx.interval * 2;
@@ -52,6 +57,7 @@ impl Node {
     pub(super) fn on_survey(&mut self, link: LinkId, survey: Survey) {
         let origin = survey.origin;
         let picked = self.surveys.asked(&mut self.cx, &self.routes, link, survey);
+        self.download.paid.pace.least_speed = self.surveys.least_speed(&self.cx);
         if let Some((traffic, ticket)) = picked.zip(self.mesh.own_ticket()) {
             let (ticket, standing) = (ticket.clone(), self.standing(ticket, traffic));
             self.surveys.answer(&mut self.cx, origin, ticket, standing);
@@ -71,6 +77,7 @@ impl Node {
             percent: (held * 100 / wanted.max(1)).min(100) as u8,
             kib_left: (wanted.saturating_sub(held) >> 10).try_into().unwrap_or(u32::MAX),
             stalled: traffic.stalled && !self.saved && self.is_downloading(),
+            is_short: !self.saved && self.is_downloading() && self.download.paid.is_short,
             ..traffic
         }
     }

@@ -24,6 +24,12 @@ const SLACK: (Duration, u32) = (Duration::from_secs(5), 20);
 /// this part of a short time.
 const START: (Duration, u32) = (Duration::from_secs(1), 40);
 
+/// The studio's least speed asks at most this part of a full line, which no mirror would make faster.
+const LEAST_SPEED_OF_LINE: f64 = 0.8;
+
+/// A download makes up at most so many times the [`SLACK`] of that speed, so a mirror stops soon after the swarm is back.
+const LEAST_SPEED_SLACKS: f64 = 4.0;
+
 /// A deadline is planned to be met early by one part in so many of the time. The studio pays for what
 /// players could have sent meanwhile.
 const EARLY_PARTS: f64 = 100.0;
@@ -155,6 +161,9 @@ pub(crate) struct Pace {
     /// In bytes a second.
     least_rate: Option<(f64, Debt)>,
     plan: Option<Plan>,
+    /// The studio's least speed in bytes a second, or 0, and how far behind that the download is.
+    pub(crate) least_speed: f64,
+    behind: Debt,
 }
 
 /// Where a download stood when it was given its deadline.
@@ -191,8 +200,17 @@ impl Pace {
     /// Starts again from whatever is missing next. That is for when the figure was not yet true, or
     /// when the download has stood still through no fault of its sources.
     pub(super) fn restart(&mut self) {
-        self.plan = None;
+        (self.plan, self.behind) = (None, Debt::default());
         self.least_rate.iter_mut().for_each(|(_, debt)| *debt = Debt::default());
+    }
+
+    /// The bytes for mirrors to make up, in a download with no pace. Unlike a pace, the studio's least speed holds no
+    /// source back. The `line` is what the downlink is known to carry at most.
+    pub(super) fn below_least_speed(&mut self, now: Time, missing: f64, line: Option<f64>) -> f64 {
+        let rate = self.least_speed.min(line.unwrap_or(f64::MAX) * LEAST_SPEED_OF_LINE);
+        let slack = rate * SLACK.0.as_secs_f64();
+        let most = if rate > 0.0 { (missing + slack).min(slack * LEAST_SPEED_SLACKS) } else { 0.0 };
+        (self.behind.advance(now, missing, rate, most) - slack).max(0.0)
     }
 
     /// `None` if there is no pace. So many bytes are `missing`.

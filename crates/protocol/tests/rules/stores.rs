@@ -17,7 +17,13 @@ fn store() -> Place {
 
 fn naming(ledger: &Ledger, change: u8, direct: &str) -> Ledger {
     let (address, url) = ("s3://bucket/game".into(), "https://cdn.test/game".into());
-    let store = NamedStore { address, url, direct: Some(direct.into()), is_open: false };
+    let store = NamedStore {
+        address,
+        url,
+        direct: Some(direct.into()),
+        is_open: false,
+        services: Vec::new(),
+    };
     next(ledger, change, |it| it.keys_mut().store = Some(store))
 }
 

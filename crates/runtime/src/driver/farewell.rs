@@ -9,7 +9,7 @@ use patchswarm_trust::{Identity, Ticket};
 use tokio::time::{interval, timeout};
 
 use super::links::{Links, base_config};
-use crate::state::{amended_manifest, kept_identity};
+use crate::state::{amended_manifest, kept_identity, kept_ticket};
 use crate::{Code, Error, Options, host};
 
 /// The player waits for its error meanwhile. A handshake and an answer take three round trips.
@@ -40,7 +40,8 @@ fn send(options: &Options, code: Code) -> Result<(), Error> {
     let identity = kept_identity(&options.place(&options.state));
     let identity = identity.unwrap_or_else(|| Identity::generate(&mut rand::rng()));
     let peer = identity.id();
-    let tickets = [options.ticket.clone(), Some(Ticket::issue(&manifest, &peer, &identity))];
+    let kept = kept_ticket(&options.place(&options.state), &manifest, &peer);
+    let tickets = [options.ticket.clone(), kept, Some(Ticket::issue(&manifest, &peer, &identity))];
     let ticket = tickets.into_iter().flatten().find(|it| it.verify(&manifest, &peer).is_ok());
     let ticket = ticket.ok_or(Error::NoTicket(peer))?;
     let message = Message::Failed(Box::new(Failure { peer, ticket, code: code as u8 }));

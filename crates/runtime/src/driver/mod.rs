@@ -381,6 +381,10 @@ impl Driver {
         self.limit_mirrors();
         let allow = self.allow();
         self.inputs.push(allow);
+        if self.role != Role::Player {
+            self.inputs.push(Input::LeastSpeed(self.wishes.borrow().least_kbit));
+            self.inputs.extend(self.controls.seeders().map(Input::Seeders));
+        }
         self.inputs.extend(self.controls.take_wanted_proofs().into_iter().map(Input::FetchProof));
     }
 
@@ -446,7 +450,8 @@ impl Driver {
             Report::Checking { done_bytes: size.saturating_sub(unread), total_bytes: size }
         } else {
             let port_links = self.links.network().port_links();
-            Report::Progress(Status { stalled: self.stalls.current(), port_links, ..status })
+            let (stalled, region) = (self.stalls.current(), self.machine.node().region());
+            Report::Progress(Status { stalled, port_links, region, ..status })
         });
         if let Some(census) = self.machine.node().census()
             && std::mem::replace(&mut self.census_at_ms, census.at_ms) != census.at_ms

@@ -74,6 +74,15 @@ pub(crate) fn kept_identity(state: &Place) -> Option<Identity> {
     identity::read(state).ok().flatten()
 }
 
+/// A ticket in a state folder that admits its `peer` to this patch.
+pub(crate) fn kept_ticket(state: &Place, manifest: &Manifest, peer: &PeerId) -> Option<Ticket> {
+    [TICKET, &for_patch(TICKET, manifest.id())].into_iter().find_map(|name| {
+        let bytes = files::persistently(|| files::read_own(state.join(name))).ok()??;
+        let ticket: Ticket = files::text(&bytes).parse().ok()?;
+        ticket.may_admit(manifest, peer).is_ok().then_some(ticket)
+    })
+}
+
 /// Gives the state folder `to` the identity of `from`, as peers that share a [`Host`](crate::Host)
 /// must have. `from` is for that `manifest`, on which it depends whether a lost identity can be replaced.
 pub fn share_identity(from: &Path, to: &Path, manifest: &Manifest) -> Result<(), Error> {
@@ -208,11 +217,7 @@ impl State {
     }
 
     pub(crate) fn ticket(&self, peer: &PeerId) -> Option<Ticket> {
-        [TICKET, &for_patch(TICKET, self.manifest.id())].into_iter().find_map(|name| {
-            let bytes = files::persistently(|| files::read_own(self.folder.join(name))).ok()??;
-            let ticket: Ticket = files::text(&bytes).parse().ok()?;
-            ticket.may_admit(&self.manifest, peer).is_ok().then_some(ticket)
-        })
+        kept_ticket(&self.folder, &self.manifest, peer)
     }
 
     pub(crate) fn keep_ticket(&self, ticket: &Ticket) -> Result<(), Error> {

@@ -10,7 +10,7 @@ mod store;
 mod watching;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -25,7 +25,7 @@ use self::port::Port;
 use self::store::Store;
 use crate::server::{self, Catalog, Folders, Server, Serving, sleep};
 use crate::state::INNER;
-use crate::{Config, Error, Event, lock};
+use crate::{Channels, Config, Error, Event, lock};
 
 type RuntimeError = patchswarm_runtime::Error;
 
@@ -41,7 +41,7 @@ const HINT_WAIT_MAX: Duration = Duration::from_secs(2);
 struct Follower<'a> {
     server: &'a Server<'a>,
     /// The channels' paths and URLs. A channel is known by its place in this list.
-    locations: &'a [PathBuf],
+    locations: &'a Channels,
     store: Store,
     /// Those whose game is known.
     channels: Mutex<BTreeMap<usize, Channel>>,
@@ -77,13 +77,13 @@ struct Deleting {
 
 pub(crate) fn run(
     config: &Config,
-    locations: &[PathBuf],
+    locations: &Channels,
     root: &Path,
     controls: &Controls,
     events: &(dyn Fn(Event) + Sync),
 ) -> Result<(), Error> {
     let key = server::read_key(config)?;
-    locations.iter().try_for_each(|it| config.trust.admits(it))?;
+    locations.all().iter().try_for_each(|it| config.trust.admits(it))?;
     let store = Store::open(root)?;
     let folders = Folders {
         state: config.state.clone().unwrap_or_else(|| root.join("state")),
@@ -114,12 +114,7 @@ pub(crate) fn run(
     let site = config.http.serve(&server.monitor, None, 0)?;
     site.iter().for_each(|it| events(Event::Http { patch: None, address: it.address() }));
     thread::scope(|scope| {
-        for place in 0..locations.len() {
-            server.spawn(scope, move || follower.watch(place));
-            if server.key.is_some() {
-                server.spawn(scope, move || follower.watch_manifests(place));
-            }
-        }
+        server.spawn(scope, || follower.watch_all(scope));
         if server.key.is_some() {
             server.spawn(scope, || follower.keep_the_desk_open());
         }
@@ -149,14 +144,32 @@ impl Follower<'_> {
     /// Takes up the channels that the store has, so that a restart needs no web server.
     fn recall(&self) {
         let Server { sources, config, .. } = self.server;
-        self.locations.iter().for_each(|it| sources.set_place(it, SourceKind::Channel, None));
-        for (place, location) in self.locations.iter().enumerate() {
-            if let Some(copy) = self.store.channels.at_start(location, self.locations, config.trust)
+        let locations = &self.locations.all();
+        locations.iter().for_each(|it| sources.set_place(it, SourceKind::Channel, None));
+        for (place, location) in locations.iter().enumerate() {
+            if let Some(copy) = self.store.channels.at_start(location, locations, config.trust)
                 // The channel's reader tries again, and reports the error.
                 && let Ok(keeper) = self.server.keeper(copy.ledger().game())
             {
                 self.hold(place, Channel { copy, keeper });
             }
+        }
+    }
+
+    /// Gives each channel its readers, also one that is added later.
+    fn watch_all<'scope>(&'scope self, scope: &'scope thread::Scope<'scope, '_>) {
+        let (server, mut watched) = (self.server, 0);
+        while !server.controls.is_stopped() {
+            for place in std::mem::replace(&mut watched, self.locations.len())..watched {
+                if !self.channels().contains_key(&place) {
+                    server.sources.set_place(&self.locations.at(place), SourceKind::Channel, None);
+                }
+                server.spawn(scope, move || self.watch(place));
+                if server.key.is_some() {
+                    server.spawn(scope, move || self.watch_manifests(place));
+                }
+            }
+            thread::sleep(server::TICK);
         }
     }
 
@@ -182,7 +195,7 @@ impl Follower<'_> {
 
     fn hold(&self, place: usize, channel: Channel) {
         self.server.sources.set_place(
-            &self.locations[place],
+            &self.locations.at(place),
             SourceKind::Channel,
             Some(&channel.keeper),
         );
@@ -208,7 +221,7 @@ impl Follower<'_> {
             let states = places.iter().filter_map(|it| channels.get(it)?.state());
             let named = states.flat_map(|it| Vec::from_iter(it.named())).collect();
             keeper.set_channels(
-                places.iter().map(|&it| file_name_of(&self.locations[it])).collect(),
+                places.iter().map(|&it| file_name_of(&self.locations.at(it))).collect(),
                 named,
             );
         }

@@ -189,7 +189,8 @@ impl<'env> Attempt<'env> {
 
     /// Gives it the list of its `own` channel, or else of any other, since a beta goes live as it runs.
     fn with_seeders(&self, manifest: Manifest, own: &Path) -> Manifest {
-        let others = self.follower.locations.iter().map(PathBuf::as_path).filter(|it| *it != own);
+        let all = self.follower.locations.all();
+        let others = all.iter().map(PathBuf::as_path).filter(|it| *it != own);
         let listed = [own].into_iter().chain(others).find_map(|location| {
             let read = read_seeder_list(location, &self.serving.controls);
             let list =

@@ -42,7 +42,7 @@ struct Watcher<'a> {
 impl Follower<'_> {
     /// Keeps reading the channel at this place.
     pub(super) fn watch(&self, place: usize) {
-        let (server, location) = (self.server, &self.locations[place]);
+        let (server, location) = (self.server, &self.locations.at(place));
         let file = WatchedFile::new(location);
         let mut watcher = Watcher { follower: self, place, file, last: None, is_kept: false };
         let (channel, mut told) = (&name_of(location), None);
@@ -110,7 +110,7 @@ impl Watcher<'_> {
     /// Returns any trouble with the channel.
     fn read(&mut self, round: u64) -> Option<String> {
         let (follower, place) = (self.follower, self.place);
-        let (server, location) = (follower.server, &follower.locations[place]);
+        let (server, location) = (follower.server, &follower.locations.at(place));
         // A ledger that another channel brings during this read does not show that this one is old.
         let held =
             follower.channels().get(&place).and_then(|it| it.keeper.memory().ledger().cloned());
@@ -161,7 +161,7 @@ impl Watcher<'_> {
             return Ok((copy.clone(), is_cached));
         }
         let (location, found_at) =
-            (&self.follower.locations[self.place], sighting.found_at.clone());
+            (&self.follower.locations.at(self.place), sighting.found_at.clone());
         let copy =
             server.loader(&server.controls).channel_from(&sighting.bytes, location, found_at)?;
         (self.last, self.is_kept) = (Some((sighting, copy.clone())), false);
@@ -197,14 +197,14 @@ impl Watcher<'_> {
             follower.store.channels.keep(read)?;
             self.is_kept = true;
             if follower.channels().len() == follower.locations.len() {
-                follower.store.channels.keep_only(follower.locations);
+                follower.store.channels.keep_only(&follower.locations.all());
             }
         }
         Ok(())
     }
 
     fn tell_the_monitor(&self, trouble: Option<String>) {
-        let (follower, location) = (self.follower, &self.follower.locations[self.place]);
+        let (follower, location) = (self.follower, &self.follower.locations.at(self.place));
         let (name, channel) = (file_name_of(location), follower.channels().remove(&self.place));
         // Players get the site's copy, which may expire sooner than the one that we hold.
         let public = self.last.as_ref().map(|it| &it.1).or(channel.as_ref().map(|it| &it.copy));

@@ -158,6 +158,7 @@ fn name_the_store(draft: &mut Draft, settings: &Settings) -> Result<(), Error> {
         url,
         direct,
         is_open: settings.open,
+        services: Vec::new(),
     };
     draft.keys_mut().store = Some(named);
     let valid_ms = settings.valid.map(|it| it.as_millis() as u64);

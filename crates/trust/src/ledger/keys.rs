@@ -67,6 +67,8 @@ pub struct NamedStore {
     pub direct: Option<String>,
     /// Whether players with no ticket may fetch from the web.
     pub is_open: bool,
+    /// The URLs at which the studio's service gives tickets. Players send their login tokens nowhere else.
+    pub services: Vec<String>,
 }
 
 /// A span of Unix time, in milliseconds, whose expulsions the owner has voided.
@@ -133,8 +135,9 @@ impl Keys {
         }
         Origin::check_all(&Vec::from_iter(self.running_origins()))?;
         let store = self.store.iter();
+        store.clone().try_for_each(|it| check_count(it.services.len(), ORIGINS_MAX))?;
         store
-            .flat_map(|it| [&it.address, &it.url].into_iter().chain(&it.direct))
+            .flat_map(|it| [&it.address, &it.url].into_iter().chain(&it.direct).chain(&it.services))
             .try_for_each(|text| check_text(text))
     }
 }

@@ -96,21 +96,33 @@ impl Manifest {
         self.found_at.as_deref()
     }
 
-    /// The same patch with this list of seeders, if the game's owner or a key that it has granted has made it.
-    pub fn with_seeders(&self, list: SeederList) -> Result<Self, SeederListError> {
+    /// The same patch with this list of seeders, if the game's owner, a key that it has granted or the admission key
+    /// has made it.
+    pub fn with_seeders(&self, list: impl Into<Arc<SeederList>>) -> Result<Self, SeederListError> {
+        let list = list.into();
         let is_granted =
             |memory: &Memory| memory.keys_with(KeyRole::ListSeeders).any(|it| it == list.signer());
-        let is_signers = self.ledger().is_none() && list.signer() == self.publisher();
+        let is_signers = (self.ledger().is_none() && list.signer() == self.publisher())
+            || list.signer() == self.terms().admission;
         if !is_signers && !self.memory().is_some_and(is_granted) {
             return Err(SeederListError::Signer);
         }
-        let list = (list.count() > 0).then(|| Arc::new(list));
-        Ok(Self { seeders: list, ..self.clone() })
+        Ok(Self { seeders: Some(list), ..self.clone() })
+    }
+
+    /// The same patch with the list that an `earlier` state of it has.
+    pub fn with_seeders_of(&self, earlier: &Self) -> Self {
+        Self { seeders: earlier.seeders.clone(), ..self.clone() }
     }
 
     /// That list, unless it is empty.
     pub fn seeders(&self) -> Option<&SeederList> {
-        self.seeders.as_deref()
+        self.seeders.as_deref().filter(|it| !it.regions().is_empty())
+    }
+
+    /// Whether that list bars this account.
+    pub(crate) fn bars(&self, account: &[u8]) -> bool {
+        self.seeders.as_ref().is_some_and(|it| it.bars(account))
     }
 
     /// Fails if peers could not reach all of these origins from one socket. To be asked before a new

@@ -45,6 +45,8 @@ pub(crate) struct Paid {
     room: Option<f64>,
     /// The bytes that mirrors should make up.
     pub(crate) for_mirrors: f64,
+    /// There is no pace, and the downlink is not full.
+    pub(crate) is_short: bool,
     /// We have used up half of the pace's slack, so nobody should be spared for being far.
     pub(super) is_late: bool,
     /// How many players to be linked to, so that sources can be spared.
@@ -133,7 +135,11 @@ impl Download {
         let line = self.outlook.line().map(|it| it * block);
         let downlink = Downlink { best_rate: self.outlook.speed_max * block, line };
         let shortfall = pace.shortfall(cx.now, missing, downlink);
-        self.paid.for_mirrors = shortfall.map_or(0.0, |it| it.for_mirrors.min(missing) / scale);
+        let full = self.outlook.rough_capacity(cx.now).map(|it| it * block);
+        let by_least_speed = || pace.below_least_speed(cx.now, missing, full);
+        let for_mirrors = shortfall.map_or_else(by_least_speed, |it| it.for_mirrors);
+        self.paid.for_mirrors = for_mirrors.min(missing) / scale;
+        self.paid.is_short = shortfall.is_none() && full.is_none();
         self.paid.is_late = shortfall.is_some_and(|it| it.for_peers + it.beyond_slack > 0.0);
 
         // What no player gives must be paid for in any case, so waiting would save nothing.

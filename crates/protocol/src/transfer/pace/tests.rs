@@ -158,3 +158,20 @@ fn a_player_that_restarts_just_before_the_deadline_leaves_time_for_late_blocks()
     let seconds = paid_download(&mut pace, SIZE, FAST, |_| ());
     assert!((5.0..6.5).contains(&seconds), "{seconds} s");
 }
+
+#[test]
+fn mirrors_make_up_the_least_speed_unless_the_line_is_what_is_slow() {
+    // The bytes that mirrors give in 100 s, while the swarm brings 1 MB a second.
+    let from_mirrors = |least_speed, line| {
+        let (mut pace, mut given) = (Pace { least_speed, ..Pace::default() }, 0.0);
+        for second in 0..=100 {
+            let missing = 1e10 - 1e6 * second as f64 - given;
+            let now = Time::from_start(Duration::from_secs(second));
+            given += pace.below_least_speed(now, missing, line);
+        }
+        given
+    };
+    assert_eq!(from_mirrors(5e6, None), 4e6 * 100.0 - 5e6 * 5.0);
+    assert_eq!([from_mirrors(0.0, None), from_mirrors(1e6, None)], [0.0; 2]);
+    assert_eq!(from_mirrors(5e6, Some(1e6)), 0.0);
+}
