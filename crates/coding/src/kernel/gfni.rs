@@ -102,6 +102,7 @@ struct Gfni512(__m512i);
 impl Lanes for Gfni512 {
     const BYTES: usize = 64;
     const OUTPUTS_AT_ONCE: usize = 8;
+    const ADDS_TWO_AT_ONCE: bool = true;
 
     type Operand = Self;
     type Factor = Self;

@@ -10,6 +10,8 @@ pub(super) trait Lanes: Copy {
     const BYTES: usize;
     /// How many outputs, two registers each, can be summed without spilling.
     const OUTPUTS_AT_ONCE: usize;
+    /// Whether one instruction adds two products to a sum, and there are registers for two inputs.
+    const ADDS_TWO_AT_ONCE: bool = false;
 
     /// An input, prepared once and then multiplied by a factor for each output.
     type Operand: Copy;

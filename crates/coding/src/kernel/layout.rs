@@ -15,6 +15,7 @@ const PAGE: usize = 4096;
 
 /// Rows of `len` bytes that the MAC sums before it moves along them. A band of a generation is then
 /// 32 KiB, so that all of it is read while it is near. A band of a block is a page.
+#[inline(always)]
 pub(super) const fn band_rows(len: usize) -> usize {
     if len > PAGE / 16 { 16 } else { PAGE / len }
 }

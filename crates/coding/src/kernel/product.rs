@@ -77,8 +77,10 @@ impl<W: Weights, I: Layout, O: Layout> Product<W, I, O> {
         unsafe {
             match (self.weights.outputs() - first).min(L::OUTPUTS_AT_ONCE) {
                 8.. => self.tile::<L, WIDTH, 8, _>(inputs, first, offset, copy),
-                6 if W::ACCUMULATE => self.tile::<L, WIDTH, 6, _>(inputs, first, offset, copy),
-                4.. => self.tile::<L, WIDTH, 4, _>(inputs, first, offset, copy),
+                7 => self.tile::<L, WIDTH, 7, _>(inputs, first, offset, copy),
+                6 => self.tile::<L, WIDTH, 6, _>(inputs, first, offset, copy),
+                5 => self.tile::<L, WIDTH, 5, _>(inputs, first, offset, copy),
+                4 => self.tile::<L, WIDTH, 4, _>(inputs, first, offset, copy),
                 3 => self.tile::<L, WIDTH, 3, _>(inputs, first, offset, copy),
                 2 => self.tile::<L, WIDTH, 2, _>(inputs, first, offset, copy),
                 _ => self.tile::<L, WIDTH, 1, _>(inputs, first, offset, copy),
@@ -103,27 +105,13 @@ impl<W: Weights, I: Layout, O: Layout> Product<W, I, O> {
         // SAFETY: the tile lies within the rows, for which the caller of `new` vouched.
         unsafe {
             let mut sums = [[L::zero(); WIDTH]; HEIGHT];
-            for input in 0..self.weights.inputs() {
-                if let Some(upcoming) = inputs.upcoming(input, offset, WIDTH * L::BYTES) {
-                    for line in 0..WIDTH * L::BYTES / CACHE_LINE {
-                        L::prefetch(upcoming.wrapping_add(line * CACHE_LINE));
-                    }
-                }
-                let from = inputs.at(input, offset);
-                let mut operands = [L::zero().operand(); WIDTH];
-                for (i, operand) in operands.iter_mut().enumerate() {
-                    let bytes = L::load(from.add(i * stripes * S::GAP), S::GAP);
-                    if let Some(copy) = copy {
-                        bytes.store(copy.at(input, offset).add(i * L::BYTES), STRIPE_LEN);
-                    }
-                    *operand = bytes.operand();
-                }
-                for (k, sums) in sums.iter_mut().enumerate() {
-                    let factor = L::factor(self.weights.get(first + k, input));
-                    for (sum, &operand) in sums.iter_mut().zip(&operands) {
-                        *sum = sum.add(L::scale(factor, operand));
-                    }
-                }
+            let (at, count) = ((first, offset), self.weights.inputs());
+            let paired = if L::ADDS_TWO_AT_ONCE { count / 2 * 2 } else { 0 };
+            for pair in 0..paired / 2 {
+                self.add_inputs::<L, WIDTH, HEIGHT, 2, S>(&mut sums, (inputs, 2 * pair), at, copy);
+            }
+            for input in paired..count {
+                self.add_inputs::<L, WIDTH, HEIGHT, 1, S>(&mut sums, (inputs, input), at, copy);
             }
             for (k, sums) in sums.iter().enumerate() {
                 for (i, &sum) in sums.iter().enumerate() {
@@ -137,6 +125,54 @@ impl<W: Weights, I: Layout, O: Layout> Product<W, I, O> {
             }
         }
         HEIGHT
+    }
+
+    /// Adds `COUNT` inputs from `start` to a tile's `sums`.
+    ///
+    /// # Safety
+    /// As for `tile`. The inputs must exist.
+    #[inline(always)]
+    unsafe fn add_inputs<
+        L: Lanes,
+        const WIDTH: usize,
+        const HEIGHT: usize,
+        const COUNT: usize,
+        S: Layout,
+    >(
+        &self,
+        sums: &mut [[L; WIDTH]; HEIGHT],
+        (inputs, start): (&S, usize),
+        (first, offset): (usize, usize),
+        copy: Option<&Copied<[L; WIDTH]>>,
+    ) {
+        let stripes = L::BYTES / STRIPE_LEN;
+        // SAFETY: as in `tile`.
+        unsafe {
+            let mut operands = [[L::zero().operand(); WIDTH]; COUNT];
+            for (input, operands) in (start..).zip(&mut operands) {
+                if let Some(upcoming) = inputs.upcoming(input, offset, WIDTH * L::BYTES) {
+                    for line in 0..WIDTH * L::BYTES / CACHE_LINE {
+                        L::prefetch(upcoming.wrapping_add(line * CACHE_LINE));
+                    }
+                }
+                let from = inputs.at(input, offset);
+                for (i, operand) in operands.iter_mut().enumerate() {
+                    let bytes = L::load(from.add(i * stripes * S::GAP), S::GAP);
+                    if let Some(copy) = copy {
+                        bytes.store(copy.at(input, offset).add(i * L::BYTES), STRIPE_LEN);
+                    }
+                    *operand = bytes.operand();
+                }
+            }
+            for (k, sums) in sums.iter_mut().enumerate() {
+                for (input, operands) in (start..).zip(&operands) {
+                    let factor = L::factor(self.weights.get(first + k, input));
+                    for (sum, &operand) in sums.iter_mut().zip(operands) {
+                        *sum = sum.add(L::scale(factor, operand));
+                    }
+                }
+            }
+        }
     }
 }
 

@@ -9,7 +9,10 @@ pub(super) trait Weights {
 
     fn outputs(&self) -> usize;
     fn inputs(&self) -> usize;
-    fn get(&self, output: usize, input: usize) -> u8;
+
+    /// # Safety
+    /// Both must exist. Checking that would take a third of the inner loop's instructions.
+    unsafe fn get(&self, output: usize, input: usize) -> u8;
 }
 
 /// A coefficient vector for each output, of which the first `inputs` entries count.
@@ -28,13 +31,13 @@ impl Weights for ByOutput<'_> {
 
     #[inline(always)]
     fn inputs(&self) -> usize {
-        // The limit lets the compiler drop the bounds checks in the inner loop.
         self.inputs.min(GENERATION_BLOCKS)
     }
 
     #[inline(always)]
-    fn get(&self, output: usize, input: usize) -> u8 {
-        self.vectors[output].0[input]
+    unsafe fn get(&self, output: usize, input: usize) -> u8 {
+        // SAFETY: the caller vouches for both, and `inputs` is within a vector.
+        unsafe { *self.vectors.get_unchecked(output).0.get_unchecked(input) }
     }
 }
 
@@ -55,7 +58,8 @@ impl<const N: usize> Weights for ByInput<'_, N> {
     }
 
     #[inline(always)]
-    fn get(&self, output: usize, input: usize) -> u8 {
-        self.0[input][output]
+    unsafe fn get(&self, output: usize, input: usize) -> u8 {
+        // SAFETY: the caller vouches for both.
+        unsafe { *self.0.get_unchecked(input).get_unchecked(output) }
     }
 }
