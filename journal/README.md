@@ -101,6 +101,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [One loop, a few workers, one heap](the-runtime-loop.md)
 - [CPU for each gigabyte](cpu-per-gigabyte.md)
 - [A packet loop without tasks](a-packet-loop-without-tasks.md): a measured skeleton, and a design that is not built yet
+- [Giving a peer less to do](less-to-do.md): arrival times and a longer period, fewer packets, and deadlines in place of ticks
 - [The cost of a payload](the-cost-of-a-payload.md)
 - [Packets beside QUIC](packets-beside-quic.md)
 - [Links without iroh](links-without-iroh.md), [an attack on them](attacking-the-handshake.md), and [the reports that we owe its maintainers](reports-for-noq-and-iroh.md)

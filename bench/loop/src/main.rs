@@ -47,7 +47,7 @@ use patchswarm_trust::{CHAIN_LEN_MAX, Identity, Manifest};
 use self::borrowed::*;
 use self::jobs::Patch;
 use self::peer::Peer;
-use self::stand_ins::{bell, event, nap};
+use self::stand_ins::{bell, event};
 use self::uplink::SharedUplink;
 
 /// Takes the command lines that the lab and `load-seeder` give to `patchswarm`.

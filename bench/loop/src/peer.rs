@@ -154,7 +154,12 @@ impl Peer {
             {
                 Some((_, Some(link))) => {
                     let (path, packets) = (Path::udp(from), run.chunks_mut(each_len));
-                    self.pacer.receive(link, (&path, false), packets, self.at);
+                    self.pacer.receive(
+                        link,
+                        (&path, false),
+                        packets,
+                        crate::pacer::Timing::at(self.at),
+                    );
                 }
                 Some((id, None)) => self.pacer.on_stray(id, self.at),
                 None => run.chunks(each_len).for_each(|datagram| self.shake_hands(from, datagram)),

@@ -54,12 +54,3 @@ pub(crate) mod event {
         }
     }
 }
-
-pub(crate) mod nap {
-    use std::time::{Duration, Instant};
-
-    /// Packets are dated by the kernel, so a nap adds nothing to their delays.
-    pub(crate) fn own_delay(_: Instant) -> Duration {
-        Duration::ZERO
-    }
-}

@@ -38,10 +38,10 @@ impl Allowance {
         [0, 1].map(|line| Self { line, account: account.clone() })
     }
 
-    /// Takes bytes that last so long at the limit.
-    pub(crate) fn charge(&self, cost: Duration, now: Instant) {
+    /// Takes bytes that last so long at the limit. Up to `depth` of unused time is saved up.
+    pub(crate) fn charge(&self, cost: Duration, depth: Duration, now: Instant) {
         let Account { bucket, used_at, leads } = &mut *lock(&self.account);
-        bucket.charge(now - LIMIT_DEPTH, cost);
+        bucket.charge(now - depth, cost);
         bucket.forgive_beyond(now, MEMORY);
         used_at[self.line] = Some(now);
         let caught_up = cost.min(leads[1 - self.line]);

@@ -10,8 +10,8 @@ use crate::{
     wire::{DATAGRAM_MAX, Echo, PACKET_HEADERS, PACKET_PAYLOAD},
 };
 
-/// The most unused time that is saved up in front of a real link: a nap, and the queue that
-/// we aim for. With less, a thread that wakes late could never refill that queue.
+/// The most unused time that is saved up in front of a real link: a short period, and the queue
+/// that we aim for. With less, a thread that wakes late could never refill that queue.
 const LINK_DEPTH: Duration = Duration::from_millis(25);
 /// A chunk lasts this long: short enough for Control to cut in, long enough for large send batches.
 const CHUNK_TIME: Duration = Duration::from_millis(5);
@@ -46,6 +46,8 @@ pub(crate) struct Budget {
     prepaid: usize,
     /// Bulk data waits until then, while the queue runs dry.
     draining_until: Option<Instant>,
+    /// How much longer than a short period the loop stays away, which is saved up as well.
+    overtime: Duration,
     epoch: Instant,
 }
 
@@ -64,12 +66,17 @@ impl Budget {
             rate,
             prepaid: 0,
             draining_until: None,
+            overtime: Duration::ZERO,
             epoch: now,
         }
     }
 
     pub(crate) fn share_limit(&mut self, allowance: Allowance) {
         self.allowance = Some(allowance);
+    }
+
+    pub(crate) fn set_overtime(&mut self, overtime: Duration) {
+        self.overtime = overtime;
     }
 
     /// In bytes a second.
@@ -194,12 +201,13 @@ impl Budget {
     fn charge(&mut self, bytes: usize) {
         // A rate above the uplink's speed is meant for a moment, and must not be saved up.
         let share = (self.estimator.speed() / self.rate).min(1.0);
-        let depth = if self.is_at_limit() { LIMIT_DEPTH } else { LINK_DEPTH.mul_f64(share) };
+        let (limit_depth, link_depth) = (LIMIT_DEPTH + self.overtime, LINK_DEPTH + self.overtime);
+        let depth = if self.is_at_limit() { limit_depth } else { link_depth.mul_f64(share) };
         self.bucket.charge(self.now - depth, Duration::from_secs_f64(bytes as f64 / self.rate));
         if let Some((limit, allowance)) =
             self.limit.zip(self.allowance.as_ref()).filter(|_| bytes > 0)
         {
-            allowance.charge(Duration::from_secs_f64(bytes as f64 / limit), self.now);
+            allowance.charge(Duration::from_secs_f64(bytes as f64 / limit), limit_depth, self.now);
         }
     }
 
@@ -275,6 +283,29 @@ mod tests {
             assert_eq!(uplink.wait(Lane::Control, now), Duration::ZERO);
         }
         assert!((290_000..305_000).contains(&bulk), "{bulk}");
+    }
+
+    #[test]
+    fn a_long_period_loses_nothing_of_the_rate() {
+        let sent_in_a_second = |limit, overtime_ms: u64| {
+            let mut now = Instant::now();
+            let (mut uplink, mut sent) = (Budget::new(now), 0);
+            uplink.set_limit(limit, now);
+            uplink.set_overtime(Duration::from_millis(overtime_ms));
+            for _ in 0..20 {
+                now += Duration::from_millis(50);
+                uplink.advance(0, 0, now);
+                while uplink.wait(Lane::Bulk, now).is_zero() {
+                    uplink.pay(100);
+                    sent += 100;
+                }
+            }
+            f64::from(sent) / uplink.rate
+        };
+        for limit in [None, Some(8_000_000)] {
+            assert!(sent_in_a_second(limit, 0) < 0.7);
+            assert!((0.99..1.07).contains(&sent_in_a_second(limit, 40)));
+        }
     }
 
     #[test]

@@ -4,10 +4,7 @@ use std::time::{Duration, Instant};
 
 use patchswarm_pacing::{Baseline, Loss};
 
-use crate::{
-    nap,
-    wire::{Echo, Note},
-};
+use crate::wire::{Echo, Note};
 
 /// Chunks that follow each other more closely than this share a note.
 const NOTE_GAP: Duration = Duration::from_millis(8);
@@ -74,12 +71,12 @@ impl Feedback {
     }
 
     /// Takes a note's times on the sender's clock and on ours, the latter also in `seconds`. Returns
-    /// its seconds in queues, less what may be this thread's own delay in reading it, even if that is more.
+    /// its seconds in queues, less what may be this thread's `own_delay` in reading it, even if that is more.
     /// `known_queue` is what both ends believe to stand in its way.
     pub(crate) fn on_note(
         &mut self,
         (sent, arrived): (u32, u32),
-        known_queue: f64,
+        (known_queue, own_delay): (f64, Duration),
         seconds: f64,
         now: Instant,
     ) -> Option<f64> {
@@ -96,7 +93,6 @@ impl Feedback {
                 .excess_with_drains(seconds, f64::from(delay) / 1e6)
                 .map(Duration::from_secs_f64)
         });
-        let own_delay = nap::own_delay(now);
         let wait = wait?.as_secs_f64() - own_delay.as_secs_f64();
         // The sender believes the lowest of many echoes, so only half is excused in each.
         let excess = excess?.saturating_sub(own_delay / 2).as_micros() as u32;
@@ -149,7 +145,12 @@ mod tests {
         let (mut feedback, now) = (Feedback::default(), Instant::now());
         let arrive = |feedback: &mut Feedback, sent: u32, transit: u32| {
             let offset = u32::MAX - 500;
-            feedback.on_note((sent, (sent + transit).wrapping_add(offset)), 0.0, 0.0, now);
+            feedback.on_note(
+                (sent, (sent + transit).wrapping_add(offset)),
+                (0.0, Duration::ZERO),
+                0.0,
+                now,
+            );
         };
         let echo = |feedback: &mut Feedback| {
             feedback.probe(false);
@@ -171,8 +172,8 @@ mod tests {
             [(0.2, 350_000, 350), (0.008, 285_000, 0), (3.0, 3_000_000, 0)]
         {
             let (mut feedback, now) = (Feedback::default(), Instant::now());
-            feedback.on_note((0, 0), 0.0, 0.0, now);
-            feedback.on_note((1, 1 + delay_us), 0.0, gap_s, now);
+            feedback.on_note((0, 0), (0.0, Duration::ZERO), 0.0, now);
+            feedback.on_note((1, 1 + delay_us), (0.0, Duration::ZERO), gap_s, now);
             let echo = feedback.note(false, now).unwrap().echo.unwrap();
             assert_eq!((echo.excess + 500) / 1000, echoed_ms);
         }

@@ -1,6 +1,9 @@
 //! Where sockets and connections hand in what they have read.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Instant,
+};
 
 use crate::path::Path;
 
@@ -12,6 +15,8 @@ pub(crate) struct Run<'a> {
     pub(crate) each_len: usize,
     /// Whether a router has marked them with ECN. The system joins only datagrams that agree in that.
     pub(crate) is_marked: bool,
+    /// When the system had them, if it says.
+    pub(crate) arrived: Option<Instant>,
 }
 
 type Take = dyn Fn(&mut dyn Iterator<Item = Run>) + Send + Sync;
@@ -30,7 +35,8 @@ impl Inlet {
 
     pub(crate) fn take(&self, from: &Path, datagrams: &mut [u8], each_len: usize) {
         self.take_all(
-            [Run { from: from.clone(), datagrams, each_len, is_marked: false }].into_iter(),
+            [Run { from: from.clone(), datagrams, each_len, is_marked: false, arrived: None }]
+                .into_iter(),
         );
     }
 

@@ -33,6 +33,7 @@ mod network;
 mod pacer;
 mod panics;
 mod path;
+mod periods;
 mod port_faults;
 mod probe;
 mod relay;

@@ -2,8 +2,10 @@
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},
-    time::Instant,
+    time::{Duration, Instant},
 };
+
+use patchswarm_pacing::Rhythm;
 
 use crate::{
     allowance::Allowance,
@@ -13,9 +15,9 @@ use crate::{
     inlet::Run,
     locks::lock,
     meter::Meter,
-    nap,
-    pacer::{Pacer, Shared},
+    pacer::{Pacer, Shared, Timing},
     path::Path,
+    periods::Periods,
     throttle::Throttle,
     wire,
 };
@@ -43,6 +45,7 @@ impl Line {
 
 pub(crate) struct Lines {
     pacers: [(Mutex<Pacer>, Shared); 2],
+    periods: Mutex<Periods>,
 }
 
 impl Lines {
@@ -67,7 +70,7 @@ impl Lines {
         for ((pacer, _), allowance) in pacers.iter().zip(Allowance::pair(Instant::now())) {
             lock(pacer).share_limit(allowance);
         }
-        Self { pacers }
+        Self { pacers, periods: Mutex::new(Periods::new(Instant::now())) }
     }
 
     pub(crate) fn pacer(&self, line: Line) -> MutexGuard<'_, Pacer> {
@@ -86,6 +89,19 @@ impl Lines {
         lock(&self.pacers[0].1.throttle).set_limit(limit, Instant::now());
     }
 
+    pub(crate) fn change_rhythm(&self, change: impl FnOnce(&mut Rhythm)) {
+        change(&mut lock(&self.periods).rhythm);
+    }
+
+    /// A loop that lets packets gather calls this as it wakes. Returns how long until it should wake again,
+    /// at the least. The pacers save up for that long.
+    pub(crate) fn next_period(&self, now: Instant) -> Duration {
+        let [internet, local] = Line::ALL.map(|line| self.pacer(line).take_moved());
+        let period = lock(&self.periods).next(now, internet.0 + local.0, internet.1 + local.1);
+        Line::ALL.into_iter().for_each(|line| self.pacer(line).set_period(period));
+        period
+    }
+
     pub(crate) fn locked(&self) -> Locked<'_> {
         Locked { lines: self, held: None }
     }
@@ -98,8 +114,12 @@ impl Lines {
     ) {
         let id_of = |packet: &[u8]| wire::header(packet).map(|(id, _)| id);
         let mut locked = self.locked();
-        for Run { from, datagrams: bytes, each_len, is_marked } in runs {
-            nap::on_read(bytes.len());
+        for Run { from, datagrams: bytes, each_len, is_marked, arrived } in runs {
+            let now = Instant::now();
+            let timing = match arrived {
+                Some(arrived) => Timing { arrived, ..Timing::at(now) },
+                None => Timing { excused: lock(&self.periods).on_undated(now), ..Timing::at(now) },
+            };
             let mut datagrams = bytes.chunks_mut(each_len).peekable();
             while let Some(first) = datagrams.next() {
                 let Some(id) = id_of(first) else {
@@ -108,7 +128,7 @@ impl Lines {
                     continue;
                 };
                 let rest = std::iter::from_fn(|| datagrams.next_if(|it| id_of(it) == Some(id)));
-                locked.receive(id, (&from, is_marked), [first].into_iter().chain(rest));
+                locked.receive(id, (&from, is_marked), [first].into_iter().chain(rest), timing);
             }
         }
     }
@@ -132,12 +152,11 @@ impl Locked<'_> {
         id: u32,
         from: (&Path, bool),
         packets: impl Iterator<Item = &'a mut [u8]>,
+        timing: Timing,
     ) {
         match Line::ALL.into_iter().find_map(|line| self.pacer(line).link_of(id)) {
-            Some(link) => self.pacer(Line::of(link)).receive(link, from, packets, Instant::now()),
-            None => {
-                Line::ALL.into_iter().for_each(|it| self.pacer(it).on_stray(id, Instant::now()))
-            }
+            Some(link) => self.pacer(Line::of(link)).receive(link, from, packets, timing),
+            None => Line::ALL.into_iter().for_each(|it| self.pacer(it).on_stray(id, timing.read)),
         }
     }
 }

@@ -17,14 +17,17 @@ use std::{
 };
 
 use bytes::Bytes;
-use patchswarm_pacing::{Claim, Downlink, Lane, Race, Scheduler};
+use patchswarm_pacing::{Claim, Downlink, Lane, PERIOD_SHORT, Race, Scheduler};
 use tokio::sync::{Notify, oneshot, watch};
 
-pub(crate) use self::pump::{Outgoing, Task};
 use self::{
     farewells::Farewells,
     lending::Loans,
     memory::{Holding, Memory},
+};
+pub(crate) use self::{
+    incoming::Timing,
+    pump::{Outgoing, Task},
 };
 use crate::{
     allowance::Allowance,
@@ -69,6 +72,10 @@ pub(crate) struct Pacer {
     /// Bytes that channels have found lost, and delivered, since the budget was last told.
     lost: usize,
     delivered: usize,
+    /// Bytes received and sent since the loop last woke.
+    moved: (usize, usize),
+    /// When the latest packet arrived. The downlink is measured by that clock.
+    arrived_at: Instant,
     /// For Evidence and Bulk: frames that came faster than the configured limit, each until its time.
     late: VecDeque<(Instant, u64, Lane, Bytes)>,
     /// Packets that were written between pumps.
@@ -156,6 +163,8 @@ impl Pacer {
             unacknowledged: (0, unacknowledged_max),
             lost: 0,
             delivered: 0,
+            moved: (0, 0),
+            arrived_at: now,
             late: VecDeque::new(),
             written: Vec::new(),
             loans: Loans::default(),
@@ -177,6 +186,18 @@ impl Pacer {
     pub(crate) fn set_playing(&mut self, is_playing: bool, now: Instant) {
         self.budget.set_playing(is_playing, now);
         self.downlink.set_playing(self.budget.seconds(now), is_playing);
+    }
+
+    /// The bytes received and sent since the last call.
+    pub(crate) fn take_moved(&mut self) -> (usize, usize) {
+        std::mem::take(&mut self.moved)
+    }
+
+    /// The next pump may be this far off.
+    pub(crate) fn set_period(&mut self, period: Duration) {
+        let overtime = period.saturating_sub(Duration::from_secs_f64(PERIOD_SHORT));
+        self.budget.set_overtime(overtime);
+        self.scheduler.set_overtime(overtime.as_secs_f64());
     }
 
     pub(crate) fn downlink_ceiling(&self) -> Option<f64> {
@@ -434,7 +455,11 @@ impl Pacer {
         *total = *total + own - std::mem::replace(&mut told.unacknowledged, own);
         channel.set_has_memory(*total < *most || own < own_part);
         let before = std::mem::replace(&mut told.traffic, traffic);
-        self.shared.meter.add((traffic.sent_bytes - before.sent_bytes) as usize);
+        let sent = (traffic.sent_bytes - before.sent_bytes) as usize;
+        self.shared.meter.add(sent);
+        let received = (traffic.received_bytes - before.received_bytes) as usize;
+        // Nobody takes a server's count.
+        self.moved = (self.moved.0.wrapping_add(received), self.moved.1.wrapping_add(sent));
         self.lost += (traffic.lost_bytes - before.lost_bytes) as usize;
         self.delivered += (traffic.delivered_bytes - before.delivered_bytes) as usize;
 

@@ -1,5 +1,7 @@
 //! The UDP sockets. Each is owned by the task that reads it, and closes when that ends.
 
+#[cfg(target_os = "linux")]
+mod dated;
 mod watched;
 
 use std::{
@@ -9,7 +11,7 @@ use std::{
         Arc, Mutex, OnceLock, RwLock, Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use noq_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, Transmit, UdpSocketState};
@@ -96,6 +98,8 @@ struct Socket {
     batch_max: AtomicUsize,
     /// Written while the socket's hop limit is lowered. Not every system takes one with a datagram.
     hop_limit: RwLock<()>,
+    /// When a read last left nothing behind.
+    emptied_at: Mutex<Instant>,
 }
 
 /// What all readers share. The buffer is never held across an `await`.
@@ -263,6 +267,8 @@ impl Socket {
         }
         socket.bind(&address.into())?;
         let state = UdpSocketState::new((&socket).into())?;
+        #[cfg(target_os = "linux")]
+        dated::ask_for_times(&(&socket).into());
         let batch_max = AtomicUsize::new(state.max_gso_segments().get());
         let socket = std::net::UdpSocket::from(socket);
         Ok(Arc::new(Self {
@@ -271,6 +277,7 @@ impl Socket {
             state,
             batch_max,
             hop_limit: RwLock::default(),
+            emptied_at: Mutex::new(Instant::now()),
         }))
     }
 
@@ -331,14 +338,27 @@ impl Socket {
         let mut parts = buffer.chunks_mut(READ_MAX).map(IoSliceMut::new);
         let mut parts: [_; BATCH_SIZE] =
             std::array::from_fn(|_| parts.next().expect("it is that long"));
+        let began = Instant::now();
+        #[cfg(target_os = "linux")]
+        let count = dated::recv(&self.udp.options(), &mut parts, &mut metas)?;
+        #[cfg(not(target_os = "linux"))]
         let count = self.state.recv(self.udp.as_socket(), &mut parts, &mut metas)?;
+        let earliest = *lock(&self.emptied_at);
+        if count < BATCH_SIZE {
+            *lock(&self.emptied_at) = began;
+        }
+        // The kernel's times are on the wall clock, which may be set at any moment, so only their ages count.
+        // In this order, a pause between the two readings makes no packet seem early.
+        let (wall, now) = (UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now());
+        let arrived = |stamp| now - wall.saturating_sub(stamp).min(now - earliest);
         reading.inlet.take_all(metas.iter().zip(&mut parts).take(count).map(|(meta, part)| {
             let from = match scanning {
                 Some(socket) => Path::Scanned { socket, remote: meta.addr },
                 None => Path::Udp { remote: meta.addr, local: meta.dst_ip },
             };
             let is_marked = meta.ecn == Some(EcnCodepoint::Ce);
-            Run { from, datagrams: &mut part[..meta.len], each_len: meta.stride, is_marked }
+            let (datagrams, arrived) = (&mut part[..meta.len], meta.timestamp.map(arrived));
+            Run { from, datagrams, each_len: meta.stride, is_marked, arrived }
         }));
         Ok(count)
     }
@@ -367,6 +387,37 @@ mod tests {
             let back = Transmit { destination, ecn: mark, contents, segment_size, src_ip: None };
             router.state.try_send(router.udp.as_socket(), &back).unwrap();
             assert_eq!(told.recv().await, Some(allows_marks));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_joined_run_keeps_its_mark_and_is_dated_by_its_arrival() {
+        for ip in ["127.0.0.1", "::1"] {
+            let (any, inlet) = (SocketAddr::new(ip.parse().unwrap(), 0), Inlet::default());
+            let (tell, mut told) = tokio::sync::mpsc::unbounded_channel();
+            inlet.lead_to(move |runs| {
+                runs.for_each(|it| _ = tell.send((it.from, it.each_len, it.is_marked, it.arrived)));
+            });
+            let (ours, router) =
+                (Sockets::bind(any, None, inlet).unwrap(), Socket::bind(any).unwrap());
+            // The first socket on a machine to ask for times gets them only after a moment.
+            std::thread::sleep(Duration::from_millis(100));
+            let (destination, ecn, before) =
+                (ours.bound()[0], Some(EcnCodepoint::Ce), Instant::now());
+            let run = Transmit {
+                destination,
+                ecn,
+                contents: &[0; 300],
+                segment_size: Some(100),
+                src_ip: None,
+            };
+            router.state.try_send(router.udp.as_socket(), &run).unwrap();
+            let (sent, nap) = (Instant::now(), Duration::from_millis(200));
+            std::thread::sleep(nap);
+            let (from, each_len, is_marked, arrived) = told.recv().await.unwrap();
+            assert!(from == Path::Udp { remote: router.bound, local: Some(any.ip()) });
+            assert_eq!((each_len, is_marked), (100, true));
+            assert!((before..sent + nap).contains(&arrived.unwrap()));
         }
     }
 

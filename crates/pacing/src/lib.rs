@@ -12,6 +12,8 @@
 //! The first two differ only in how they read the queue and spend the rate. One `Governor` finds
 //! that rate for both.
 //!
+//! The [`Rhythm`] says how often all of them run.
+//!
 //! Times are seconds since any fixed start, and rates are bytes a second, headers included.
 
 mod address;
@@ -24,6 +26,7 @@ mod packet_size;
 mod piled_calls;
 mod race;
 mod reordering;
+mod rhythm;
 #[cfg(test)]
 mod rival;
 mod scheduler;
@@ -40,6 +43,7 @@ pub use packet_size::{PacketSize, Probe, Shape};
 pub use piled_calls::PiledCalls;
 pub use race::{Brought, Race};
 pub use reordering::Reordering;
+pub use rhythm::{PERIOD_MAX, PERIOD_SHORT, Rhythm};
 pub use scheduler::{Lane, Scheduler, Sent};
 pub use slim_map::SlimMap;
 pub use uplink::{Loss, QUEUE_TARGET, Sample, Uplink};

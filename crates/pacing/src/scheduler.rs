@@ -107,6 +107,12 @@ impl Scheduler {
         self.bulk.set_cap(link, cap);
     }
 
+    /// The caller stays away for so many seconds beyond [`PERIOD_SHORT`](crate::PERIOD_SHORT), which
+    /// capped links may make up for.
+    pub fn set_overtime(&mut self, seconds: f64) {
+        self.bulk.overtime = seconds;
+    }
+
     /// The most bytes that the link should send in one chunk of Bulk.
     pub fn burst(&self, link: u64) -> usize {
         self.bulk.burst(link)

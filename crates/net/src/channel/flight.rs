@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use patchswarm_pacing::{Lane, PacketSize, Probe, Reordering, Shape, Window};
+use patchswarm_pacing::{Lane, PERIOD_MAX, PacketSize, Probe, Reordering, Shape, Window};
 
 use super::{arrivals::ACK_DELAY, outbox::Span};
 use crate::wire::{Ack, PACKET_HEADERS};
@@ -205,7 +205,9 @@ impl Flight {
         if oldest.number < self.acked_end {
             return Some(oldest.sent_at + self.reordering_time());
         }
-        let timeout = self.round_trip + GRANULARITY.max(4 * self.deviation) + ACK_DELAY;
+        // An acknowledgement that falls due waits for the other end's period, which is no part of the round trip.
+        let delay = ACK_DELAY + Duration::from_secs_f64(PERIOD_MAX);
+        let timeout = self.round_trip + GRANULARITY.max(4 * self.deviation) + delay;
         let backed_off = timeout * (1 << self.probes.min(8));
         Some(newest.sent_at + backed_off.min(PROBE_GAP_MAX.max(2 * timeout)))
     }

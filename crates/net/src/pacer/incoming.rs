@@ -24,6 +24,23 @@ const SHORTER_TRIP: Duration = Duration::from_millis(5);
 /// A sender may excuse this many milliseconds of a note's wait as its own uplink's.
 const OWN_QUEUE_MAX: u8 = 60;
 
+/// When packets came.
+#[derive(Clone, Copy)]
+pub(crate) struct Timing {
+    /// As the system says, or else when they were read.
+    pub(crate) arrived: Instant,
+    /// How much earlier they may really have arrived, beyond mere noise.
+    pub(crate) excused: Duration,
+    pub(crate) read: Instant,
+}
+
+impl Timing {
+    /// Of packets that were read as they arrived.
+    pub(crate) fn at(now: Instant) -> Self {
+        Self { arrived: now, excused: Duration::ZERO, read: now }
+    }
+}
+
 impl Pacer {
     pub(crate) fn expect(&mut self, link: u64, frames: isize) {
         if let Some(Link { room, channel, gives_credit: true, .. }) = self.links.get_mut(&link) {
@@ -48,8 +65,11 @@ impl Pacer {
         link: u64,
         (from, is_marked): (&Path, bool),
         packets: impl Iterator<Item = &'a mut [u8]>,
-        now: Instant,
+        timing: Timing,
     ) {
+        // We live through the period again, packet by packet. Several sockets' packets are out of order.
+        self.arrived_at = self.arrived_at.max(timing.arrived);
+        let now = self.arrived_at;
         let Some(Link { channel, room, .. }) = self.links.get_mut(&link) else { return };
         let mut throttle = self.shared.throttle.lock().unwrap_or_else(PoisonError::into_inner);
         let lowest = throttle.lowest_lane(now);
@@ -73,13 +93,13 @@ impl Pacer {
         let limit = throttle.state(now);
         drop(throttle);
         if outcome == Ok(true) {
-            self.challenge(link, from, now);
+            self.challenge(link, from, timing.read);
         }
         if from.is_tcp() {
             self.count_tcp(count);
         }
         for arrival in arrivals {
-            self.on_arrival(link, arrival, (wait, limit), now);
+            self.on_arrival(link, arrival, (wait, limit), timing);
         }
         match outcome {
             Ok(_) => self.settle(link),
@@ -114,7 +134,7 @@ impl Pacer {
         link: u64,
         arrival: Arrival,
         (wait, limit): (Duration, Option<(f64, f64)>),
-        now: Instant,
+        timing: Timing,
     ) {
         let Some(state) = self.links.get_mut(&link) else { return };
         match arrival {
@@ -124,10 +144,10 @@ impl Pacer {
                 self.shared.reporter.report_frame(link, lane, bytes, &self.shared.bell);
             }
             Arrival::Frame(lane, bytes) => {
-                self.late.push_back((now + wait, link, lane, bytes));
+                self.late.push_back((self.arrived_at + wait, link, lane, bytes));
                 self.ring();
             }
-            Arrival::Note(note) => self.on_note(link, &note, limit, now),
+            Arrival::Note(note) => self.on_note(link, &note, limit, timing),
             Arrival::Closed => self.forget(link),
             Arrival::Response(token) => {
                 // What went to the old address is lost, and the answer to a ping shows that.
@@ -161,7 +181,8 @@ impl Pacer {
         }
     }
 
-    fn on_note(&mut self, link: u64, note: &Note, limit: Option<(f64, f64)>, now: Instant) {
+    fn on_note(&mut self, link: u64, note: &Note, limit: Option<(f64, f64)>, timing: Timing) {
+        let now = self.arrived_at;
         self.report_round_trip(link, now);
         let in_tunnel = self.wait_in_tunnel(link, now);
         let (links, seconds) = (self.links.len(), self.budget.seconds(now));
@@ -170,10 +191,10 @@ impl Pacer {
             return;
         };
         self.scheduler.set_cap(link, note.cap);
-        let times = (note.sent, self.budget.wire_time(now));
+        let times = (note.sent, self.budget.wire_time(timing.arrived));
         let own = Duration::from_millis(note.own_queue.min(OWN_QUEUE_MAX).into());
         let known_queue = own.as_secs_f64() + self.downlink.queue();
-        if let Some(wait) = feedback.on_note(times, known_queue, seconds, now) {
+        if let Some(wait) = feedback.on_note(times, (known_queue, timing.excused), seconds, now) {
             let wait = wait - (own + in_tunnel).as_secs_f64();
             if room.is_in_use() {
                 self.race.waited(wait);
@@ -191,7 +212,7 @@ impl Pacer {
             let lossy = feedback.is_lossy(seconds, traffic.sent_packets, traffic.lost_packets);
             let link_age = (now - *opened_at).as_secs_f64();
             let sample = Sample { asked: feedback.on_echo(), lossy, link_age, ..sample };
-            if self.budget.on_sample(sample, links, now) {
+            if self.budget.on_sample(sample, links, timing.read) {
                 self.probe(WITNESSES, true);
             }
         }
@@ -267,7 +288,7 @@ mod tests {
             let piece = Part::Piece(Piece { lane, frame: 0, frame_len: 1 << 16, offset, bytes });
             let parts = [Part::Note(Note::default()).to_vec(), piece.to_vec()].concat();
             let mut packet = caller.write_raw(&parts, now).unwrap().seal();
-            pacer.receive(0, (&from, false), [&mut packet[..]].into_iter(), now);
+            pacer.receive(0, (&from, false), [&mut packet[..]].into_iter(), Timing::at(now));
         }
         let lowest = shared.throttle.lock().unwrap().lowest_lane(now);
         (lowest == Some(Lane::Bulk), pacer.downlink.senders().count())

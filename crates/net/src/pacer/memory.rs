@@ -158,7 +158,12 @@ mod tests {
             }
         }
         let mut packet = caller.write_raw(&parts, now).unwrap().seal();
-        pacer.receive(link, (&address(), false), [&mut packet[..]].into_iter(), now);
+        pacer.receive(
+            link,
+            (&address(), false),
+            [&mut packet[..]].into_iter(),
+            crate::pacer::Timing::at(now),
+        );
     }
 
     /// As when a seeder sends all its neighbours the log of a mass conviction.

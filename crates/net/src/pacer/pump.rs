@@ -212,7 +212,7 @@ mod tests {
     use crate::{
         channel::{Channel, PathFacts},
         event::Reporter,
-        pacer::Shared,
+        pacer::{Shared, Timing},
         path::RelayAddress,
         room::Room,
         route::Route,
@@ -231,7 +231,7 @@ mod tests {
         let notes = Part::Note(Note::default()).to_vec().repeat(128);
         for _ in 0..1_000 {
             let mut packet = theirs.write_raw(&notes, now).unwrap().seal();
-            pacer.receive(0, (&way, false), [&mut packet[..]].into_iter(), now);
+            pacer.receive(0, (&way, false), [&mut packet[..]].into_iter(), Timing::at(now));
         }
         pacer.sweep(Instant::now() + SWEEP_EVERY);
         assert!(pacer.links().is_empty());

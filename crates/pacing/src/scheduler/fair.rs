@@ -26,6 +26,8 @@ pub(super) struct FairQueue {
     /// thousands, so they stay out of the search for the next turn.
     resting: BTreeSet<(u64, u64)>,
     virtual_now: u64,
+    /// Seconds to add to [`LATENESS`].
+    pub(super) overtime: f64,
 }
 
 #[derive(Debug)]
@@ -119,10 +121,11 @@ impl FairQueue {
     }
 
     pub(super) fn sent(&mut self, now: f64, id: u64, sent: Sent) {
+        let lateness = LATENESS + self.overtime;
         let (link, _) = self.take(id);
         if let Some(cap) = link.cap {
             let burst_time = cap.burst / cap.rate;
-            let earliest = now - burst_time - LATENESS;
+            let earliest = now - burst_time - lateness;
             link.paid_until = link.paid_until.max(earliest) + sent.bytes as f64 / cap.rate;
             if link.paid_until >= now - LATENESS.min(burst_time / 2.0) {
                 link.rests_until = Some(sortable(link.paid_until + burst_time));

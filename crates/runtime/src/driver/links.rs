@@ -97,6 +97,7 @@ impl Links {
     }
 
     pub(super) fn new((network, events): (Network, Events), manifest: Manifest) -> Self {
+        network.add_key_interval(manifest.terms().key_interval);
         Self {
             network,
             host: None,

@@ -1,0 +1,139 @@
+//! How often a peer's loop wakes.
+//!
+//! A real line delivers packets one by one, and waking for each costs more than handling it. So the
+//! loop lets them gather for a *period*, as a network card does with interrupts, and sends a
+//! period's bytes at once. `journal/less-to-do.md` has the measurements.
+
+/// The longest period. Its bytes stand in the home's queue for this long, on top of the queue that we aim for.
+pub const PERIOD_MAX: f64 = 0.025;
+/// The longest period in playing mode, and while packets come with no arrival times. The pacer always saves up this much.
+pub const PERIOD_SHORT: f64 = 0.010;
+/// The shortest period.
+const PERIOD_MIN: f64 = 0.001;
+/// A period ends once so many bytes have come or may go. A wake-up, with its cold caches, then costs little beside the work.
+const WORTH_WAKING: f64 = 300e3;
+/// Or once they fill this share of a socket's buffer. The system's own records take as much again.
+const BUFFER_SHARE: f64 = 0.3;
+/// A key waits for half a period at each hop, so a key interval has at least this many periods.
+const PERIODS_PER_KEY: f64 = 40.0;
+/// A peer's start is a chain of about ten short exchanges, each of which would wait for a whole period.
+const AWAKE_AT_FIRST: f64 = 0.3;
+/// The period stays short for so long after a packet with no arrival time.
+const UNDATED_MEMORY: f64 = 2.0;
+/// The share of the recent rate that is remembered from one period to the next.
+const RATE_KEPT: f64 = 0.9;
+
+/// One loop's period. Its times count from the peer's start.
+#[derive(Clone, Debug)]
+pub struct Rhythm {
+    /// The most bytes in a period, either way.
+    bytes_max: f64,
+    /// The longest period that the key interval allows.
+    period_max: f64,
+    is_playing: bool,
+    undated_at: f64,
+    woke_at: f64,
+    /// Bytes a second in the busier direction, at its recent peak.
+    rate: f64,
+}
+
+impl Default for Rhythm {
+    fn default() -> Self {
+        Self {
+            bytes_max: WORTH_WAKING,
+            period_max: PERIOD_MAX,
+            is_playing: false,
+            undated_at: f64::MIN,
+            woke_at: 0.0,
+            rate: 0.0,
+        }
+    }
+}
+
+impl Rhythm {
+    /// Takes the bytes that the socket's smaller buffer holds.
+    pub fn set_buffer(&mut self, bytes: usize) {
+        self.bytes_max = WORTH_WAKING.min(BUFFER_SHARE * bytes as f64);
+    }
+
+    /// Keys come this often. Of several intervals, the shortest counts.
+    pub fn add_key_interval(&mut self, interval: f64) {
+        self.period_max = self.period_max.min(interval / PERIODS_PER_KEY);
+    }
+
+    /// Whether a game's packets share the line, which long bursts would hold up.
+    pub fn set_playing(&mut self, is_playing: bool) {
+        self.is_playing = is_playing;
+    }
+
+    /// A packet has come, and nobody knows when. A long period would hide the queues that it has met.
+    pub fn on_undated(&mut self, now: f64) {
+        self.undated_at = now;
+    }
+
+    /// The loop has woken. Takes the bytes that have come and gone since it last did, and returns
+    /// how long it should be until it wakes again, at the least.
+    pub fn next_period(&mut self, now: f64, received: usize, sent: usize) -> f64 {
+        let passed = (now - std::mem::replace(&mut self.woke_at, now)).max(PERIOD_MIN);
+        // A rise counts at once, since a full socket loses packets.
+        self.rate = (received.max(sent) as f64 / passed).max(RATE_KEPT * self.rate);
+        let longest = match self.is_playing || now - self.undated_at < UNDATED_MEMORY {
+            _ if now < AWAKE_AT_FIRST => PERIOD_MIN,
+            true => self.period_max.min(PERIOD_SHORT),
+            false => self.period_max,
+        };
+        (self.bytes_max / self.rate).min(longest).max(PERIOD_MIN)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// In milliseconds, after three seconds at so many Mbit/s down and up.
+    fn period_at(mut rhythm: Rhythm, down_mbit: f64, up_mbit: f64) -> f64 {
+        let (mut now, mut period) = (0.0, PERIOD_MIN);
+        while now < 3.0 {
+            now += period;
+            let [received, sent] = [down_mbit, up_mbit].map(|it| (it * 125e3 * period) as usize);
+            period = rhythm.next_period(now, received, sent);
+        }
+        (period * 1e3).round()
+    }
+
+    fn period_after(change: impl FnOnce(&mut Rhythm)) -> f64 {
+        let mut rhythm = Rhythm::default();
+        change(&mut rhythm);
+        period_at(rhythm, 50.0, 10.0)
+    }
+
+    #[test]
+    fn the_period_follows_the_busier_direction() {
+        let rates = [(0.0, 0.0), (50.0, 20.0), (300.0, 100.0), (10.0, 600.0), (10e3, 0.0)];
+        let periods = rates.map(|(down, up)| period_at(Rhythm::default(), down, up));
+        assert_eq!(periods, [25.0, 25.0, 8.0, 4.0, 1.0]);
+    }
+
+    #[test]
+    fn a_game_a_small_buffer_or_frequent_keys_shorten_the_period() {
+        assert_eq!(period_after(|it| it.set_playing(true)), 10.0);
+        assert_eq!(period_after(|it| it.set_buffer(125_000)), 6.0);
+        assert_eq!(
+            period_after(|it| [0.2, 5.0].into_iter().for_each(|s| it.add_key_interval(s))),
+            5.0
+        );
+    }
+
+    #[test]
+    fn the_period_is_short_for_a_while_after_an_undated_packet() {
+        assert_eq!([0.5, 1.5].map(|at| period_after(|it| it.on_undated(at))), [25.0, 10.0]);
+    }
+
+    #[test]
+    fn a_start_does_not_wait_and_a_rise_counts_at_once() {
+        let mut rhythm = Rhythm::default();
+        assert_eq!(rhythm.next_period(0.2, 0, 0), PERIOD_MIN);
+        assert_eq!(rhythm.next_period(1.0, 0, 0), PERIOD_MAX);
+        assert!(rhythm.next_period(1.025, 3_000_000, 0) < 0.003);
+    }
+}
