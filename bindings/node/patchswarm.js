@@ -22,7 +22,7 @@ const call = (name, job, first, second) =>
 
 const all = (check, names) => Object.fromEntries(names.split(" ").map((name) => [name, check]));
 const OPTIONS = {
-  ...all(textOrNull, "manifest publisher path state ticket listen mirrors parts product"),
+  ...all(textOrNull, "manifest publisher path state ticket listen mirrors parts product cohort"),
   ...all(count, "linger_s up_bits_per_s down_bits_per_s upload_budget_bytes"),
   ...all(count, "deadline_s least_bits_per_s disk_max_bytes"),
   // All are off by default. Beside each in bindings/c/src/options.rs is what it gains, why it is

@@ -169,6 +169,9 @@ typedef struct PatchswarmOptions {
   bool strict_clock;
   // With no `publisher`: whether to take whatever a URL gives.
   bool trust_source;
+  // For an update: the player's account, so that all its installs are on one side of every rollout. The game's
+  // folder remembers it. By default each install draws its own lot.
+  const char *cohort;
 } PatchswarmOptions;
 
 // Something that has happened. A field that its kind does not name is zero or empty, never NULL.

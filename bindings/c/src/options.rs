@@ -94,6 +94,9 @@ pub struct Options {
     // your own that has no lasting key. See journal/an-install-follows-the-ledger.md.
     /// With no `publisher`: whether to take whatever a URL gives.
     pub trust_source: bool,
+    /// For an update: the player's account, so that all its installs are on one side of every rollout. The game's
+    /// folder remembers it. By default each install draws its own lot.
+    pub cohort: *const c_char,
 }
 
 /// [`Options`], checked and copied.
@@ -112,6 +115,7 @@ pub(crate) struct Request {
     pub(crate) quick: bool,
     pub(crate) parts: Option<Parts>,
     pub(crate) product: Option<String>,
+    pub(crate) cohort: Option<String>,
     pub(crate) state: Option<PathBuf>,
     pub(crate) ticket: Result<Option<Ticket>, Failure>,
     listen: Option<SocketAddr>,
@@ -129,7 +133,11 @@ impl Request {
         // SAFETY: Every version begins with its size.
         let size = unsafe { options.cast::<usize>().as_ref() }.copied().unwrap_or(0);
         // A launcher's header may end before the later fields.
-        let earlier = [offset_of!(Options, product), offset_of!(Options, strict_clock)];
+        let earlier = [
+            offset_of!(Options, product),
+            offset_of!(Options, strict_clock),
+            offset_of!(Options, cohort),
+        ];
         if size != size_of::<Options>() && !earlier.contains(&size) {
             return Err(Failure::usage(
                 "set `size` to sizeof(PatchswarmOptions), with the header of this library's version",
@@ -162,6 +170,7 @@ impl Request {
                 quick: options.quick,
                 parts: parsed("parts", options.parts, Code::Usage)?,
                 product: text::optional("product", options.product)?,
+                cohort: text::optional("cohort", options.cohort)?,
                 state: text::optional("state", options.state)?.map(anchored).transpose()?,
                 ticket: parsed("ticket", options.ticket, Code::Credentials),
                 listen: parsed("listen", options.listen, Code::Usage)?,

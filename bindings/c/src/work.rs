@@ -89,6 +89,7 @@ fn status(request: Request, owner: &Owner) -> Result<(), Failure> {
         peer: request.over(defaults.peer),
         parts: request.parts,
         product: request.product,
+        cohort: request.cohort,
         allow_older,
         replace,
         disk_max,
@@ -126,6 +127,7 @@ fn update_options(
         peer,
         parts: request.parts,
         product: request.product,
+        cohort: request.cohort,
         ..defaults
     })
 }

@@ -35,6 +35,10 @@ pub(crate) struct UpdateArgs {
     /// Refuse a release that was not made with this --product; a first install needs it if --publisher is a key
     #[arg(long, value_name = "NAME")]
     product: Option<String>,
+    /// Put all of an account's installs on one side of every rollout; the install remembers it
+    /// [default: each install draws its own lot]
+    #[arg(long, value_name = "ACCOUNT")]
+    cohort: Option<String>,
     // Off as for `get`: args.rs says what it gains and when to set it
     // (journal/where-the-wait-goes.md).
     /// How long to go on serving others once the game is ready; it may be played meanwhile
@@ -111,6 +115,9 @@ pub(crate) struct StatusArgs {
     /// The parts that the update would be given [default: as last time, or all]
     #[arg(long, value_name = "NAME,...", value_parser = str::parse::<Parts>)]
     parts: Option<Parts>,
+    /// The cohort that the update would be given [default: as last time]
+    #[arg(long, value_name = "ACCOUNT")]
+    cohort: Option<String>,
     // Gains the sizes for a step back. Off as for `update`, so that the two agree. Turn it on when the
     // update will have it (journal/updates.md).
     /// Ask about an update that would be given --allow-older
@@ -172,6 +179,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let options = Options {
         install,
         product: args.product.clone(),
+        cohort: args.cohort.clone(),
         linger,
         allow_older,
         replace,
@@ -247,7 +255,8 @@ fn watch_ticket(path: PathBuf, controls: runtime::Controls) -> Result<(), runtim
 }
 
 pub(crate) fn status(args: &StatusArgs) -> Result<(), Failure> {
-    let StatusArgs { common: args, parts, allow_older, replace, correct_clock, max_disk } = args;
+    let StatusArgs { common: args, parts, cohort, allow_older, replace, correct_clock, max_disk } =
+        args;
     let controls = runtime::Controls::default();
     let manifest = load_manifest_for_status(&args.manifest, args.trust, &args.install, &controls)?;
     let mut options = Options::new(manifest, args.install.clone());
@@ -255,6 +264,7 @@ pub(crate) fn status(args: &StatusArgs) -> Result<(), Failure> {
         (args.trust.publisher, Some(args.manifest.clone()));
     options.peer.state = args.state.clone().unwrap_or(options.peer.state);
     options.parts.clone_from(parts);
+    options.cohort.clone_from(cohort);
     options.product.clone_from(&args.product);
     (options.allow_older, options.replace) = (*allow_older, *replace);
     (options.peer.correct_clock, options.disk_max) = (*correct_clock, *max_disk);

@@ -6,8 +6,8 @@ use std::time::Duration;
 use patchswarm_mirror::{Miss, Wanted, without_password};
 use patchswarm_protocol::statements::Meaning;
 use patchswarm_trust::{
-    ChannelFile, EarlierChannel, Followed, Hint, Ledger, LedgerError, Manifest, Memory, PatchId,
-    PeerId, Relation, WebUrl,
+    ChannelFile, Cohort, EarlierChannel, Followed, Hint, Ledger, LedgerError, Manifest, Memory,
+    PatchId, PeerId, Relation, WebUrl,
 };
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
@@ -111,6 +111,8 @@ pub struct ChannelCopy {
     pub found_at: Option<PathBuf>,
     /// The release that the file itself named, if it has come [under](Self::under) a ledger that names another.
     pub stale_live: Option<PatchId>,
+    /// The install for which it was read, if it was for one.
+    pub cohort: Option<Cohort>,
 }
 
 /// Reads and checks manifests and channels. Every method blocks, and a fetch from the web ends in
@@ -121,6 +123,7 @@ pub struct Loader<'a> {
     controls: &'a Controls,
     tell: Tell<'a>,
     memory: Option<&'a Memory>,
+    cohort: Option<Cohort>,
     product_of: fn(&Manifest) -> Option<String>,
 }
 
@@ -192,11 +195,11 @@ impl ChannelCopy {
         &self.file.ledger
     }
 
-    /// The release that players are to have.
+    /// The release that its reader is to have.
     pub fn live(&self) -> Result<PatchId, Error> {
         let missing = || refusal(&self.location, LedgerError::NoSuchChannel(self.name.clone()));
         let channel = self.ledger().channel(&self.name).ok_or_else(missing)?;
-        channel.live.ok_or_else(|| Error::NoRelease(shown(&self.location)))
+        channel.release_for(self.cohort).ok_or_else(|| Error::NoRelease(shown(&self.location)))
     }
 
     /// The path or URL of the manifest of one of the game's releases.
@@ -208,23 +211,29 @@ impl ChannelCopy {
     /// The same site and hints, with another state of the game.
     pub fn under(&self, ledger: &Ledger) -> Self {
         let file = ChannelFile { ledger: ledger.clone(), hints: self.file.hints.clone() };
-        let live = |ledger: &Ledger| ledger.channel(&self.name).and_then(|it| it.live);
+        let live = |ledger: &Ledger| ledger.channel(&self.name)?.release_for(self.cohort);
         let own = self.stale_live.or(live(self.ledger()));
         Self { file, stale_live: own.filter(|own| Some(*own) != live(ledger)), ..self.clone() }
     }
 
     /// The channel by which a manifest came, under that manifest's ledger. A redirect is not remembered.
     pub fn of(manifest: &Manifest) -> Option<Self> {
-        let Followed { name, location, hints, .. } = manifest.followed()?.clone();
+        let Followed { name, location, hints, cohort, .. } = manifest.followed()?.clone();
         let file = ChannelFile { ledger: manifest.ledger()?.clone(), hints };
-        Some(Self { name, file, location, found_at: None, stale_live: None })
+        Some(Self { name, file, location, found_at: None, stale_live: None, cohort })
     }
 }
 
 impl<'a> Loader<'a> {
     /// A loader that knows nothing of the game but its pin.
     pub fn new(trust: impl Into<Trust>, controls: &'a Controls) -> Self {
-        Self { trust: trust.into(), controls, tell: &drop, memory: None, product_of: |_| None }
+        let (trust, product_of) = (trust.into(), |_: &_| None);
+        Self { trust, controls, tell: &drop, memory: None, cohort: None, product_of }
+    }
+
+    /// A channel then gives the release that is for this install, which need not be the live one.
+    pub fn choosing_for(self, cohort: Option<Cohort>) -> Self {
+        Self { cohort, ..self }
     }
 
     /// A slow fetch will `tell` of itself with [`Report::Fetching`](crate::Report::Fetching), which must not block.
@@ -407,6 +416,7 @@ impl<'a> Loader<'a> {
             location: location.into(),
             found_at,
             stale_live: None,
+            cohort: self.cohort,
         })
     }
 
@@ -474,6 +484,7 @@ impl<'a> Loader<'a> {
             location: channel.location.clone(),
             hints: channel.file.hints.clone(),
             manifest_at: std::iter::once(place).chain(found_at).collect(),
+            cohort: channel.cohort,
         };
         Ok(Loaded { manifest: manifest.following(followed), found_at: None })
     }

@@ -49,6 +49,9 @@ pub(crate) fn put(
     ChannelFile::check_name(channel)?;
     ensure_stands(draft, patch)?;
     let old = draft.channel(channel).cloned().unwrap_or_default();
+    // A way back is no release to go back to, and is of use only beside its own.
+    let way_back = old.way_back.filter(|_| old.live == Some(patch));
+    let old = ChannelState { way_back: None, ..old };
     let stands = |it: &PatchId| *it != patch && draft.withdrawal(*it).is_none();
     let earlier = old.served().filter(stands).filter(|it| (placing.can_serve_too)(*it));
     let mut former = Vec::new();
@@ -60,6 +63,7 @@ pub(crate) fn put(
     let ranks = old.named().chain([patch]).map(|it| rank(draft, it));
     let state = ChannelState {
         live: Some(patch),
+        way_back,
         earlier: earlier.take(placing.earlier).collect(),
         former,
         highest_rank: ranks.fold(old.highest_rank, u64::max),
@@ -69,6 +73,31 @@ pub(crate) fn put(
         site: placing.site,
         ..ChannelState::default()
     };
+    draft.set_channel(channel, state);
+    Ok(())
+}
+
+/// Gives a release that has been [entered](enter) to `percent` of a channel's players. The rest keep its live one.
+pub(crate) fn roll_out(
+    draft: &mut Draft,
+    channel: &str,
+    (patch, percent): (PatchId, u8),
+    placing: &Placing,
+    now_ms: u64,
+) -> Result<(), Error> {
+    ensure_stands(draft, patch)?;
+    let mut state = draft.channel(channel).cloned().unwrap_or_default();
+    if let Some(replaced) = state.next.replace(patch).filter(|it| *it != patch) {
+        state.earlier.insert(0, replaced);
+        state.former.insert(0, replaced);
+    }
+    for (list, len) in [(&mut state.earlier, placing.earlier), (&mut state.former, FORMER_MAX)] {
+        list.retain(|it| *it != patch);
+        list.truncate(len);
+    }
+    let highest_rank = state.highest_rank.max(rank(draft, patch));
+    let valid_ms = placing.valid.map(|it| it.as_millis() as u64);
+    let state = ChannelState { percent, highest_rank, promoted_ms: now_ms, valid_ms, ..state };
     draft.set_channel(channel, state);
     Ok(())
 }

@@ -23,7 +23,7 @@ mod table;
 
 pub use self::channel_file::{ChannelFile, Followed, Hint};
 pub use self::draft::{Copies, Draft};
-pub use self::entries::{ChannelState, Imported, OpenPush, ReleaseEntry, Servers, WayBack};
+pub use self::entries::{ChannelState, Cohort, Imported, OpenPush, ReleaseEntry, Servers, WayBack};
 pub use self::error::{LISTED_MAX, LedgerError};
 pub use self::history::ChangeId;
 pub use self::keeper::{Keeper, NoReceipt};

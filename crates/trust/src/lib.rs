@@ -73,9 +73,10 @@ pub use identity::Identity;
 pub use ids::{Digest, GameId, PatchId, PeerId, Signature};
 pub use layout::{Layout, LayoutError};
 pub use ledger::{
-    Amnesty, ChangeId, ChannelFile, ChannelState, Copies, Draft, Followed, GrantedKey, Hint,
-    Imported, Keeper, KeyRole, Keys, LISTED_MAX, Ledger, LedgerError, LedgerHead, LedgerId, Memory,
-    NamedStore, NoReceipt, OpenPush, Relation, ReleaseEntry, RosterOrigin, Servers, WayBack,
+    Amnesty, ChangeId, ChannelFile, ChannelState, Cohort, Copies, Draft, Followed, GrantedKey,
+    Hint, Imported, Keeper, KeyRole, Keys, LISTED_MAX, Ledger, LedgerError, LedgerHead, LedgerId,
+    Memory, NamedStore, NoReceipt, OpenPush, Relation, ReleaseEntry, RosterOrigin, Servers,
+    WayBack,
 };
 pub use listing::{ENTRIES_MAX, Entry, EntryKind, Listing, ListingError, folded};
 pub use log::{LOG_PAGE_LEN, LogId, LogPages, LogPart};

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use patchswarm_runtime::{self as runtime, Controls, Error as Failed, Manifest, Trust};
 
-use crate::install::{kept_manifest, memory_of, pinned_publisher};
+use crate::install::{cohort_of, kept_manifest, memory_of, pinned_publisher};
 use crate::release::loader;
 use crate::{Error, Options, updater};
 
@@ -56,7 +56,10 @@ pub fn load_manifest_for_status(
     controls: &Controls,
 ) -> Result<Manifest, Error> {
     let (trust, memory) = (remembered(pinned.into(), install)?, memory_of(install)?);
-    Ok(loader(trust, memory.as_ref(), controls).manifest(location)?.into())
+    Ok(loader(trust, memory.as_ref(), controls)
+        .choosing_for(Some(cohort_of(install)?))
+        .manifest(location)?
+        .into())
 }
 
 /// The install's own pin, unless the caller has named one.
@@ -75,7 +78,8 @@ fn load(
     tell: runtime::Tell,
 ) -> Result<runtime::Loaded, Error> {
     let (pinned, trust, memory) = (trust.pin(), remembered(trust, install)?, memory_of(install)?);
-    let loaded = loader(trust, memory.as_ref(), controls).telling(tell).manifest(location);
+    let loader = loader(trust, memory.as_ref(), controls).choosing_for(Some(cohort_of(install)?));
+    let loaded = loader.telling(tell).manifest(location);
     // A captive portal answers with a web page.
     if let Err(
         error @ (Failed::Fetch { .. }

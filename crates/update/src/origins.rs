@@ -34,10 +34,10 @@ pub(crate) fn ask(peer: &runtime::Options, controls: &Controls) -> Result<Answer
     if controls.is_stopped() { Err(Error::Stopped) } else { Ok(Answer { manifest, cleared }) }
 }
 
-/// Whether the manifest came by a channel that does not name it in the ledger that is in force.
+/// Whether the manifest came by a channel that does not give it to this install in the ledger that is in force.
 pub(crate) fn is_superseded(manifest: &Manifest) -> bool {
     manifest.followed().is_some()
-        && manifest.channel_state().is_none_or(|channel| !channel.names(manifest.id()))
+        && manifest.channel_state().is_none_or(|it| !it.gives(manifest.id(), manifest.cohort()))
 }
 
 /// The peer's manifest, once the origins have had their say about a site whose ledger has forked from the

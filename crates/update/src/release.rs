@@ -65,6 +65,13 @@ impl Release {
         self.outline.is_some()
     }
 
+    /// Whether an install of either has the same files, and treats them alike.
+    pub fn installs_the_same_as(&self, other: &Self) -> bool {
+        let (ours, theirs) = (&self.whole, &other.whole);
+        (&ours.build, &ours.kept, &ours.parts, &ours.part_of)
+            == (&theirs.build, &theirs.kept, &theirs.parts, &theirs.part_of)
+    }
+
     /// Fails if a product is `meant`, and this release is of another.
     pub fn ensure_product(&self, meant: Option<&str>) -> Result<(), Error> {
         ensure_product(&self.index.product, meant)
@@ -196,7 +203,7 @@ impl Release {
 /// For further files of the game of a manifest that has been checked.
 pub(crate) fn loader_for<'a>(manifest: &'a Manifest, controls: &'a Controls) -> Loader<'a> {
     let owner = manifest.game().map_or(manifest.publisher(), Game::owner);
-    loader(owner.into(), manifest.memory(), controls)
+    loader(owner.into(), manifest.memory(), controls).choosing_for(manifest.cohort())
 }
 
 pub(crate) fn loader<'a>(

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use patchswarm_runtime::{self as runtime, Controls};
-use patchswarm_trust::PatchId;
+use patchswarm_trust::{Cohort, PatchId};
 use serde::Serialize;
 
 use crate::install::{Choice, Disk, Pace, Profile, cost, recorded};
@@ -21,7 +21,7 @@ pub struct Status {
     pub installed: Option<Named>,
     /// What its files say.
     pub condition: Option<Condition>,
-    /// The channel's live release, or the manifest's.
+    /// The release that the channel gives this install, or the manifest's.
     pub latest: Named,
     /// The publisher's reason, if that release is known to be withdrawn.
     pub withdrawn: Option<String>,
@@ -68,6 +68,9 @@ pub fn status(options: &Options, controls: &Controls) -> Result<Status, Error> {
     options.peer.check()?;
     let mut options = options.clone();
     options.peer.manifest = origins::past_a_fork(&options.peer, controls)?;
+    if let Some(seed) = options.cohort.as_deref().map(Cohort::seed_of) {
+        options.peer.manifest = switching::for_seed(&options.peer.manifest, seed, controls)?;
+    }
     let mut weighed = weigh(&options, controls);
     let mut questions = 0;
     loop {

@@ -5,9 +5,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{self as runtime, ChannelCopy, Controls, Manifest, UnconfirmedReason};
-use patchswarm_trust::Ticket;
+use patchswarm_trust::{Cohort, Followed, Ticket};
 
 use crate::install::{POLL, Pace};
+use crate::origins::is_superseded;
 use crate::release::loader_for;
 use crate::{Error, Release, Report};
 
@@ -20,6 +21,21 @@ const CHANNEL_ROUND: u32 = 6;
 /// A look for news of the channel is given up after this, since a withdrawal or a ticket may be waiting. A
 /// release that is known to be live is waited for, but the owner is then told why.
 const SILENCE_MAX: Duration = Duration::from_secs(8);
+
+/// The release that the manifest's channel gives to an install with this `seed`.
+pub(crate) fn for_seed(
+    manifest: &Manifest,
+    seed: [u8; 16],
+    controls: &Controls,
+) -> Result<Manifest, Error> {
+    let Some(followed) = manifest.followed() else { return Ok(manifest.clone()) };
+    let cohort = Some(Cohort { seed: Some(seed), ..followed.cohort.unwrap_or_default() });
+    let drawn = manifest.following(Followed { cohort, ..followed.clone() });
+    match is_superseded(&drawn) && !is_superseded(manifest) {
+        true => load_live(&drawn, controls),
+        false => Ok(drawn),
+    }
+}
 
 /// The release that the channel names now, if that is another.
 pub(crate) fn successor(manifest: &Manifest, pace: &Pace) -> Option<Manifest> {

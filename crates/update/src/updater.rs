@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 
 use patchswarm_runtime::files::{self, FileContext, Lock};
 use patchswarm_runtime::{self as runtime, Controls, Manifest, Part};
+use patchswarm_trust::Cohort;
 use tokio::sync::mpsc;
 
 use crate::format::OWN_FOLDER;
 use crate::heartbeat::Heartbeat;
 use crate::install::{
     Choice, Disk, Download, Job, POLL, Pace, Profile, Request, Supply, WebPlace, Wishes,
-    finish_mixed, kept_manifest, memory_of, remember,
+    finish_mixed, keep_seed, kept_manifest, memory_of, remember,
 };
 use crate::origins::{self, ensure_unexpired};
 use crate::preload::preload;
@@ -36,6 +37,9 @@ pub struct Options {
     /// The game that is meant. A release of any other [product](crate::format::Index::product) is refused. A first
     /// install of a release with a product needs it, if the pin is a key and not the game's id.
     pub product: Option<String>,
+    /// The player's account, or any name that puts installs together in every rollout. The install remembers it. By
+    /// default each install draws its own lot.
+    pub cohort: Option<String>,
     /// How long to go on serving the download once the game is ready.
     pub linger: Duration,
     // Gains a way back from a bad release; not measured. Off because a replayed manifest could undo
@@ -92,6 +96,7 @@ impl Options {
         Self {
             install,
             product: None,
+            cohort: None,
             linger: Duration::ZERO,
             allow_older: false,
             unconfirmed: false,
@@ -225,6 +230,11 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
     if let Ok(manifest) = origins::past_a_fork(&options.peer, &pace.controls) {
         options.peer.manifest = manifest;
     }
+    match draw_a_lot(&options, &pace.controls) {
+        Ok(manifest) => options.peer.manifest = manifest,
+        Err(error) if options.fetch_only || error.is_interruption() => return Err(error),
+        Err(error) => return Err(finish_despite(error, &options.install, options.disk_max, pace)),
+    }
     // The channel has gone back to the installed release, which needs a ticket only if something is to be fetched.
     let mut has_skipped_a_ticket = false;
     loop {
@@ -285,6 +295,18 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
             peer => options.peer = peer?,
         }
     }
+}
+
+/// The release for the named cohort, or for a new seed if the install has none. Otherwise the loader has chosen it.
+fn draw_a_lot(options: &Options, controls: &Controls) -> Result<Manifest, Error> {
+    let manifest = &options.peer.manifest;
+    let Some(Cohort { seed: kept, .. }) = manifest.cohort() else { return Ok(manifest.clone()) };
+    let named = options.cohort.as_deref().map(Cohort::seed_of);
+    let seed = named.or(kept).unwrap_or_else(rand::random);
+    if kept == Some(seed) {
+        return Ok(manifest.clone());
+    }
+    switching::for_seed(manifest, seed, controls)
 }
 
 /// [`Error::Superseded`], if an origin has a later ledger, so that this `error` may come only of a stale copy of the channel.
@@ -423,6 +445,11 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     disk.make_room_for_readers();
     let manifest = Profile::read(&disk)?.vet(Some(&disk), options.request())?;
     remember(&disk, &manifest)?;
+    let is_drawn =
+        options.cohort.is_some() || manifest.channel_state().is_some_and(|it| it.next.is_some());
+    if let Some(seed) = manifest.cohort().and_then(|it| it.seed).filter(|_| is_drawn) {
+        keep_seed(&disk, seed)?;
+    }
     // A half updated game's kept manifest may be behind its channel, and is finished all the same.
     if origins::is_superseded(&manifest) && !is_half_updated_to(install, manifest.id()) {
         return Err(Error::Superseded(manifest.into()));

@@ -49,8 +49,13 @@ impl Publisher {
     /// The manifest as a peer gets it that reads the channel under the ledger with this number.
     pub(crate) fn by_channel(&self, manifest: &Manifest, number: u32) -> Manifest {
         let (hints, manifest_at) = Default::default();
-        let followed =
-            Followed { name: CHANNEL.into(), location: CHANNEL.into(), hints, manifest_at };
+        let followed = Followed {
+            name: CHANNEL.into(),
+            location: CHANNEL.into(),
+            hints,
+            manifest_at,
+            cohort: None,
+        };
         manifest.with_ledger(&self.ledgers[number as usize]).0.following(followed)
     }
 

@@ -91,6 +91,7 @@ impl Jobs {
             quick: flag("quick"),
             parts: text("parts")?,
             product: text("product")?,
+            cohort: text("cohort")?,
             strict_clock: flag("strict_clock"),
             trust_source: flag("trust_source"),
         };

@@ -25,6 +25,9 @@ pub(crate) struct PromoteArgs {
     #[arg(long, value_name = "CHANNEL")]
     #[arg(conflicts_with_all = ["channel", "renewal_key", "handovers_from", "url", "copy", "valid"])]
     to: Option<String>,
+    /// With --to, give the release to only this share of the channel's players; the rest keep its live one
+    #[arg(long, value_name = "N", conflicts_with = "channel", value_parser = named::parse_percent)]
+    percent: Option<u8>,
     /// The settings of a game in a store [default: patchswarm.toml]
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -106,7 +109,12 @@ pub(crate) fn promote(args: PromoteArgs) -> Result<(), Failure> {
     };
     let Some(channel) = args.channel else {
         let channel = args.to.expect("clap requires --channel or --to");
-        let destination = Destination { channel, earlier: args.earlier, wait: args.wait };
+        let destination = Destination {
+            channel,
+            earlier: args.earlier,
+            wait: args.wait,
+            percent: args.percent.unwrap_or(100),
+        };
         let key = files::read_key(&args.publisher_key)?;
         let previous = args.previous_key.as_deref().map(files::read_key).transpose()?;
         let (mut store, version) =

@@ -82,12 +82,15 @@ pub(crate) struct PushArgs {
     /// The channel, such as live or beta; it is begun if need be
     #[arg(long, value_name = "CHANNEL")]
     to: String,
+    /// Give the release to only this share of the channel's players; the rest keep its live one
+    #[arg(long, value_name = "N", default_value = "100", value_parser = parse_percent)]
+    percent: u8,
     /// What this version is called; a name stands for one build
     #[arg(long, alias = "name", value_name = "NAME")]
     version: String,
     #[command(flatten)]
     recipe: RecipeArgs,
-    /// The release to build on [default: the channel's live one]
+    /// The release to build on [default: the channel's latest]
     #[arg(long, value_name = "VERSION")]
     base: Option<String>,
     // Gains a push to a store that has lost objects. Off because the whole game is then uploaded, and its
@@ -120,7 +123,7 @@ pub(crate) struct RollbackArgs {
     /// One line that players are shown
     #[arg(long, value_name = "TEXT")]
     reason: Option<String>,
-    /// The release to withdraw; the command acts on no other [default: the live one or, after a rollback, the same again]
+    /// The release to withdraw; the command acts on no other [default: a rollout's, the live one or, after a rollback, the same again]
     #[arg(long, value_name = "VERSION")]
     release: Option<String>,
     /// The game's publisher.key
@@ -155,6 +158,11 @@ pub(crate) struct ListArgs {
     all: bool,
     #[command(flatten)]
     pub(crate) common: CommonArgs,
+}
+
+pub(crate) fn parse_percent(text: &str) -> Result<u8, &'static str> {
+    let percent = text.strip_suffix('%').unwrap_or(text).parse().ok().filter(|it| *it <= 100);
+    percent.ok_or("give a whole number from 0 to 100")
 }
 
 pub(crate) fn init(args: &InitArgs) -> Result<(), Failure> {
@@ -212,7 +220,12 @@ pub(crate) fn push(args: PushArgs) -> Result<(), Failure> {
         key_interval: args.swarm.key_interval,
         max_skew: args.swarm.max_skew,
         deadline: args.swarm.deadline,
-        destination: Destination { channel: args.to, earlier: args.earlier, wait: args.wait },
+        destination: Destination {
+            channel: args.to,
+            earlier: args.earlier,
+            wait: args.wait,
+            percent: args.percent,
+        },
     };
     let bar = Bar::new();
     let pushed =
@@ -330,15 +343,19 @@ fn event(name: &str, mut fields: serde_json::Value) -> serde_json::Value {
 }
 
 pub(crate) fn print_promoted(promoted: &Promoted, as_json: bool) -> Result<(), Failure> {
-    let Promoted { patch, version, channel, .. } = promoted;
+    let Promoted { patch, version, channel, percent, .. } = promoted;
+    let share =
+        if *percent < 100 { format!(", for {percent}% of its players") } else { String::new() };
     match promoted.state {
         _ if as_json => answer(event("promoted", promoted_json(promoted))),
-        PromotionState::Live => answer(format_args!("live       {patch} ({version}) on {channel}")),
+        PromotionState::Live => {
+            answer(format_args!("live       {patch} ({version}) on {channel}{share}"))
+        }
         PromotionState::Superseded => answer(format_args!(
             "superseded {version} is kept, but another release went live on {channel} meanwhile"
         )),
         PromotionState::Pending => {
-            answer(format_args!("pending    {patch} ({version}) on {channel}"))?;
+            answer(format_args!("pending    {patch} ({version}) on {channel}{share}"))?;
             if promoted.is_confirmed {
                 answer(format_args!(
                     "pending    until an origin follows {channel}, and serves it"
@@ -350,8 +367,8 @@ pub(crate) fn print_promoted(promoted: &Promoted, as_json: bool) -> Result<(), F
 }
 
 fn promoted_json(promoted: &Promoted) -> serde_json::Value {
-    let Promoted { patch, version, channel, state, is_confirmed, .. } = promoted;
-    json!({ "patch": patch, "version": version, "channel": channel, "state": state, "confirmed": is_confirmed })
+    let Promoted { patch, version, channel, percent, state, is_confirmed, .. } = promoted;
+    json!({ "patch": patch, "version": version, "channel": channel, "percent": percent, "state": state, "confirmed": is_confirmed })
 }
 
 /// A phrase for each origin that has given no receipt.

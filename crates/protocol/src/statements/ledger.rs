@@ -212,7 +212,8 @@ impl Shared {
 
     /// The release that our channel names in place of ours.
     fn successor(&self) -> Option<PatchId> {
-        self.channel().filter(|it| !it.names(self.manifest.id()))?.live
+        let cohort = self.manifest.cohort();
+        self.channel().filter(|it| !it.gives(self.manifest.id(), cohort))?.release_for(cohort)
     }
 
     /// Tells the user once of each release that takes the place of ours.

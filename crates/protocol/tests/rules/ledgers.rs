@@ -73,7 +73,13 @@ pub(crate) fn following(role: Role, valid_ms: u64) -> (Rig, Ledger) {
     let place = Place::Channel { location: location.into(), is_on_the_web: true };
     let mut rig = started(role, &[place, mirror()]);
     let (hints, manifest_at) = Default::default();
-    let followed = Followed { name: CHANNEL.into(), location: location.into(), hints, manifest_at };
+    let followed = Followed {
+        name: CHANNEL.into(),
+        location: location.into(),
+        hints,
+        manifest_at,
+        cohort: None,
+    };
     rig.settings.manifest = rig.launch.manifest.following(followed).into();
     let ledger = with_ledger(&mut rig, Some(valid_ms));
     (rig, ledger)

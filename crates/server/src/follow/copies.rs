@@ -49,6 +49,7 @@ impl ChannelCopies {
             location: location.into(),
             found_at: None,
             stale_live: None,
+            cohort: None,
         })
     }
 

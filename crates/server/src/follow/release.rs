@@ -149,8 +149,13 @@ impl<'env> Attempt<'env> {
         Ok(self.has_just_failed.then(load).and_then(Result::ok).unwrap_or_else(|| {
             let (name, location, hints) =
                 (by.name.clone(), by.location.clone(), by.file.hints.clone());
-            let followed =
-                Followed { name, location, hints, manifest_at: vec![by.place_of(patch)] };
+            let followed = Followed {
+                name,
+                location,
+                hints,
+                manifest_at: vec![by.place_of(patch)],
+                cohort: None,
+            };
             kept.with_memory(&memory).following(followed)
         }))
     }

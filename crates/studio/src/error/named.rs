@@ -126,6 +126,15 @@ pub enum NamedError {
         "{channel} has {live}, so nothing was rolled back; to stop {version}, run `patchswarm withdraw {version}`"
     )]
     NotLive { channel: String, version: String, live: String },
+    #[error("{0} has no live release for the rest of its players, so leave out --percent")]
+    NothingForTheRest(String),
+    #[error(
+        "{version} is live for everyone on {channel}; to give it to fewer, first promote the release that the \
+         rest are to have"
+    )]
+    LiveForAll { channel: String, version: String },
+    #[error("the manifest that is listed as the way back to {0} has another build")]
+    FalseWayBack(String),
     #[error(
         "{channel} has been rolled back from {last} already, for another reason; add --release {live} to \
          withdraw that one too, or --release {last} to confirm the last rollback"
@@ -194,7 +203,10 @@ impl NamedError {
             | Self::NobodyConfirms
             | Self::ProductName
             | Self::UnfitRelease(_) => Code::Usage,
-            Self::NothingLive(_) | Self::NothingEarlier { .. } => Code::Usage,
+            Self::NothingLive(_)
+            | Self::NothingEarlier { .. }
+            | Self::NothingForTheRest(_)
+            | Self::LiveForAll { .. } => Code::Usage,
             Self::NotLive { .. } | Self::RolledBackAlready { .. } | Self::RollbackOvertaken(_) => {
                 Code::Conflict
             }
@@ -211,6 +223,7 @@ impl NamedError {
             | Self::LostLive(_)
             | Self::LostObject { .. }
             | Self::VersionTaken(_)
+            | Self::FalseWayBack(_)
             | Self::OlderThanLive { .. }
             | Self::NotEntered(_)
             | Self::SettingsExist(_)

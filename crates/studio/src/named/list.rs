@@ -79,7 +79,8 @@ impl<'a> Listing<'a> {
     /// Lists the latest releases and those that servers carry, or else `all`.
     pub fn of(ledger: &'a Ledger, all: bool) -> Self {
         let served = BTreeSet::from_iter(ledger.channels().flat_map(|(_, it)| it.served()));
-        let mut releases = Vec::from_iter(ledger.releases());
+        let ways = super::ways_back::manifests(ledger);
+        let mut releases = Vec::from_iter(ledger.releases().filter(|it| !ways.contains(&it.0)));
         releases.sort_unstable_by_key(|(patch, it)| Reverse((it.added_ms, it.number, *patch)));
         let release_count = releases.len();
         let listed = releases.into_iter().enumerate();

@@ -15,6 +15,7 @@ mod promote;
 mod push;
 mod rollback;
 mod selected;
+mod ways_back;
 
 use patchswarm_trust::{ChannelFile, PatchId, ReleaseEntry};
 

@@ -28,6 +28,8 @@ pub(super) struct Scratch {
 pub(super) struct BaseObjects {
     pub(super) store: Arc<Store>,
     pub(super) version: String,
+    /// Each object that is read is kept here, since the way back needs the same ones.
+    pub(super) kept_in: PathBuf,
 }
 
 impl Scratch {
@@ -61,6 +63,11 @@ impl Scratch {
         self.folder.path()
     }
 
+    /// For the objects that have been read from the store.
+    pub(super) fn read_objects(&self) -> PathBuf {
+        self.path().join("read")
+    }
+
     pub(super) fn objects(&self) -> PathBuf {
         self.path().join(Release::OBJECTS)
     }
@@ -75,7 +82,14 @@ impl ObjectSource for BaseObjects {
     ) -> Result<Option<Vec<u8>>, patchswarm_update::Error> {
         let name = object_name(manifest, generation);
         let error: Error = match self.store.read(&name) {
-            Ok(Some(bytes)) if manifest.matches(generation, &bytes) => return Ok(Some(bytes)),
+            Ok(Some(bytes)) if manifest.matches(generation, &bytes) => {
+                let path = self.kept_in.join(object_of(manifest, generation).path());
+                // Without room for it, it is read again.
+                fs::create_dir_all(path.with_file_name(""))
+                    .and_then(|()| fs::write(&path, &bytes))
+                    .ok();
+                return Ok(Some(bytes));
+            }
             Ok(_) => NamedError::LostObject { name, version: self.version.clone() }.into(),
             Err(error) => error.into(),
         };

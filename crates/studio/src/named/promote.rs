@@ -9,7 +9,7 @@ use patchswarm_runtime::unix_ms;
 use patchswarm_trust::{Draft, Identity, Ledger, Manifest, PatchId};
 use serde::Serialize;
 
-use super::{NamedError, NamedStore, channel_file, channel_name, find_release};
+use super::{NamedError, NamedStore, channel_file, channel_name, find_release, ways_back};
 use crate::change::{Changed, Delivery, Heard, OriginOutcome, Origins, Request, change_with};
 use crate::placing::{self, Placing};
 use crate::{Error, roster};
@@ -29,6 +29,29 @@ pub struct Destination {
     pub earlier: usize,
     /// How long an origin that answers may take to fetch the release.
     pub wait: Duration,
+    /// The share of the channel's players that is to have it, from 0 to 100. Below 100 the rest keep the live release.
+    pub percent: u8,
+}
+
+impl Destination {
+    /// Fails if this is a rollout, and the channel has no other release than `patch` for the rest of its players.
+    pub(super) fn ensure_a_rest(
+        &self,
+        draft: &Draft,
+        file: &str,
+        patch: Option<PatchId>,
+    ) -> Result<(), NamedError> {
+        let live = draft.channel(file).and_then(|it| it.live);
+        match live.filter(|it| draft.withdrawal(*it).is_none()) {
+            _ if self.percent >= 100 => Ok(()),
+            None => Err(NamedError::NothingForTheRest(channel_name(file).into())),
+            Some(live) if Some(live) == patch => Err(NamedError::LiveForAll {
+                channel: channel_name(file).into(),
+                version: placing::version_of(draft, live),
+            }),
+            Some(_) => Ok(()),
+        }
+    }
 }
 
 /// How far a promotion has come. The store has it in each case.
@@ -52,6 +75,8 @@ pub struct Promoted {
     pub version: String,
     /// The channel's name.
     pub channel: String,
+    /// The share of the channel's players that it is for.
+    pub percent: u8,
     /// How far it has come.
     pub state: PromotionState,
     /// Whether every origin has given a receipt.
@@ -121,12 +146,16 @@ impl Promoting<'_> {
             site: None,
             can_serve_too: &|_| true,
         };
+        let ledger = store.ledger()?;
         let (request, began) = (Request::new(self.signer, Delivery::AtOnce), Instant::now());
-        let mut commit = Some(commit);
+        let (mut commit, reader) = (Some(commit), store.reopened());
         loop {
             let mut changed = change_with(origins, store, &request, |draft, heard| {
                 commit.map_or(Ok(()), |commit| commit(draft))?;
-                self.step(draft, heard, &file, &placing)
+                let before = draft.channel(&file).cloned().unwrap_or_default();
+                let step = self.step(draft, heard, &file, &placing)?;
+                ways_back::offer(&reader, &ledger, draft, (&file, &before));
+                Ok(step)
             })?;
             commit = None;
             changed
@@ -157,20 +186,26 @@ impl Promoting<'_> {
             return Err(NamedError::StoppedRelease(entry.version.clone()).into());
         }
         let mut state = draft.channel(file).cloned().unwrap_or_default();
-        let other = state.live.filter(|it| *it != patch && draft.withdrawal(*it).is_none());
+        let other = state.next.or(state.live);
+        let other = other.filter(|it| *it != patch && draft.withdrawal(*it).is_none());
         if let Some((live, promotions)) =
             other.and_then(|it| draft.release(it)).zip(self.pushed_after)
             && (live.number > entry.number || state.promotions > promotions)
         {
             return Ok(Step::Superseded);
         }
+        self.destination.ensure_a_rest(draft, file, Some(patch))?;
         roster::apply_to(draft, self.manifest);
-        if state.live == Some(patch) || self.is_ready(&heard.reports, file) {
+        if state.names(patch) || self.is_ready(&heard.reports, file) {
             if state.live != Some(patch) && self.pushed_after.is_none() {
                 state.promotions = state.promotions.saturating_add(1);
                 draft.set_channel(file, state);
             }
-            return placing::put(draft, file, patch, placing, unix_ms()).map(|()| Step::Placed);
+            match self.destination.percent {
+                100.. => placing::put(draft, file, patch, placing, unix_ms()),
+                percent => placing::roll_out(draft, file, (patch, percent), placing, unix_ms()),
+            }?;
+            return Ok(Step::Placed);
         } else if !state.serves(patch) {
             state.earlier.truncate(patchswarm_trust::LISTED_MAX - 1);
             state.earlier.push(patch);
@@ -237,6 +272,7 @@ impl Promoting<'_> {
             patch,
             version,
             channel,
+            percent: self.destination.percent.min(100),
             state,
             is_confirmed,
             receipts: changed.receipts,

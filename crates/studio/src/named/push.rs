@@ -11,13 +11,13 @@ use patchswarm_runtime::files::FileContext;
 use patchswarm_runtime::{Code, unix_ms, without_password};
 use patchswarm_trust::{
     ChangeId, Deadline, Draft, Hint, Identity, Ledger, Manifest, OpenPush, PatchId, Salt, Terms,
-    UnlockKey,
+    UnlockKey, WayBack,
 };
-use patchswarm_update::{Base, Mistake, Recipe, Release, Watcher};
+use patchswarm_update::{Base, Mistake, ObjectSource, Recipe, Release, Watcher};
 
 use super::objects::{BaseObjects, Scratch};
 use super::promote::{Destination, Promoted, Promoting};
-use super::{NamedError, NamedStore, channel_file, channel_name, find_release};
+use super::{NamedError, NamedStore, channel_file, channel_name, find_release, ways_back};
 use crate::change::{Delivery, Origins, Request, change_with};
 use crate::{Error, RecipeOptions, Summary, placing};
 
@@ -45,7 +45,7 @@ pub struct Push {
 /// The release on which a push builds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum BaseChoice {
-    /// The channel's live release or, for a new channel, the earliest that is live on any.
+    /// The channel's latest release or, for a new channel, the earliest that is live on any.
     Usual,
     /// The release with this version's name or id.
     Named(String),
@@ -61,6 +61,9 @@ pub struct Pushed {
     /// How far the release has come on its channel.
     pub promoted: Promoted,
 }
+
+/// Each with the release that it leads to.
+type WaysBack = Vec<(PatchId, WayBack)>;
 
 struct Job<'a> {
     push: &'a Push,
@@ -113,6 +116,7 @@ impl Job<'_> {
         let version = &self.recipe.version.clone();
         let entered = change_with(&mut self.origins, store, &request, |draft, _| {
             ensure_version_is_free(draft, version)?;
+            push.destination.ensure_a_rest(draft, &self.file, None)?;
             // Another push may have finished since this one started, on a machine whose clock is ahead.
             let highest = draft.releases().map(|(_, it)| it.number).max().unwrap_or(0);
             let number = push.recipe.number.unwrap_or(unix_ms().max(highest.saturating_add(1)));
@@ -128,7 +132,7 @@ impl Job<'_> {
         })?;
         let (id, base, number) = entered.value;
         self.recipe.number = number;
-        let (release, recipe) = self
+        let (release, recipe, ways_back) = self
             .upload(store, &entered.ledger, id, base)
             .inspect_err(|error| self.abandon(store, id, error))?;
         if !release.manifest().terms().origins.is_empty() {
@@ -146,6 +150,7 @@ impl Job<'_> {
             }
             ensure_version_is_free(draft, version)?;
             placing::enter(draft, &release, unix_ms());
+            ways_back.iter().for_each(|(to, way)| ways_back::note(draft, *to, *way));
             Ok(())
         })?;
         Ok(Pushed { summary: summary(store, &release, &recipe), promoted })
@@ -161,7 +166,7 @@ impl Job<'_> {
         ledger: &Ledger,
         id: ChangeId,
         base: Option<PatchId>,
-    ) -> Result<(Release, Recipe), Error> {
+    ) -> Result<(Release, Recipe, WaysBack), Error> {
         let scratch = Scratch::new()?;
         let recipe = self.recipe(store, ledger, base, &scratch)?;
         let made = recipe.make(
@@ -171,7 +176,60 @@ impl Job<'_> {
             self.watcher,
         )?;
 
-        let (own, base) = (id.to_string(), recipe.base.as_ref().map(|it| &it.release));
+        let base = recipe.base.as_ref().map(|it| &it.release);
+        let manifest = self.store_objects(store, (&made, base), id, &scratch)?;
+        let release = Release::maybe_sealed(manifest, recipe.seal)?;
+
+        let mut ways = Vec::new();
+        for to in ways_back::destinations(ledger, &self.file, recipe.number) {
+            match self.upload_way_back(store, ledger, (&recipe, &release, to), id, &scratch) {
+                Ok(manifest) => {
+                    let from = release.manifest().id();
+                    ways.extend(manifest.map(|manifest| (to, WayBack { from, manifest })));
+                }
+                Err(error) if error.code() == Code::Network => return Err(error),
+                // A release that mends a damaged store must get out all the same.
+                Err(error) => {
+                    tracing::warn!(%error, "a rollback of this release will have no delta")
+                }
+            }
+        }
+        Ok((release, recipe, ways))
+    }
+
+    /// Returns the id of the manifest that leads from the new release back `to` an earlier one.
+    fn upload_way_back(
+        &self,
+        store: &NamedStore,
+        ledger: &Ledger,
+        (recipe, release, to): (&Recipe, &Release, PatchId),
+        id: ChangeId,
+        scratch: &Scratch,
+    ) -> Result<Option<PatchId>, Error> {
+        let earlier = Release::maybe_sealed(store.manifest(ledger, to)?, None)?;
+        let base_source = Some(base_objects(store, &earlier, scratch));
+        let earlier = Base { release: earlier, folders: vec![scratch.read_objects()] };
+        let made = Recipe { base_source, ..recipe.clone() }.make_way_back(
+            (release, &earlier),
+            &scratch.objects(),
+            Terms { deadline: None, ..self.terms(store, ledger)? },
+            self.signer,
+            self.watcher,
+        )?;
+        let stored =
+            made.map(|it| self.store_objects(store, (&it, Some(&earlier.release)), id, scratch));
+        Ok(stored.transpose()?.map(|it| it.id()))
+    }
+
+    /// Uploads the objects that the base lacks into this push's folder, and then the manifest that says where each lies.
+    fn store_objects(
+        &self,
+        store: &NamedStore,
+        (made, base): (&Release, Option<&Release>),
+        id: ChangeId,
+        scratch: &Scratch,
+    ) -> Result<Manifest, Error> {
+        let own = id.to_string();
         let of_base = base.into_iter().map(Release::manifest).flat_map(|base| {
             (0..).zip(base.objects()).map(|(generation, it)| (it, base.object_folder(generation)))
         });
@@ -185,8 +243,8 @@ impl Job<'_> {
         let version = base.map_or("", |it| &it.index().version);
         store.ensure_objects(&manifest, version, |it| !is_new(it))?;
         let new = Vec::from_iter((0..manifest.layout().generations()).filter(|it| is_new(*it)));
-        store.upload(&manifest, &new, &scratch, self.watcher)?;
-        Ok((Release::maybe_sealed(manifest, recipe.seal)?, recipe))
+        store.upload(&manifest, &new, scratch, self.watcher)?;
+        Ok(manifest)
     }
 
     /// An earlier run has committed this version. If the build is the same, only its promotion may be left to do.
@@ -211,13 +269,10 @@ impl Job<'_> {
             self.signer,
             self.watcher,
         )?;
-        let (stored, again) = (release.index(), again.index());
         let published = Manifest::from_bytes(&release.manifest().to_bytes());
         let was_sealed =
             Release::maybe_sealed(published.expect("it has been read before"), None)?.is_sealed();
-        if (&stored.build, &stored.kept, &stored.parts, &stored.part_of, was_sealed)
-            != (&again.build, &again.kept, &again.parts, &again.part_of, self.push.recipe.sealed)
-        {
+        if !release.installs_the_same_as(&again) || was_sealed != self.push.recipe.sealed {
             return Err(NamedError::VersionTaken(version.clone()).into());
         }
         store.ensure_objects(release.manifest(), version, |_| true)?;
@@ -256,12 +311,9 @@ impl Job<'_> {
         recipe.exclude.splice(..0, store.settings.exclude.iter().cloned());
         recipe.seal = self.push.recipe.sealed.then(|| unlock_key(self.signer, recipe.salt));
         recipe.scratch = Some(scratch.path().into());
-        recipe.base =
-            base.map(open).transpose()?.map(|release| Base { release, folders: Vec::new() });
-        if let Some(base) = &recipe.base {
-            let (store, version) = (store.store.clone(), base.release.index().version.clone());
-            recipe.base_source = Some(Arc::new(BaseObjects { store, version }));
-        }
+        let base_release = base.map(open).transpose()?;
+        recipe.base_source = base_release.as_ref().map(|it| base_objects(store, it, scratch));
+        recipe.base = base_release.map(|release| Base { release, folders: Vec::new() });
         // The guards compare the build with what the channel's players have, whatever the base.
         let live = ledger.channel(&self.file).and_then(|it| it.live).filter(|it| Some(*it) != base);
         recipe.earlier = match live.map(open).transpose() {
@@ -302,13 +354,19 @@ impl BaseChoice {
         let number = |patch: &PatchId| draft.release(*patch).map(|it| it.number);
         // The earliest is what most players have, and shows nothing of a beta.
         let earliest = || draft.channels().filter_map(|(_, it)| it.live).min_by_key(number);
-        let own = draft.channel(file).and_then(|it| it.live.or(it.former.first().copied()));
+        let own =
+            draft.channel(file).and_then(|it| it.next.or(it.live).or(it.former.first().copied()));
         Ok(match self {
             Self::Usual => own.or_else(earliest),
             Self::Named(name) => Some(find_release(draft.releases(), name)?),
             Self::Nothing => None,
         })
     }
+}
+
+fn base_objects(store: &NamedStore, base: &Release, scratch: &Scratch) -> Arc<dyn ObjectSource> {
+    let (store, version) = (store.store.clone(), base.index().version.clone());
+    Arc::new(BaseObjects { store, version, kept_in: scratch.read_objects() })
 }
 
 fn summary(store: &NamedStore, release: &Release, recipe: &Recipe) -> Summary {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use patchswarm_trust::{ChannelState, Draft, Identity, Manifest, PatchId, Statement};
 use serde::Serialize;
 
-use super::{NamedError, NamedStore, channel_file, channel_name, find_release};
+use super::{NamedError, NamedStore, channel_file, channel_name, find_release, ways_back};
 use crate::placing::{self, version_of};
 use crate::telling::{Act, Announcement};
 use crate::{Error, roster};
@@ -18,7 +18,8 @@ use crate::{Error, roster};
 pub struct Rollback {
     /// The channel's name.
     pub channel: String,
-    /// The name or id of the release to withdraw. It must be live on the channel, or withdrawn already.
+    /// The name or id of the release to withdraw. The channel must name it, unless it is withdrawn already. By default
+    /// it is that of a rollout, or else the live one.
     pub release: Option<String>,
     /// One line that players are shown.
     pub reason: Option<String>,
@@ -58,6 +59,7 @@ pub fn rollback(
     store.concerning(patch);
 
     let act = Act { manifest: &manifest, signer, peers: &[], live_on: None };
+    let reader = store.reopened();
     let changed = act.change(store, |draft, _| {
         // A hotfix may have gone live meanwhile, or the origins may know more than a restored store.
         if rollback.target(draft, &file)? != patch {
@@ -66,7 +68,9 @@ pub fn rollback(
         let (steps, was_withdrawn) = (steps_back(draft, patch), draft.withdrawal(patch).is_some());
         draft.withdraw(patch, withdrawal.clone());
         for (file, to) in &steps {
+            let before = draft.channel(file).cloned().unwrap_or_default();
             to.iter().try_for_each(|to| step_back(draft, file, *to, &earlier))?;
+            ways_back::offer(&reader, &ledger, draft, (file, &before));
         }
         let repeated = was_withdrawn && steps.values().all(Option::is_none);
         let standing = |file: &String| draft.channel(file)?.live.filter(|it| *it != patch);
@@ -94,9 +98,10 @@ impl Rollback {
         let channel = || self.channel.clone();
         let state = draft.channel(file).ok_or_else(|| NamedError::NothingLive(channel()))?;
         let live = state.live.ok_or_else(|| NamedError::NothingLive(channel()))?;
-        let target = match (&self.release, last_rollback(draft, state)) {
+        let last = last_rollback(draft, state).filter(|_| state.next.is_none());
+        let target = match (&self.release, last) {
             (Some(name), _) => find_release(draft.releases(), name)?,
-            (None, None) => live,
+            (None, None) => state.next.unwrap_or(live),
             (None, Some(last)) => {
                 let given = draft.withdrawal(last).and_then(|it| it.reason_for(last));
                 if self.reason.as_deref().is_some_and(|it| Some(it) != given) {
@@ -111,11 +116,13 @@ impl Rollback {
             true if release_before(draft, state).is_none() => {
                 Err(NamedError::NothingEarlier { channel: channel(), version })
             }
-            false if draft.withdrawal(target).is_none() => Err(NamedError::NotLive {
-                channel: channel(),
-                version,
-                live: version_of(draft, live),
-            }),
+            false if draft.withdrawal(target).is_none() && state.next != Some(target) => {
+                Err(NamedError::NotLive {
+                    channel: channel(),
+                    version,
+                    live: version_of(draft, live),
+                })
+            }
             _ => Ok(target),
         }
     }
@@ -141,10 +148,14 @@ fn release_before(draft: &Draft, state: &ChannelState) -> Option<PatchId> {
         .find(|it| draft.withdrawal(*it).is_none() && !is_revoked(*it))
 }
 
-/// Where each channel goes on which this release is live.
+/// Where each channel goes on which this release is live, or is being rolled out.
 fn steps_back(draft: &Draft, patch: PatchId) -> BTreeMap<String, Option<PatchId>> {
-    let having = draft.channels().filter(|(_, state)| state.live == Some(patch));
-    having.map(|(file, state)| (file.into(), release_before(draft, state))).collect()
+    let having = draft.channels().filter(|(_, it)| [it.live, it.next].contains(&Some(patch)));
+    let step = |state: &ChannelState| match state.live.filter(|_| state.next == Some(patch)) {
+        Some(live) if draft.withdrawal(live).is_none() => Some(live),
+        _ => release_before(draft, state),
+    };
+    having.map(|(file, state)| (file.into(), step(state))).collect()
 }
 
 fn step_back(

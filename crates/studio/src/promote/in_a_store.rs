@@ -52,8 +52,12 @@ pub(super) fn promote(
     }
     let inherited = ledger.channel(&channel).and_then(|it| it.valid_ms).map(Duration::from_millis);
     store.prefer_validity(options.valid.or(inherited));
-    let destination =
-        Destination { channel: channel.clone(), earlier: options.earlier, wait: options.wait };
+    let destination = Destination {
+        channel: channel.clone(),
+        earlier: options.earlier,
+        wait: options.wait,
+        percent: 100,
+    };
     let promoting =
         Promoting { manifest, destination: &destination, signer: key, pushed_after: None };
     let promoted = promoting.run(&mut store, &mut Origins::default(), &enter)?;

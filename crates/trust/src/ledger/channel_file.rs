@@ -45,6 +45,8 @@ pub struct Followed {
     pub hints: Vec<Hint>,
     /// The manifest's path or URL, and then any to which that led. Statements lie beside these.
     pub manifest_at: Vec<PathBuf>,
+    /// The install for which the channel was read, if it was for one.
+    pub cohort: Option<crate::Cohort>,
 }
 
 impl ChannelFile {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::entries::{ChannelState, Entries, OpenPush, ReleaseEntry, Servers};
-use super::error::LedgerError;
+use super::error::{LISTED_MAX, LedgerError};
 use super::history::{ChangeId, History};
 use super::keys::{KeyRole, Keys};
 use super::signed::{Body, Ledger, SignedKeys};
@@ -182,6 +182,7 @@ impl Draft {
             return Err(LedgerError::NoRight);
         }
         self.withdraw_successors(signer);
+        self.leave_the_withdrawn();
         self.note_departures(now_ms);
         let Self { game, change, history, keys, withdrawals, entries, .. } = self;
         let still_serves = |it: &SignedKeys| {
@@ -211,6 +212,24 @@ impl Draft {
         });
         for (patch, withdrawal) in Vec::from_iter(withdrawals) {
             self.withdraw(patch, withdrawal);
+        }
+    }
+
+    /// Ends each rollout of a withdrawn release, so that its players get the live one, and drops each withdrawn way back.
+    fn leave_the_withdrawn(&mut self) {
+        let stands = |patch: &PatchId| self.withdrawal(*patch).is_none();
+        let changed = self.channels().filter_map(|(name, old)| {
+            let mut state = old.clone();
+            state.way_back.take_if(|it| !stands(&it.manifest));
+            if let Some(next) = state.next.take_if(|it| !stands(it)) {
+                state.percent = 0;
+                state.former.insert(0, next);
+                state.former.truncate(LISTED_MAX);
+            }
+            (state != *old).then(|| (name.to_owned(), state))
+        });
+        for (name, state) in Vec::from_iter(changed) {
+            self.set_channel(&name, state);
         }
     }
 

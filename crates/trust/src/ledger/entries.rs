@@ -20,6 +20,8 @@ pub struct ChannelState {
     pub next: Option<PatchId>,
     /// From 0 to 100.
     pub percent: u8,
+    /// What an install takes in place of the live release, if it is coming back from a later one.
+    pub way_back: Option<WayBack>,
     /// The earlier releases that servers go on serving, the latest first.
     pub earlier: Vec<PatchId>,
     /// The releases that were live before, the latest first, whether served or not.
@@ -37,6 +39,22 @@ pub struct ChannelState {
     pub site: Option<[u8; 8]>,
     /// Set until the first promotion after an import.
     pub imported: Option<Imported>,
+}
+
+/// What decides which of a channel's releases one install takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cohort {
+    /// Its lot in every rollout. With none, it is in no rollout.
+    pub seed: Option<[u8; 16]>,
+    /// The release that it has now.
+    pub holds: Option<PatchId>,
+}
+
+impl Cohort {
+    /// The seed of all the installs of one account.
+    pub fn seed_of(account: &str) -> [u8; 16] {
+        *Derive::Cohort.hash(&[account.as_bytes()]).first_chunk().expect("a hash has 32 bytes")
+    }
 }
 
 /// The channel's file, in a format from before ledgers, from which a [`ChannelState`] was taken.
@@ -121,9 +139,9 @@ pub(super) struct Entries {
 }
 
 impl ChannelState {
-    /// The releases that players may install: the live one, and that of a rollout.
+    /// The releases that players may install: the live one, that of a rollout, and the way back.
     pub fn named(&self) -> impl Iterator<Item = PatchId> {
-        self.live.into_iter().chain(self.next)
+        self.live.into_iter().chain(self.next).chain(self.way_back.map(|it| it.manifest))
     }
 
     /// Whether this is one of the [`named`](Self::named) releases.
@@ -141,14 +159,28 @@ impl ChannelState {
         self.served().any(|served| served == patch)
     }
 
-    /// The release for the install with this `cohort` seed. A higher percentage only adds installs.
-    pub fn release_for(&self, cohort: &[u8]) -> Option<PatchId> {
-        let is_drawn = |next: &PatchId| {
-            let hash = Derive::Cohort.hash(&[&next.0, cohort]);
-            let draw = u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
-            draw % 100 < self.percent.into()
-        };
-        self.next.filter(is_drawn).or(self.live)
+    /// The release that an install is to take. Whoever is no install takes the live one.
+    pub fn release_for(&self, cohort: Option<Cohort>) -> Option<PatchId> {
+        let Cohort { seed, holds } = cohort.unwrap_or_default();
+        let way = self.way_back.filter(|it| [Some(it.from), Some(it.manifest)].contains(&holds));
+        self.drawn(seed).or(way.map(|it| it.manifest)).or(self.live)
+    }
+
+    /// Whether an install may go on with this release. The live one and its way back are the same build.
+    /// Whoever is no install may go on with any that is named.
+    pub fn gives(&self, patch: PatchId, cohort: Option<Cohort>) -> bool {
+        match cohort.map(|it| self.drawn(it.seed)) {
+            None => self.names(patch),
+            Some(Some(next)) => patch == next,
+            Some(None) => self.names(patch) && self.next != Some(patch),
+        }
+    }
+
+    /// The rollout's release, if this seed is in it. A higher percentage only adds seeds.
+    fn drawn(&self, seed: Option<[u8; 16]>) -> Option<PatchId> {
+        let hash = Derive::Cohort.hash(&[&self.next?.0, &seed?]);
+        let draw = u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
+        self.next.filter(|_| draw % 100 < self.percent.into())
     }
 
     /// The state after two branches have each changed the channel. No clock chooses between releases.
@@ -180,7 +212,8 @@ impl ChannelState {
     pub(super) fn disputed(&self) -> Self {
         let earlier = distinct(self.served());
         let former = distinct(self.named().chain(self.former.iter().copied()));
-        Self { live: None, next: None, percent: 0, earlier, former, imported: None, ..*self }
+        let (live, next, percent, way_back, imported) = Default::default();
+        Self { live, next, percent, way_back, earlier, former, imported, ..*self }
     }
 
     fn check(&self) -> Result<(), LedgerError> {

@@ -347,7 +347,8 @@ fn a_rollout_only_adds_installs_as_it_grows() {
     let (live, next) = (Some(release(1).id()), Some(release(2).id()));
     let takers = |percent| {
         let channel = ChannelState { live, next, percent, ..ChannelState::default() };
-        Vec::from_iter((0..2000_u32).filter(|it| channel.release_for(&it.to_le_bytes()) == next))
+        let cohort = |it: &u128| Some(Cohort { seed: Some(it.to_le_bytes()), holds: None });
+        Vec::from_iter((0..2000).filter(|it| channel.release_for(cohort(it)) == next))
     };
     assert_eq!([0, 100].map(|it| takers(it).len()), [0, 2000]);
     let (few, more) = (takers(5), takers(25));

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use super::Manifest;
 use crate::{
-    ChannelState, Followed, Game, KeyRole, Ledger, Memory, PeerId, Relation, Statement, UnlockKey,
-    Unlocking,
+    ChannelState, Cohort, Draft, Followed, Game, KeyRole, Ledger, Memory, PatchId, PeerId,
+    Relation, Statement, UnlockKey, Unlocking,
 };
 
 impl Manifest {
@@ -84,7 +84,14 @@ impl Manifest {
     fn stands_if(&self, is_kept: bool) -> bool {
         let Some(memory) = self.memory() else { return self.withdrawal().is_none() };
         let mut named = self.origin_keys().chain([self.publisher(), self.terms().admission]);
+        // A way back falls with its release at once, though a withdrawal may reach the ledger only later.
+        let entry = self.ledger().and_then(|it| it.release(self.id()));
+        let is_stopped = |old: &PatchId| {
+            let reason = memory.withdrawal(*old).and_then(|it| it.reason_for(*old));
+            reason.is_some_and(|it| it != Draft::REISSUE_REASON)
+        };
         self.withdrawal().is_none()
+            && !entry.is_some_and(|it| it.predecessors.iter().any(is_stopped))
             && !named.any(|key| memory.is_revoked(key))
             && (self.publisher() == memory.game().owner() || is_kept)
     }
@@ -120,6 +127,11 @@ impl Manifest {
     /// The channel by which the manifest was found.
     pub fn followed(&self) -> Option<&Followed> {
         self.followed.as_deref()
+    }
+
+    /// The install for which that channel was read.
+    pub fn cohort(&self) -> Option<Cohort> {
+        self.followed()?.cohort
     }
 
     /// That channel's state in the latest ledger.

@@ -30,6 +30,6 @@ pub(crate) fn kept_manifest(install: &Path, location: &Path) -> Result<Option<Lo
         return Ok(Some(Loaded { manifest, found_at }));
     }
     let (location, manifest_at) = (location.into(), Vec::from_iter(found_at));
-    let followed = Followed { name, location, hints: Vec::new(), manifest_at };
+    let followed = Followed { name, location, hints: Vec::new(), manifest_at, cohort: None };
     Ok(Some(Loaded { manifest: manifest.following(followed), found_at: None }))
 }

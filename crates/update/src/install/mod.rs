@@ -20,6 +20,7 @@ mod changes;
 mod choice;
 mod choosing;
 mod clearing;
+mod cohort;
 mod commit;
 mod condition;
 mod deadline;
@@ -91,6 +92,7 @@ mod written;
 use std::collections::BTreeSet;
 
 pub(crate) use ahead::{cost, is_fetched, settle_fetch};
+pub(crate) use cohort::{cohort_of, keep_seed};
 pub(crate) use condition::recorded;
 pub use condition::{Condition, Installed, installed};
 pub(crate) use disk::Disk;

@@ -219,7 +219,7 @@ impl Base {
     }
 
     /// The same segment, at its offset in the new release.
-    fn listed(&self, segment: &Segment, packer: &mut Packer) -> Segment {
+    pub(super) fn listed(&self, segment: &Segment, packer: &mut Packer) -> Segment {
         let inside = segment.offset % self.release.manifest().layout().stride();
         Segment { offset: packer.list(self.object_of(segment)) + inside, ..segment.clone() }
     }

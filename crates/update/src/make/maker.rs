@@ -81,7 +81,11 @@ impl Maker<'_> {
     }
 
     /// A part's delta reads only what the players of that part have, and no file that the game changes.
-    fn pack_deltas(&mut self, index: &mut Index, owners: &Ownership) -> Result<(), Error> {
+    pub(super) fn pack_deltas(
+        &mut self,
+        index: &mut Index,
+        owners: &Ownership,
+    ) -> Result<(), Error> {
         for old @ Tree { name, build, .. } in &self.old {
             let mut delta = Payload::new(name.clone(), build.clone());
             let (had, mut seen) =

@@ -16,6 +16,7 @@ mod payload;
 mod played;
 mod sealing;
 mod tree;
+mod way_back;
 mod wishes;
 
 use std::path::{Path, PathBuf};

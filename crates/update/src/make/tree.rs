@@ -101,13 +101,7 @@ impl Unhashed {
             build: self.root.clone(),
             reasons: vec![reason.to_string()],
         })?;
-        let starts = starts(&build);
-        let extent = |(entry, &start): (&Arc<Entry>, &u64)| Extent {
-            start,
-            place: Some((self.root.join(&entry.path).into(), 0)),
-        };
-        let extents = build.entries().iter().zip(&starts).map(extent).collect();
-        Ok(Tree { name: name_of(&self.root), root: self.root, build, recorded, starts, extents })
+        Ok(Tree { recorded, ..Tree::in_folder(self.root, build) })
     }
 
     fn hash_files(&mut self, piece_len: u32, progress: &Progress) -> Result<(), Error> {
@@ -141,6 +135,17 @@ impl Unhashed {
 }
 
 impl Tree {
+    /// The folder `root`, which has been found to hold this build.
+    pub(super) fn in_folder(root: PathBuf, build: Build) -> Self {
+        let starts = starts(&build);
+        let extent = |(entry, &start): (&Arc<Entry>, &u64)| Extent {
+            start,
+            place: Some((root.join(&entry.path).into(), 0)),
+        };
+        let extents = build.entries().iter().zip(&starts).map(extent).collect();
+        Self { name: name_of(&root), root, build, recorded: None, starts, extents }
+    }
+
     pub(super) fn of_release(name: &str, build: &Build, extents: Vec<Extent>) -> Self {
         let (starts, recorded) = (starts(build), Some(build.clone()));
         Self {
@@ -237,8 +242,15 @@ impl Tree {
     /// These ranges of the files, end to end, with zeros for what it does not [have](Self::has).
     pub(super) fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<u8>, Error> {
         let mut bytes = vec![0; ranges.iter().map(|it| (it.end - it.start) as usize).sum()];
-        let mut unfilled = &mut bytes[..];
-        for Range { mut start, end } in ranges.iter().cloned() {
+        self.read_into(ranges.iter().cloned(), &mut bytes).map(|()| bytes)
+    }
+
+    fn read_into(
+        &self,
+        ranges: impl Iterator<Item = Range<u64>>,
+        mut unfilled: &mut [u8],
+    ) -> Result<(), Error> {
+        for Range { mut start, end } in ranges {
             while start < end {
                 let next = self.extents.partition_point(|it| it.start <= start);
                 let extent = &self.extents[next - 1];
@@ -250,18 +262,21 @@ impl Tree {
                 start += len;
             }
         }
-        Ok(bytes)
+        Ok(())
     }
 
     /// These pieces, end to end, if they are still what was hashed.
     pub(super) fn read_pieces(&self, pieces: &[Piece]) -> Result<Vec<u8>, Error> {
         let mut bytes = Vec::with_capacity(pieces.iter().map(|piece| piece.len as usize).sum());
         for piece in pieces {
-            let (start, path) = (bytes.len(), self.file(piece));
+            let (start, offset) = (bytes.len(), self.starts[piece.entry] + piece.offset);
             bytes.resize(start + piece.len as usize, 0);
-            read_at(&path, piece.offset, &mut bytes[start..])?;
+            self.read_into(
+                std::iter::once(offset..offset + u64::from(piece.len)),
+                &mut bytes[start..],
+            )?;
             if Digest::of(&bytes[start..]) != piece.hash {
-                return Err(Error::BuildChanged(path.to_path_buf()));
+                return Err(Error::BuildChanged(self.file(piece).to_path_buf()));
             }
         }
         Ok(bytes)

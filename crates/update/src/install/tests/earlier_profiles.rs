@@ -41,7 +41,8 @@ fn vet(install: &Path, channel: &Path, manifest: &Path, owner: &Path) -> Result<
     draft.import_channel(file.name(), file.state());
     let ledger = draft.sign(&patchswarm_runtime::files::read_key(owner).unwrap(), 0).unwrap();
     let (name, location) = (file.name().into(), channel.into());
-    let followed = Followed { name, location, hints: Vec::new(), manifest_at: Vec::new() };
+    let followed =
+        Followed { name, location, hints: Vec::new(), manifest_at: Vec::new(), cohort: None };
     let manifest = manifest.of_product(file.game().product()).with_ledger(&ledger).0;
     let options = Options::new(manifest.following(followed), install.into());
     profile_of(install).vet(Some(&Disk::new(install).unwrap()), options.request())
