@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use patchswarm_protocol::{Event, Line};
 use patchswarm_scenario::{AttackKind, Bound, Patch, Peer, PeerIndex, Plan, RunFolder, Timeline};
 use patchswarm_trust::{Digest, Manifest, Proof};
 use rayon::prelude::*;
 
-use crate::records::{Proofs, Source};
+use crate::local::has_real_installs;
+use crate::records::{Proofs, Source, copy_from};
+use crate::releases::Releases;
 use crate::{CheckError, Report, Summary, local};
 
 /// How every line of a record begins.
@@ -40,9 +42,12 @@ pub fn summarise_folder(
     // A kept simulation has published a smaller patch than its plan's.
     let byte_scale = plan.patch_bytes.max(1) as f64 / manifest.layout().size().max(1) as f64;
     let payloads = plan.is_update().then(|| read_payloads(folder, manifest)).transpose()?;
-    let byte_scale = if plan.is_update() { 1.0 } else { byte_scale };
+    let byte_scale = if has_real_installs(plan, timeline) { 1.0 } else { byte_scale };
     let files = Files { folder, plan, patch: plan.patch(), payloads };
-    local::summarise(plan, timeline, manifest, byte_scale, &files)
+    let paths = (1..=plan.hotfixes.len()).map(|release| folder.manifest_of(release));
+    let hotfixes: Vec<_> =
+        paths.take_while(|it| it.exists()).map(manifest_at).collect::<Result<_, _>>()?;
+    local::summarise(plan, timeline, &Releases::new(manifest, &hotfixes), byte_scale, &files)
 }
 
 /// A release cannot be computed from the seed alone, so its file is checked against the manifest.
@@ -65,8 +70,12 @@ pub(crate) fn read_deeds(folder: &RunFolder, plan: &Plan) -> Vec<(AttackKind, De
 }
 
 pub(crate) fn read_manifest(folder: &RunFolder) -> Result<Manifest, CheckError> {
-    let failed = |reason: String| CheckError::Manifest { path: folder.manifest(), reason };
-    let bytes = fs::read(folder.manifest()).map_err(|error| failed(error.to_string()))?;
+    manifest_at(folder.manifest())
+}
+
+fn manifest_at(path: PathBuf) -> Result<Manifest, CheckError> {
+    let failed = |reason: String| CheckError::Manifest { path: path.clone(), reason };
+    let bytes = fs::read(&path).map_err(|error| failed(error.to_string()))?;
     Manifest::from_bytes(&bytes).map_err(|error| failed(error.to_string()))
 }
 
@@ -99,12 +108,17 @@ impl Source for Files<'_> {
         }
     }
 
-    fn read_patch(&self, offset: u64, buffer: &mut [u8]) {
-        let Some(payloads) = &self.payloads else { return self.patch.fill(offset, buffer) };
-        let rest = payloads.get(offset as usize..).unwrap_or_default();
-        let (within, padding) = buffer.split_at_mut(rest.len().min(buffer.len()));
-        within.copy_from_slice(&rest[..within.len()]);
-        padding.fill(0);
+    fn read(&self, releases: &Releases, object: u32, buffer: &mut [u8]) {
+        let offset = releases.layout().offset(object);
+        match (&self.payloads, releases.object(object).filter(|_| self.plan.channel)) {
+            // What cannot be read stays zero, and so fails its hash.
+            (_, Some(object)) => {
+                let bytes = fs::read(self.folder.objects().join(object.path()));
+                copy_from(&bytes.unwrap_or_default(), 0, buffer);
+            }
+            (Some(payloads), None) => copy_from(payloads, offset, buffer),
+            (None, None) => self.patch.fill(offset, buffer),
+        }
     }
 
     fn map<T: Sync, U: Send>(&self, items: &[T], work: impl Fn(&T) -> U + Sync + Send) -> Vec<U> {

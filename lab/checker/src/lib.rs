@@ -14,12 +14,14 @@
 mod course;
 mod figures;
 mod folder;
+mod following;
 mod life;
 mod local;
 mod name;
 pub mod page;
 mod parallel;
 mod records;
+mod releases;
 pub mod report;
 mod share;
 mod spans;
@@ -35,6 +37,7 @@ use patchswarm_trust::Manifest;
 
 pub use folder::{check_folder, summarise_folder};
 pub use records::{Record, Recorded};
+pub use releases::hash_of_objects;
 pub use report::Report;
 pub use share::{ShareSummary, check_shares};
 pub use summary::Summary;
@@ -51,6 +54,8 @@ pub struct Run<'a> {
     pub timeline: &'a Timeline,
     /// What the publisher signed.
     pub manifest: &'a Manifest,
+    /// The manifests of the plan's hotfixes.
+    pub hotfixes: &'a [Manifest],
     /// How many of the plan's bytes one byte of a block stands for; 1 for real processes.
     pub byte_scale: f64,
 }
@@ -85,10 +90,12 @@ pub enum CheckError {
     WrongPatch(u32),
 }
 
-/// Judges a launch held in memory. `records` follows [`Plan::peers`].
+/// Judges a launch held in memory. `records` follows [`Plan::peers`]. In the `patch`, each hotfix's new
+/// objects follow the first release's, as further generations.
 pub fn check(run: &Run, patch: &[u8], records: &[impl Recorded]) -> Result<Report, CheckError> {
-    let Run { plan, bound, timeline, manifest, byte_scale } = *run;
+    let Run { plan, bound, timeline, manifest, hotfixes, byte_scale } = *run;
+    let releases = releases::Releases::new(manifest, hotfixes);
     let source = records::InMemory { patch, records };
-    let summary = local::summarise(plan, timeline, manifest, byte_scale, &source)?;
+    let summary = local::summarise(plan, timeline, &releases, byte_scale, &source)?;
     Ok(Report::merge(plan, bound, manifest, vec![summary]))
 }

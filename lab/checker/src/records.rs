@@ -4,6 +4,8 @@ use patchswarm_protocol::Line;
 use patchswarm_scenario::PeerIndex;
 use patchswarm_trust::Proof;
 
+use crate::releases::Releases;
+
 /// What one peer has left behind, in memory.
 pub trait Recorded: Sync {
     /// Goes through all its runs, in order.
@@ -58,8 +60,8 @@ pub(crate) trait Source: Sync {
 
     fn proofs(&self, peer: PeerIndex) -> Proofs;
 
-    /// Reads the patch into a buffer of zeros, and leaves those that lie past its end.
-    fn read_patch(&self, offset: u64, buffer: &mut [u8]);
+    /// Reads an object into a buffer of zeros, and leaves those for which there is nothing.
+    fn read(&self, releases: &Releases, object: u32, buffer: &mut [u8]);
 
     /// Works through `items` on as many threads as this source may use, keeping their order.
     fn map<T: Sync, U: Send>(&self, items: &[T], work: impl Fn(&T) -> U + Sync + Send) -> Vec<U>;
@@ -87,13 +89,18 @@ impl<R: Recorded> Source for InMemory<'_, R> {
         }
     }
 
-    fn read_patch(&self, offset: u64, buffer: &mut [u8]) {
-        let rest = self.patch.get(offset as usize..).unwrap_or_default();
-        let len = rest.len().min(buffer.len());
-        buffer[..len].copy_from_slice(&rest[..len]);
+    fn read(&self, releases: &Releases, object: u32, buffer: &mut [u8]) {
+        copy_from(self.patch, releases.layout().offset(object), buffer);
     }
 
     fn map<T: Sync, U: Send>(&self, items: &[T], work: impl Fn(&T) -> U + Sync + Send) -> Vec<U> {
         crate::parallel::map(items, work)
     }
+}
+
+/// Fills as much of `buffer` as `bytes` have from `offset` on.
+pub(crate) fn copy_from(bytes: &[u8], offset: u64, buffer: &mut [u8]) {
+    let rest = bytes.get(offset as usize..).unwrap_or_default();
+    let len = rest.len().min(buffer.len());
+    buffer[..len].copy_from_slice(&rest[..len]);
 }

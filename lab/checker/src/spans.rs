@@ -12,6 +12,8 @@ pub(crate) const NEVER: Time = Time::MAX / 4;
 /// Earlier than any run, yet safe to subtract from.
 pub(crate) const DAWN: Time = -NEVER;
 
+pub(crate) const SECOND: Time = 1_000_000;
+
 /// Converts a time of the records' clock.
 pub(crate) fn since(release_us: u64, t_us: u64) -> Time {
     t_us.min(NEVER as u64) as Time - release_us as Time

@@ -1,7 +1,7 @@
 //! What one machine's peers did, reduced to what the swarm-wide promises and the report need.
 //!
-//! Nothing here grows with the number of blocks: only with generations, neighbours, expulsions and
-//! keys.
+//! Nothing here grows with the number of blocks: only with generations, neighbours, expulsions, keys
+//! and the seconds of a launch on a channel.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::course::Course;
 use crate::figures::Blocks;
+use crate::following::Following;
 use crate::life::Life;
 pub(crate) use crate::name::Name;
 use crate::spans::{NEVER, Span, Spans, Time};
@@ -26,6 +27,8 @@ pub struct Summary {
     pub(crate) end: Time,
     pub(crate) machine: Option<Machine>,
     pub(crate) mirror_bytes: u64,
+    /// When each of the later ledgers of a launch on a channel came out.
+    pub(crate) ledger_times: Vec<Time>,
     pub(crate) peers: BTreeMap<PeerIndex, PeerSummary>,
     pub(crate) keys: Keys,
     pub(crate) breaches: Breaches,
@@ -56,6 +59,7 @@ pub(crate) struct Conduct {
     pub(crate) unchecked_peak_bytes: u64,
     pub(crate) blocks: Blocks,
     pub(crate) course: Course,
+    pub(crate) following: Following,
     /// When it was refused or, if it is an origin, doubted its own clock.
     pub(crate) refusals: Spans,
     /// When each of those began, even if a correction ended it at once.

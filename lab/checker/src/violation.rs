@@ -107,6 +107,21 @@ pub enum Promise {
     /// A player that reaches an origin gets its confirmation.
     #[serde(rename = "8g")]
     GetsItsConfirmation,
+    /// A player installs only a release that its channel offers it.
+    #[serde(rename = "9a")]
+    InstallsWhatIsOffered,
+    /// The objects that only a withdrawn release lists are neither fetched nor served.
+    #[serde(rename = "9b")]
+    WithdrawnIsNotServed,
+    /// A closed channel's objects go only to the tickets that admit to it.
+    #[serde(rename = "9c")]
+    ClosedStaysClosed,
+    /// A player that stays ends with the release that its channel offers.
+    #[serde(rename = "9d")]
+    GetsTheHotfix,
+    /// No player needs a new ticket for a later release.
+    #[serde(rename = "9e")]
+    KeepsItsTicket,
 }
 
 impl fmt::Display for Promise {

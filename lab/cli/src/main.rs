@@ -70,6 +70,11 @@ struct RunArgs {
     /// Ship the whole game to every player, whatever version they have
     #[arg(long)]
     no_deltas: bool,
+    // Gains a control for what a hotfix costs. Off because the scenario says what happens. Turn it on
+    // for that comparison. See journal/hotfixes-in-the-lab.md.
+    /// Leave out every hotfix, and keep the game on its channel
+    #[arg(long)]
+    no_hotfixes: bool,
     /// How links are imposed [default: loopback in a fleet or if it can impose the scenario, else kernel]
     #[arg(long, value_name = "loopback|kernel")]
     net: Option<Mode>,
@@ -134,6 +139,7 @@ fn run(args: &RunArgs) -> Result<bool> {
     let scenario = if args.no_attacks { scenario.without_attacks() } else { scenario };
     let scenario = if args.clean_lines { scenario.on_clean_lines() } else { scenario };
     let scenario = if args.no_deltas { scenario.without_deltas() } else { scenario };
+    let scenario = if args.no_hotfixes { scenario.without_hotfixes() } else { scenario };
     let lab = std::env::current_exe().context("cannot find this program's own path")?;
     let programs = Programs { peer: lab.with_file_name("patchswarm"), attacker: lab };
     if let (Some(_), Some(keep)) = (&args.share.fleet, &args.keep) {

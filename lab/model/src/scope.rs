@@ -31,7 +31,7 @@ pub(crate) fn check(plan: &Plan) -> Result<(), Unmodelled> {
     if plan.peers.iter().any(|peer| peer.min_mbit.is_some()) {
         return refuse("min_mbit");
     }
-    if plan.is_update() {
+    if plan.has_installs() {
         return refuse("installs");
     }
     if !plan.mirrors.is_empty() {

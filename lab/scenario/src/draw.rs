@@ -38,6 +38,8 @@ impl Plan {
             correct_clocks: scenario.correct_clocks,
             withdrawals: scenario.withdrawals.clone(),
             changes: scenario.changes.clone(),
+            channel: scenario.has_channel(),
+            hotfixes: scenario.hotfixes.clone(),
             steps: Vec::new(),
         };
         schedule(&mut plan, &scenario.faults, &mut rng);
@@ -71,6 +73,7 @@ impl Peer {
             changed_percent: group.changed_percent,
             linger_us: group.linger_s.map(micros),
             commits: group.commits,
+            beta: group.beta,
             upload_copies: group.upload_copies,
             goal_us: group.goal_s.map(micros),
             min_mbit: group.min_mbit,

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
-use crate::Line;
+use crate::{Hotfix, Line};
 
 /// One launch: the patch, who takes part, their links and what goes wrong.
 ///
@@ -42,6 +42,9 @@ pub struct Scenario {
     /// Whether refused peers correct their clocks, as the product's do by default. Otherwise they wait.
     #[serde(default)]
     pub correct_clocks: bool,
+    /// Whether the patch is a game's release on a channel, which servers and players follow. A hotfix implies it.
+    #[serde(default)]
+    pub channel: bool,
     /// Who takes part.
     #[serde(rename = "group")]
     pub groups: Vec<Group>,
@@ -60,6 +63,9 @@ pub struct Scenario {
     /// Each other change of the game's ledger.
     #[serde(default, rename = "change")]
     pub changes: Vec<Change>,
+    /// Each later release, in order.
+    #[serde(default, rename = "hotfix")]
+    pub hotfixes: Vec<Hotfix>,
 }
 
 impl Scenario {
@@ -97,6 +103,9 @@ pub struct Group {
     /// Whether players go on to change their game once they have saved, which takes a yes.
     #[serde(default)]
     pub commits: bool,
+    /// Whether these players follow the beta channel. Only their tickets admit to it.
+    #[serde(default)]
+    pub beta: bool,
     /// Players stop serving once they have sent the patch this many times over. At zero they never serve.
     pub upload_copies: Option<f64>,
     /// Mirrors make up what the swarm would not deliver within this long of each start.

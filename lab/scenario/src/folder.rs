@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Peer, Plan, Timeline};
+use crate::{Peer, Plan, Release, Timeline};
 
 const TIMELINE: &str = "timeline.json";
 
@@ -50,6 +50,19 @@ impl RunFolder {
     /// The publisher's manifest.
     pub fn manifest(&self) -> PathBuf {
         self.root.join("patch.manifest")
+    }
+
+    /// Any release's manifest. A hotfix's is there once it has been pushed.
+    pub fn manifest_of(&self, release: Release) -> PathBuf {
+        match release {
+            0 => self.manifest(),
+            _ => self.root.join(format!("hotfix-{release}.manifest")),
+        }
+    }
+
+    /// In a launch on a channel, the objects of all releases, each at `HH/HASH`.
+    pub fn objects(&self) -> PathBuf {
+        self.root.join("objects")
     }
 
     /// All that belongs to one peer.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Patch, Plan};
+use crate::{Patch, Plan, Release};
 
 /// Not a power of two, so that one asset more or less shifts every later piece of its file.
 const ASSET_LEN: u64 = 50_000;
@@ -20,6 +20,11 @@ impl Plan {
     /// Whether the launch is of a release, which players fetch with `update`.
     pub fn is_update(&self) -> bool {
         self.peers.iter().any(|peer| peer.changed_percent.is_some())
+    }
+
+    /// Whether real players run `update`, and so install a game and not one file.
+    pub fn has_installs(&self) -> bool {
+        self.channel || self.is_update()
     }
 
     /// Each older version that some player has, as the share of the game that has changed since.
@@ -60,21 +65,47 @@ impl Plan {
         (0..assets).filter_map(asset).chain((changed_percent > 0.0).then_some(dropped))
     }
 
-    /// The hash of each of that version's files.
-    pub fn hashes(&self, changed_percent: f64) -> Hashes {
-        let mut hashers = BTreeMap::<String, blake3::Hasher>::new();
-        for (path, bytes) in self.build(changed_percent) {
-            hashers.entry(path).or_default().update(&bytes);
-        }
-        hashers.into_iter().map(|(path, hasher)| (path, hasher.finalize().into())).collect()
+    /// The files of a release, likewise. Half of a hotfix's bytes replace a stretch of its base's
+    /// assets, and the rest are a new file.
+    pub fn build_of(&self, release: Release) -> Box<dyn Iterator<Item = (String, Vec<u8>)> + '_> {
+        let Some(base) = self.base_of(release) else { return Box::new(self.build(0.0)) };
+        let len = self.hotfix_bytes(release);
+        let seed = self.seed.wrapping_add(release as u64);
+        let own = move |asset: u64, len: u64| {
+            let mut bytes = vec![0; len as usize];
+            Patch::new(!seed, u64::MAX).fill(asset * ASSET_LEN, &mut bytes);
+            bytes
+        };
+        let (replaced, first) = (len / 2 / ASSET_LEN, self.patch_bytes / 2 / ASSET_LEN);
+        let replace = move |(number, (path, bytes)): (u64, (String, Vec<u8>))| match number
+            .checked_sub(first)
+            .filter(|&it| it < replaced)
+        {
+            Some(asset) => (path, own(asset, bytes.len() as u64)),
+            None => (path, bytes),
+        };
+        let add = move |asset: u64| {
+            (format!("hotfix-{release}.pak"), own(asset, ASSET_LEN.min(len - asset * ASSET_LEN)))
+        };
+        let added = (replaced..len.div_ceil(ASSET_LEN)).map(add);
+        Box::new((0..).zip(self.build_of(base)).map(replace).chain(added))
     }
 
-    /// The [`hash_of_folder`] of an install that is up to date, and still has its save.
-    pub fn hash_of_install(&self) -> [u8; 32] {
-        let mut files = self.hashes(0.0);
+    /// The [`hash_of_folder`] of an install that has this release, and still has its save.
+    pub fn hash_of_install(&self, release: Release) -> [u8; 32] {
+        let mut files = hashes(self.build_of(release));
         files.insert(SAVE.0.into(), blake3::hash(SAVE.1).into());
         hash_of_folder(&files)
     }
+}
+
+/// The hash of each of a build's files.
+pub fn hashes(build: impl Iterator<Item = (String, Vec<u8>)>) -> Hashes {
+    let mut hashers = BTreeMap::<String, blake3::Hasher>::new();
+    for (path, bytes) in build {
+        hashers.entry(path).or_default().update(&bytes);
+    }
+    hashers.into_iter().map(|(path, hasher)| (path, hasher.finalize().into())).collect()
 }
 
 /// One hash for all of a folder's files.

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttackKind, Change, Cut, Group, Line, Link, Nat, Patch, PeerIndex, Role, Scenario, Step,
-    Withdrawal,
+    AttackKind, Change, Cut, Group, Hotfix, Line, Link, Nat, Patch, PeerIndex, Release, Role,
+    Scenario, Step, Turn, Withdrawal,
 };
 
 /// Everything that a harness must do. Times are microseconds from release.
@@ -60,6 +60,12 @@ pub struct Plan {
     /// As in the scenario.
     #[serde(default)]
     pub changes: Vec<Change>,
+    /// See [`Scenario::channel`]. It is set whenever there is a hotfix.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub channel: bool,
+    /// As in the scenario; see [`Plan::offers`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hotfixes: Vec<Hotfix>,
     /// Arrivals, faults and their undoing before the deadline, in order.
     pub steps: Vec<Step>,
 }
@@ -106,6 +112,9 @@ pub struct Peer {
     /// Whether it changes its game once it has saved.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub commits: bool,
+    /// Whether it follows the beta channel.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub beta: bool,
     /// Its `--upload-budget`, in patches.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub upload_copies: Option<f64>,
@@ -178,6 +187,8 @@ pub enum Effect {
     Replaces,
     /// The release is withdrawn.
     Withdraws,
+    /// The studio takes this turn with a later release.
+    Hotfix(Release, Turn),
 }
 
 impl Plan {
@@ -220,7 +231,8 @@ impl Plan {
 
     /// Whether the game has a ledger. A plain launch has none.
     pub fn has_ledger(&self) -> bool {
-        !self.withdrawals.is_empty()
+        self.channel
+            || !self.withdrawals.is_empty()
             || !self.changes.is_empty()
             || self.peers.iter().any(|it| it.commits)
     }
@@ -240,7 +252,7 @@ impl Plan {
             planned(it.at_s, it.origins, it.store_s, effect)
         };
         let mut all = Vec::from_iter(self.true_withdrawals().map(withdrawal));
-        all.extend(self.changes.iter().map(change));
+        all.extend(self.changes.iter().map(change).chain(self.hotfix_ledgers()));
         all.sort_by_key(|it| it.at_us);
         all
     }
@@ -253,7 +265,11 @@ impl Plan {
     /// The keys in use that only the simulator can carry out.
     pub fn simulator_keys(&self) -> Vec<&'static str> {
         let any = |has: fn(&Peer) -> bool| self.peers.iter().any(has);
+        let any_hotfix = |has: fn(&Hotfix) -> bool| self.hotfixes.iter().any(has);
         let keys = [
+            ("beta", any(|peer| peer.beta) || any_hotfix(|it| it.beta)),
+            ("drops_percent", any_hotfix(|it| it.drops_percent > 0.0)),
+            ("a hotfix's origins", any_hotfix(|it| it.origins.is_some())),
             ("withdrawal", !self.withdrawals.is_empty()),
             ("change", !self.changes.is_empty()),
             ("commits", any(|peer| peer.commits)),

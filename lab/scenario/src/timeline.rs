@@ -20,6 +20,10 @@ pub struct Timeline {
     /// All that the web mirrors sent.
     #[serde(default)]
     pub mirror_bytes: u64,
+    /// When the store got each of [`Plan::later_ledgers`](crate::Plan::later_ledgers) in a launch on a
+    /// channel, as far as the run came.
+    #[serde(default)]
+    pub ledgers_us: Vec<u64>,
     /// How the test bed itself fared; a simulation has none.
     pub machine: Option<Machine>,
 }
@@ -110,7 +114,9 @@ pub enum Event {
         /// That peer's key.
         culprit: Bytes32,
     },
-    /// Something that bears on a withdrawal. Only the simulator sees this.
+    /// It said that its ticket does not do for a release.
+    NeededTicket,
+    /// Something that bears on a withdrawal. The test bed sees only receipts.
     Statements {
         /// What it was.
         seen: Seen,
@@ -131,7 +137,7 @@ pub enum Event {
     },
 }
 
-/// What the simulator sees of a peer's dealings with the ledger and with withdrawals.
+/// What a harness sees of a peer's dealings with the ledger and with withdrawals.
 ///
 /// A `ledger` is one of the launch's, by its number: 0 for the first, and then as in
 /// [`Plan::later_ledgers`](crate::Plan::later_ledgers).

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use crate::{
-    Change, Fault, FaultKind, Group, Line, Link, Nat, Role, Scenario, TIME_SERVERS, TimeFault,
-    Withdrawal,
+    Change, Fault, FaultKind, Group, Hotfix, Line, Link, Nat, Role, Scenario, TIME_SERVERS,
+    TimeFault, Withdrawal,
 };
 
 /// A fault that repeats more often than this is a typing mistake, and would
@@ -62,7 +62,40 @@ impl Scenario {
         for (i, withdrawal) in self.withdrawals.iter().enumerate() {
             self.check_withdrawal(withdrawal).map_err(at(format!("withdrawal {}", i + 1)))?;
         }
+        for (i, hotfix) in self.hotfixes.iter().enumerate() {
+            let before = self.hotfixes[..i].last();
+            self.check_hotfix(hotfix, before).map_err(at(format!("hotfix {}", i + 1)))?;
+        }
         Ok(())
+    }
+
+    fn check_hotfix(&self, hotfix: &Hotfix, before: Option<&Hotfix>) -> Check {
+        let Hotfix { percent, drops_percent, rollout_percent, complete_s, origins, .. } = *hotfix;
+        require(percent > 0.0 && percent <= 100.0, "percent must be above 0 and at most 100")?;
+        require(
+            (0.0..100.0).contains(&drops_percent),
+            "drops_percent must be from 0 to under 100",
+        )?;
+        require(
+            rollout_percent.is_none_or(|it| (1..100).contains(&it) && !hotfix.beta),
+            "rollout_percent must be from 1 to 99, and cannot go with beta",
+        )?;
+        require(
+            complete_s.is_none() || hotfix.is_a_trial(),
+            "complete_s needs rollout_percent or beta",
+        )?;
+        require(
+            before.is_none_or(|it| !it.is_a_trial() || it.turns().count() > 1),
+            "the rollout or beta before it needs a complete_s or a rollback_s",
+        )?;
+        let mut last_s = before.and_then(|it| it.turns().last()).map(|(at_s, _)| at_s);
+        hotfix.turns().try_for_each(|(at_s, _)| {
+            self.check_change(&Change { at_s, origins, store_s: None, replaces: false })?;
+            require(
+                last_s.replace(at_s).is_none_or(|it| it < at_s),
+                "at_s, complete_s and rollback_s must rise, from one hotfix to the next too",
+            )
+        })
     }
 
     fn check_time_fault(&self, fault: &TimeFault) -> Check {
@@ -86,6 +119,16 @@ impl Scenario {
         positive("warm_up_s", self.warm_up_s)?;
         positive("due_s", self.due_s)?;
         positive("buffer_ms", self.buffer_ms)?;
+        let has_older_versions = self.groups.iter().any(|it| it.changed_percent.is_some());
+        require(
+            !self.has_channel()
+                || (self.withdrawals.is_empty() && self.changes.is_empty() && !has_older_versions),
+            "a launch on a channel takes no withdrawal, change or changed_percent; give a hotfix a rollback_s",
+        )?;
+        require(
+            !self.has_channel() || self.patch_mib > 0.0,
+            "a game on a channel cannot be empty",
+        )?;
         let has_origin = self.groups.iter().any(|g| g.role == Role::Origin && g.count > 0);
         require(has_origin, "a launch needs an origin; add a group with role = \"origin\"")
     }
@@ -123,6 +166,10 @@ impl Scenario {
             is_honest_player
                 || !(group.commits || group.upload_copies.or(group.disk_mb_s).is_some()),
             "disk_mb_s, commits and upload_copies are for honest players",
+        )?;
+        require(
+            !group.beta || (group.role == Role::Player && self.has_channel()),
+            "beta is for the players of a launch on a channel",
         )?;
         require(group.clock_offset_s.is_finite(), "clock_offset_s must be finite")?;
         not_negative("attack_from_s", group.attack_from_s)?;
@@ -341,7 +388,15 @@ mod tests {
     #[test]
     fn mistakes_are_named() {
         let fault = |rest: &str| format!("[[fault]]\nat_s = 1\n{rest}");
+        let hotfix = |rest: &str| format!("[[hotfix]]\nat_s = 5\npercent = 1\n{rest}\n");
         for (rest, expected) in [
+            (hotfix("rollback_s = 5"), "hotfix 1: at_s, complete_s and rollback_s must rise"),
+            (hotfix("") + &hotfix(""), "hotfix 2: at_s, complete_s and rollback_s must rise"),
+            (hotfix("beta = true") + &hotfix(""), "hotfix 2: the rollout or beta before it"),
+            (hotfix("complete_s = 9"), "needs rollout_percent or beta"),
+            (hotfix("rollout_percent = 100"), "from 1 to 99"),
+            (hotfix("[[change]]\nat_s = 1"), "takes no withdrawal"),
+            ("beta = true".into(), "players of a launch on a channel"),
             ("colour = 1".into(), "unknown field `colour`"),
             ("attack = 'tickle'".into(), "unknown variant `tickle`"),
             ("arrive_s = [5, 1]".into(), "group \"home\": arrive_s"),

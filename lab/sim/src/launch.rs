@@ -172,8 +172,8 @@ fn ensure_simulable(plan: &Plan) -> Result<()> {
         "the simulator cannot share out a mirror's uplink; raise its up_mbit to {demand}, or use `run`"
     );
     anyhow::ensure!(
-        !plan.is_update(),
-        "the simulator has no installs for changed_percent; use `run`"
+        !plan.has_installs(),
+        "the simulator has no installs for changed_percent or a channel; use `run`"
     );
     Ok(())
 }

@@ -99,7 +99,7 @@ impl Publisher {
         for planned in &self.planned {
             let mut draft = Draft::after(&last, ChangeId(rng.random()));
             match planned.effect {
-                Effect::None => {}
+                Effect::None | Effect::Hotfix(..) => {}
                 Effect::Withdraws => draft.withdraw(patch, self.withdrawal.clone()),
                 Effect::Replaces => {
                     let (live, earlier) = (Some(PatchId(rng.random())), vec![patch]);

@@ -92,11 +92,11 @@ impl<'a> Display<'a> {
                 let share = done_bytes as f64 / total_bytes.max(1) as f64;
                 self.held_bytes[peer] = (share * self.plan.patch_bytes as f64) as u64;
             }
-            News::Saved => {
+            News::Saved { .. } => {
                 (self.held_bytes[peer], self.saved[peer]) = (self.plan.patch_bytes, true)
             }
             News::Http { ref url } if self.on_loopback => self.headlines.dashboard(peer, url),
-            News::Http { .. } => {}
+            News::Http { .. } | News::NeedsTicket => {}
             News::Expelled { .. } | News::Suspended { .. } => self.headlines.shut_out(peer, news),
             News::Refused { error_ms } => self.headlines.refused(peer, error_ms),
         }

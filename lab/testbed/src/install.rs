@@ -12,27 +12,28 @@ use patchswarm_scenario::timeline::Bytes32;
 use patchswarm_scenario::{Peer, Plan, RunFolder};
 use patchswarm_trust::{Manifest, Terms};
 
-/// The files of the new version, and then of each older one.
 #[derive(Clone)]
-pub(crate) struct Versions(Arc<[Hashes]>);
+pub(crate) struct Versions {
+    /// The files of each release, and then of each older version.
+    all: Arc<[Hashes]>,
+    releases: usize,
+}
 
 /// Writes every version, and has `program` make the release. Its objects, each at its offset, are the run's patch.
-/// `keys` are the secrets that `terms` names, under the names that `release` gives their files.
+/// The `key_folder` has the secrets that `terms` names.
 pub(crate) fn release(
     (plan, folder): (&Plan, &RunFolder),
     program: &Path,
     terms: &Terms,
-    keys: impl Iterator<Item = (String, String)>,
+    key_folder: &Path,
 ) -> Result<Manifest> {
-    let (key_folder, out) = (folder.root().join("keys"), folder.root().join("release"));
-    fs::create_dir(&key_folder)?;
-    keys.into_iter().try_for_each(|(name, text)| fs::write(key_folder.join(name), text))?;
+    let out = folder.root().join("release");
     let mut command = Command::new(program);
     // With some seeds every large file differs, and the build looks like a folder of only the changed files.
     command.args(["release", "--level=1", "--keep=", "--force"]).arg(build_folder(folder, 0.0));
-    write_build(plan, 0.0, &build_folder(folder, 0.0))?;
+    write_build(plan.build(0.0), &build_folder(folder, 0.0))?;
     for older in plan.older_versions() {
-        write_build(plan, older, &build_folder(folder, older))?;
+        write_build(plan.build(older), &build_folder(folder, older))?;
         command.arg("--from").arg(build_folder(folder, older));
     }
     command.args(terms.origins.iter().map(|origin| format!("--origin={}", origin.address)));
@@ -55,9 +56,12 @@ pub(crate) fn public_folder(folder: &RunFolder) -> PathBuf {
     folder.root().join("release/public")
 }
 
-fn write_build(plan: &Plan, changed_percent: f64, root: &Path) -> io::Result<()> {
+pub(crate) fn write_build(
+    mut build: impl Iterator<Item = (String, Vec<u8>)>,
+    root: &Path,
+) -> io::Result<()> {
     fs::create_dir_all(root)?;
-    plan.build(changed_percent).try_for_each(|(path, bytes)| {
+    build.try_for_each(|(path, bytes)| {
         File::options().create(true).append(true).open(root.join(path))?.write_all(&bytes)
     })
 }
@@ -73,28 +77,24 @@ pub(crate) fn furnish(folder: &RunFolder, peer: &Peer) -> io::Result<()> {
     fs::write(install.join(SAVE.0), SAVE.1)
 }
 
-/// Gives `to` all of the release's objects.
-pub(crate) fn link_objects(folder: &RunFolder, to: &Path) -> io::Result<()> {
-    for inner in fs::read_dir(public_folder(folder).join("objects"))?.flatten() {
-        fs::create_dir_all(to.join(inner.file_name()))?;
-        link_files(&inner.path(), &to.join(inner.file_name()))?;
-    }
-    Ok(())
-}
-
-/// Links each of a folder's files into another, or copies it there if that is on another disk.
+/// Links each of a folder's files into another that lacks it, or copies it there if that is on another disk.
 pub(crate) fn link_files(from: &Path, to: &Path) -> io::Result<()> {
     for file in fs::read_dir(from)?.flatten().filter(|file| file.path().is_file()) {
         let link = to.join(file.file_name());
-        fs::hard_link(file.path(), &link).or_else(|_| fs::copy(file.path(), &link).map(drop))?;
+        if !link.exists() {
+            fs::hard_link(file.path(), &link)
+                .or_else(|_| fs::copy(file.path(), &link).map(drop))?;
+        }
     }
     Ok(())
 }
 
 impl Versions {
     pub(crate) fn of(plan: &Plan) -> Self {
-        let all = std::iter::once(0.0).chain(plan.older_versions());
-        Self(all.map(|changed_percent| plan.hashes(changed_percent)).collect())
+        let releases = plan.hotfixes.len() + 1;
+        let older = plan.older_versions().into_iter().map(|it| game::hashes(plan.build(it)));
+        let all = (0..releases).map(|it| game::hashes(plan.build_of(it))).chain(older).collect();
+        Self { all, releases }
     }
 
     /// The hash of the files in `folder`. It is `None` if the update is merely unfinished: the save
@@ -107,8 +107,10 @@ impl Versions {
         }
         let hash = Bytes32(game::hash_of_folder(&found));
         let has_save = found.remove(SAVE.0) == Some(blake3::hash(SAVE.1).into());
-        let is_known = |(path, hash)| self.0.iter().any(|version| version.get(path) == Some(hash));
-        let is_unfinished = has_save && found != self.0[0] && found.iter().all(is_known);
+        let is_known =
+            |(path, hash)| self.all.iter().any(|version| version.get(path) == Some(hash));
+        let is_a_release = self.all[..self.releases].contains(&found);
+        let is_unfinished = has_save && !is_a_release && found.iter().all(is_known);
         Ok((!is_unfinished).then_some(hash))
     }
 }
@@ -129,11 +131,11 @@ mod tests {
             Plan::draw(&include_str!("../../../scenarios/faults/updates.toml").parse().unwrap());
         let judged = |change: &dyn Fn(&Path) -> io::Result<()>| {
             let folder = tempfile::tempdir().unwrap();
-            write_build(&plan, 0.0, folder.path()).unwrap();
+            write_build(plan.build(0.0), folder.path()).unwrap();
             fs::write(folder.path().join(SAVE.0), SAVE.1).unwrap();
             change(folder.path()).unwrap();
             let hash = Versions::of(&plan).judge(folder.path()).unwrap();
-            hash.map(|hash| hash.0 == plan.hash_of_install())
+            hash.map(|hash| hash.0 == plan.hash_of_install(0))
         };
         assert_eq!(judged(&|_| Ok(())), Some(true));
         assert_eq!(judged(&|root| fs::remove_file(root.join("data.pak"))), None);

@@ -6,6 +6,7 @@ mod ending;
 mod faults;
 mod resume;
 mod rot;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::os::unix::process::ExitStatusExt;
@@ -17,7 +18,7 @@ use std::time::Duration;
 use anyhow::Result;
 use mio::{Events, Poll, Token, Waker};
 use patchswarm_scenario::timeline::{Ending, Entry, Event, Moment};
-use patchswarm_scenario::{Action, Audit, PeerIndex, Role, Step, Timeline};
+use patchswarm_scenario::{Action, Audit, PeerIndex, Release, Role, Step, Timeline};
 use rustix::process::Signal;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -55,6 +56,7 @@ pub(crate) struct Launch<'a> {
     /// Scored players that have not saved yet, and still could.
     awaited: BTreeSet<PeerIndex>,
     last_save_us: Option<u64>,
+    turns: turns::Turns,
     /// The run goes on until then for peers that were asked for a proof that no disk has.
     orphans_end_us: u64,
     /// The processes that call players in a culprit's name.
@@ -87,6 +89,8 @@ struct Slot {
     rots: rot::Rots,
     audit: Audit,
     paused: bool,
+    /// The last that it has saved.
+    release: Option<Release>,
 }
 
 impl<'a> Launch<'a> {
@@ -124,6 +128,7 @@ impl<'a> Launch<'a> {
             next_step: 0,
             awaited: plan.scored().collect(),
             last_save_us: None,
+            turns: turns::Turns::of(plan),
             orphans_end_us: 0,
             callers: Vec::new(),
             over: false,
@@ -174,7 +179,8 @@ impl<'a> Launch<'a> {
         let deadline_us = self.timeline.release_us + plan.deadline_us;
         let end_us = match self.last_save_us {
             Some(saved_us) if self.awaited.is_empty() && self.vigil.is_none() => {
-                deadline_us.min(saved_us + 2 * plan.key_interval_us + IN_FLIGHT_US)
+                let judged_us = saved_us + 2 * plan.key_interval_us + IN_FLIGHT_US;
+                deadline_us.min(judged_us.max(self.settled_us()))
             }
             _ => deadline_us,
         };
@@ -222,6 +228,7 @@ impl<'a> Launch<'a> {
             self.stage.peers_here().try_for_each(|peer| self.note_clock(stepped_us, peer))?;
         }
         self.challenge(now_us)?;
+        self.take_turns()?;
         self.cpu.tick(now_us)?;
         self.display.tick(now_us, self.cpu.now);
         Ok(())
@@ -232,9 +239,13 @@ impl<'a> Launch<'a> {
         // In this order, so that its last words are never missed.
         let remains = process.try_reap()?;
         for news in process.news() {
-            if news == News::Saved {
-                self.hear_of_save(peer)?;
-                self.stop_awaiting(peer);
+            match &news {
+                News::Saved { version } => {
+                    self.hear_of_save(peer)?;
+                    self.note_version(peer, version.as_deref());
+                }
+                News::NeedsTicket => self.note(peer, Event::NeededTicket)?,
+                _ => {}
             }
             self.follow_news(peer, &news);
             self.display.news(peer, &news);
@@ -330,6 +341,7 @@ impl Slot {
             rots: rot::Rots::default(),
             audit,
             paused: false,
+            release: None,
         }
     }
 

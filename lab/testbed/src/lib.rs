@@ -18,6 +18,7 @@ pub mod net;
 mod process;
 mod share;
 mod stage;
+mod studio;
 mod sys;
 mod time_servers;
 mod vigil;
@@ -26,7 +27,7 @@ mod work_folder;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use patchswarm_scenario::Plan;
+use patchswarm_scenario::{Action, Plan, Step, Stop};
 
 use launch::Launch;
 use net::Mode;
@@ -60,6 +61,22 @@ impl Programs {
             plan.due_us.is_none(),
             "a run is published before its hour is known, so it cannot impose due_s; use goal_s, or `sim`"
         );
+        if plan.channel {
+            ensure!(
+                matches!(&plan.mirrors[..], [web] if web.honest()),
+                "real players read their channel from the web, so give the scenario one honest mirror"
+            );
+            let touches_a_disk = |it: &Step| {
+                matches!(
+                    it.action,
+                    Action::Rot(..) | Action::Stop(_, Stop::Wipe | Stop::Rollback(_))
+                )
+            };
+            ensure!(
+                !plan.steps.iter().any(touches_a_disk),
+                "real processes on a channel can take no wipe, rollback or rot; use `sim`"
+            );
+        }
         ensure!(
             self.peer.is_file(),
             "{} is missing; build both programs with `cargo build --release`",

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use patchswarm_scenario::{AttackKind, Patch, Peer, Plan, RunFolder};
 
 use crate::net::Network;
+use crate::studio::Studio;
 use crate::sys;
 
 /// Only a very busy machine takes this long to start nginx.
@@ -93,10 +94,11 @@ fn furnish(
     listen: SocketAddrV4,
 ) -> io::Result<()> {
     let (attack, patch) = (mirror.attack.map(|attack| attack.kind), home.join("patch.bin"));
+    let root = if plan.channel { std::path::absolute(Studio::store(folder))? } else { ".".into() };
     if attack == Some(AttackKind::Corrupt) {
         let other = Patch::new(!plan.seed, plan.patch_bytes);
         io::copy(&mut other.reader(), &mut File::create(patch)?)?;
-    } else {
+    } else if !plan.channel {
         fs::hard_link(folder.patch(), patch)?;
     }
     let limit = if attack == Some(AttackKind::Withhold) { TRICKLE } else { 0 };
@@ -108,7 +110,7 @@ fn furnish(
          events {{ worker_connections 16384; }}
          http {{
              {temporary} log_format sent '$bytes_sent'; access_log access.log sent; sendfile on;
-             server {{ listen {listen} backlog=4096; root .; limit_rate {limit}; }}
+             server {{ listen {listen} backlog=4096; root {root:?}; limit_rate {limit}; }}
          }}\n"
     );
     fs::write(home.join("nginx.conf"), config)

@@ -30,7 +30,10 @@ pub(crate) enum News {
         #[serde(default)]
         total_bytes: u64,
     },
-    Saved,
+    Saved {
+        version: Option<String>,
+    },
+    NeedsTicket,
     Http {
         url: String,
     },

@@ -23,6 +23,7 @@ use crate::clock::Clock;
 use crate::disk::{Disk, IDENTITY_FILE};
 use crate::install::{self, Versions};
 use crate::net::Network;
+use crate::studio::{self, Studio};
 
 /// Room for one peer's record, log and state, beside a share of the patch's size.
 const NOTES_BYTES: u64 = 2 << 20;
@@ -36,8 +37,10 @@ pub(crate) struct Stage<'a> {
     pub(crate) network: Arc<dyn Network>,
     /// The key that each peer arrives with.
     pub(crate) ids: Vec<PeerId>,
-    /// Present in the launch of an update.
+    /// Present if players install a game.
     pub(crate) versions: Option<Versions>,
+    /// Present in a launch on a channel.
+    pub(crate) studio: Option<Studio>,
     identities: Vec<Identity>,
     publisher: Identity,
     admission: Identity,
@@ -68,9 +71,12 @@ impl<'a> Stage<'a> {
         Self {
             plan,
             programs,
+            studio: plan
+                .channel
+                .then(|| Studio::new(plan, &folder, &programs.peer, network.clone())),
             folder,
             ids: identities.iter().map(Identity::id).collect(),
-            versions: plan.is_update().then(|| Versions::of(plan)),
+            versions: plan.has_installs().then(|| Versions::of(plan)),
             shifted,
             rots: struck(plan, |action| matches!(action, Action::Rot(..))),
             stranded: (0..plan.peers.len()).map(stranded).collect(),
@@ -91,7 +97,8 @@ impl<'a> Stage<'a> {
         for peer in self.peers_here() {
             let identity = &self.identities[peer];
             let seeder = self.plan.peers[peer].role == Role::Seeder;
-            let ticket = Ticket::issue_as(&manifest, &identity.id(), &self.admission, seeder);
+            let issue = if self.plan.channel { studio::ticket } else { Ticket::issue_as };
+            let ticket = issue(&manifest, &identity.id(), &self.admission, seeder);
             self.furnish(peer, identity, &ticket)?;
         }
         Ok(())
@@ -165,15 +172,26 @@ impl<'a> Stage<'a> {
             game: None,
             spare_origins: Vec::new(),
         };
-        if plan.is_update() {
+        if plan.has_installs() {
             let origins = plan
                 .origins()
                 .enumerate()
                 .map(|(place, it)| (format!("origin-{place}"), &self.identities[it]));
             let keys = origins
                 .chain([("publisher".into(), publisher), ("admission".into(), &self.admission)]);
-            let keys = keys.map(|(name, key)| (format!("{name}.key"), key.to_checked_text()));
-            return install::release((plan, &self.folder), &self.programs.peer, &terms, keys);
+            fs::create_dir(self.keys())?;
+            for (name, key) in keys {
+                fs::write(self.keys().join(format!("{name}.key")), key.to_checked_text())?;
+            }
+            return match &self.studio {
+                Some(studio) => studio.begin(plan, &terms),
+                None => install::release(
+                    (plan, &self.folder),
+                    &self.programs.peer,
+                    &terms,
+                    &self.keys(),
+                ),
+            };
         }
         let mut patch = BufWriter::with_capacity(1 << 20, File::create(self.folder.patch())?);
         io::copy(&mut plan.patch().reader(), &mut patch).context("cannot write the patch")?;
@@ -188,27 +206,42 @@ impl<'a> Stage<'a> {
         fs::create_dir_all(self.folder.state(planned))?;
         fs::write(self.identity_file(peer), identity.to_text())?;
         fs::write(self.file(peer, "ticket"), ticket.to_string())?;
-        if is_source(planned) && self.rots[peer] {
+        if let Some(studio) = self.studio.as_ref().filter(|_| is_source(planned)) {
+            studio.stock(&self.source(peer))?;
+        } else if is_source(planned) && self.rots[peer] {
             fs::copy(self.folder.patch(), self.source(peer))?;
         } else if planned.role == Role::Seeder && !planned.honest() {
             // Attackers run as players, so one that seeds starts with its download done.
-            match self.plan.is_update() {
-                true => install::link_objects(&self.folder, &self.folder.output(planned))?,
+            match self.plan.has_installs() {
+                true => studio::link_objects(&self.objects(), &self.folder.output(planned))?,
                 false => _ = fs::copy(self.folder.patch(), self.folder.output(planned))?,
             }
-        } else if self.plan.is_update() && planned.role == Role::Player && planned.honest() {
+        } else if self.plan.has_installs() && planned.role == Role::Player && planned.honest() {
             install::furnish(&self.folder, planned)?;
         }
         Ok(())
     }
 
-    /// The file that an origin or seeder serves. All share one, unless it is to rot.
+    /// The file that an origin or seeder serves. All share one, unless it is to rot. On a channel each has a store.
     fn source(&self, peer: PeerIndex) -> PathBuf {
         match (self.rots[peer], self.plan.is_update()) {
+            _ if self.plan.channel => self.file(peer, "store"),
             (true, _) => self.file(peer, "patch.bin"),
             (false, true) => install::public_folder(&self.folder),
             (false, false) => self.folder.patch(),
         }
+    }
+
+    /// The folder with the objects of a release, or of them all.
+    fn objects(&self) -> PathBuf {
+        match self.plan.channel {
+            true => self.folder.objects(),
+            false => install::public_folder(&self.folder).join("objects"),
+        }
+    }
+
+    fn keys(&self) -> PathBuf {
+        self.folder.root().join("keys")
     }
 
     fn identity_file(&self, peer: PeerIndex) -> PathBuf {
@@ -217,7 +250,8 @@ impl<'a> Stage<'a> {
 
     /// A release's origin has it from the studio's folder, so that it needs no `vouch` after a wipe.
     fn origin_key(&self, peer: PeerIndex) -> PathBuf {
-        match self.plan.origins().position(|it| it == peer).filter(|_| self.plan.is_update()) {
+        match self.plan.origins().position(|it| it == peer).filter(|_| self.plan.has_installs()) {
+            Some(place) if self.plan.channel => self.keys().join(format!("origin-{place}.key")),
             Some(place) => {
                 install::public_folder(&self.folder).with_file_name(format!("origin-{place}.key"))
             }
@@ -259,8 +293,10 @@ pub(crate) fn disk_needed(plan: &Plan, network: &dyn Network) -> u64 {
     let notes = here().count() as u64 * (NOTES_BYTES + plan.patch_bytes / NOTES_SHARE);
     // A player of an update holds its download beside the new files, and the builds are kept too.
     let downloads = here().map(|peer| plan.peers[peer].changed_percent.unwrap_or(100.0) / 100.0);
-    let extra = downloads.sum::<f64>() as usize + 3 + 2 * plan.older_versions().len();
-    (1 + own_copies + snapshots_max + if plan.is_update() { extra } else { 0 }) as u64
+    let extra = downloads.sum::<f64>() as usize
+        + 3
+        + 2 * (plan.older_versions().len() + plan.hotfixes.len());
+    (1 + own_copies + snapshots_max + if plan.has_installs() { extra } else { 0 }) as u64
         * plan.patch_bytes
         + notes
 }

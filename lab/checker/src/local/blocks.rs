@@ -226,7 +226,7 @@ impl<'a> Flow<'a> {
 
     /// Judges a count of unchecked bytes: ours, or the peer's own, which has half-sent blocks too.
     pub(super) fn hold(&self, out: &mut Findings, time: Time, bytes: u64) {
-        let block_len = self.case.manifest.layout().block_len() as u64;
+        let block_len = self.case.releases.layout().block_len() as u64;
         let cap = self.case.scaled(UNCHECKED_BLOCKS_MAX * block_len) + UNCHECKED_EXTRA_BYTES_MAX;
         out.conduct.unchecked_peak_bytes = out.conduct.unchecked_peak_bytes.max(bytes);
         if bytes > cap {

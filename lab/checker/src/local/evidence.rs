@@ -96,11 +96,10 @@ impl<'a> Expulsions<'a> {
         }
     }
 
-    /// Verifies the peer's proofs, as a stranger with only the manifest would.
+    /// Verifies the peer's proofs, as a stranger with only the manifests would.
     pub(super) fn finish(self, case: &Case, out: &mut Findings, proofs: Proofs) {
         let convicted = |proofs: Vec<Proof>| -> BTreeSet<PeerId> {
-            let verified = proofs.into_iter().filter_map(|proof| proof.verify(case.manifest).ok());
-            verified.map(|conviction| conviction.culprit()).collect()
+            proofs.iter().filter_map(|proof| case.releases.culprit(proof)).collect()
         };
         let (kept, erased) = (convicted(proofs.kept), convicted(proofs.erased));
         let mut all = BTreeMap::new();

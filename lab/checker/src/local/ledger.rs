@@ -6,10 +6,11 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use patchswarm_coding::{Coefficients, encode};
 use patchswarm_protocol::{BlockId, Event};
 use patchswarm_scenario::PeerIndex;
-use patchswarm_trust::{Digest, Manifest};
+use patchswarm_trust::Digest;
 
 use crate::CheckError;
 use crate::records::Source;
+use crate::releases::Releases;
 use crate::summary::Name;
 
 /// Blocks encoded in one sweep of their generation; their payloads fit in a core's cache.
@@ -31,13 +32,13 @@ pub(super) struct Ledger {
 
 impl Ledger {
     pub(super) fn new<S: Source>(
-        manifest: &Manifest,
+        releases: &Releases,
         honest: &[(PeerIndex, Name)],
         source: &S,
     ) -> Result<Self, CheckError> {
         let groups = Vec::from_iter(honest.chunks(S::PEERS_AT_ONCE));
         let mut all = Self::default();
-        for group in source.map(&groups, |peers| Self::of_group(manifest, peers, source)) {
+        for group in source.map(&groups, |peers| Self::of_group(releases, peers, source)) {
             let Self { bad, sends } = group?;
             all.bad.extend(bad);
             all.sends.extend(sends);
@@ -46,7 +47,7 @@ impl Ledger {
     }
 
     fn of_group(
-        manifest: &Manifest,
+        releases: &Releases,
         peers: &[(PeerIndex, Name)],
         source: &impl Source,
     ) -> Result<Self, CheckError> {
@@ -61,7 +62,7 @@ impl Ledger {
 
         let generations = blocks.chunk_by(|a, b| a.0 == b.0);
         let tasks: Vec<_> = generations.flat_map(|blocks| blocks.chunks(TASK_BLOCKS)).collect();
-        for found in source.map(&tasks, |blocks| bad_among(manifest, source, blocks)) {
+        for found in source.map(&tasks, |blocks| bad_among(releases, source, blocks)) {
             ledger.bad.extend(found?);
         }
         Ok(ledger)
@@ -112,17 +113,17 @@ fn gather(source: &impl Source, peer: PeerIndex, name: Name) -> (Vec<Block>, Vec
 
 /// Encodes blocks of one generation again, and returns those whose hash is not as stated.
 fn bad_among(
-    manifest: &Manifest,
+    releases: &Releases,
     source: &impl Source,
     blocks: &[Block],
 ) -> Result<Vec<Block>, CheckError> {
-    let (layout, generation) = (manifest.layout(), blocks[0].0);
+    let (layout, generation) = (releases.layout(), blocks[0].0);
     if generation >= layout.generations() {
         return Ok(blocks.to_vec());
     }
     let mut bytes = vec![0; layout.padded_len(generation)];
-    source.read_patch(layout.offset(generation), &mut bytes[..layout.file_len(generation)]);
-    if !manifest.matches(generation, &bytes) {
+    source.read(releases, generation, &mut bytes[..layout.file_len(generation)]);
+    if !releases.matches(generation, &bytes) {
         return Err(CheckError::WrongPatch(generation));
     }
 

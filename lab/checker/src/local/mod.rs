@@ -6,6 +6,7 @@
 mod blocks;
 mod deliveries;
 mod evidence;
+mod following;
 mod ledger;
 mod output;
 mod pace;
@@ -13,12 +14,13 @@ mod replay;
 
 use std::collections::BTreeMap;
 
-use patchswarm_scenario::timeline::Event;
-use patchswarm_scenario::{PeerIndex, Plan, Timeline};
+use patchswarm_scenario::timeline::{Bytes32, Event};
+use patchswarm_scenario::{Offer, PeerIndex, Plan, Release, Timeline};
 use patchswarm_trust::Manifest;
 
 use crate::life::Life;
 use crate::records::Source;
+use crate::releases::{Releases, hash_of_objects};
 use crate::spans::{Time, since};
 use crate::summary::{Conduct, Keys, PeerSummary};
 use crate::violation::Breaches;
@@ -29,10 +31,13 @@ use ledger::Ledger;
 #[derive(Clone, Copy)]
 struct Case<'a> {
     plan: &'a Plan,
-    manifest: &'a Manifest,
-    /// What the harness must find once a player has saved.
-    output_hash: [u8; 32],
-    /// As the plan says, which takes it a pass through all peers.
+    releases: &'a Releases<'a>,
+    /// What the harness must find once a player has saved, for each release.
+    output_hashes: &'a [[u8; 32]],
+    /// What the ledgers offer, and when each of the later ones came out.
+    offers: &'a [Offer],
+    ledger_times: &'a [Time],
+    /// See [`has_real_installs`], which takes a pass through all peers.
     is_update: bool,
     byte_scale: f64,
     release_us: u64,
@@ -57,13 +62,14 @@ struct Findings {
 pub(crate) fn summarise(
     plan: &Plan,
     timeline: &Timeline,
-    manifest: &Manifest,
+    releases: &Releases,
     byte_scale: f64,
     source: &impl Source,
 ) -> Result<Summary, CheckError> {
     let release_us = timeline.release_us;
     let end = since(release_us, timeline.end_us);
     let (machine, mirror_bytes) = (timeline.machine.clone(), timeline.mirror_bytes);
+    let ledger_times = Vec::from_iter(timeline.ledgers_us.iter().map(|&it| since(release_us, it)));
     let mut summary = Summary { end, machine, mirror_bytes, ..Summary::default() };
 
     let mut events = BTreeMap::<_, Vec<_>>::new();
@@ -78,15 +84,17 @@ pub(crate) fn summarise(
         .filter_map(|(&peer, life)| Some((peer, *life.names.first()?)))
         .collect();
 
-    let ledger = &Ledger::new(manifest, &honest, source)?;
-    let is_update = plan.is_update();
-    let output_hash = if is_update { plan.hash_of_install() } else { manifest.file_hash().0 };
+    let ledger = &Ledger::new(releases, &honest, source)?;
+    let (is_update, offers) = (has_real_installs(plan, timeline), &plan.offers());
+    let output_hashes = &output_hashes(plan, releases, is_update);
     let judged = source.map(&honest, |&(peer, _)| {
         let (life, events) = (&lives[&peer], &events[&peer][..]);
         let case = Case {
             plan,
-            manifest,
-            output_hash,
+            releases,
+            output_hashes,
+            offers,
+            ledger_times: &ledger_times,
             is_update,
             byte_scale,
             release_us,
@@ -106,10 +114,29 @@ pub(crate) fn summarise(
         summary.breaches.merge(&breaches);
         summary.peers.entry(peer).or_default().conduct = conduct;
     }
-    Ok(summary)
+    Ok(Summary { ledger_times, ..summary })
+}
+
+/// Whether the players ran `update`, and the harness looked at their games.
+pub(crate) fn has_real_installs(plan: &Plan, timeline: &Timeline) -> bool {
+    plan.has_installs() && timeline.machine.is_some()
+}
+
+fn output_hashes(plan: &Plan, releases: &Releases, is_update: bool) -> Vec<[u8; 32]> {
+    let hash = |(release, manifest): (Release, &&Manifest)| match (is_update, plan.channel) {
+        (true, _) => plan.hash_of_install(release),
+        (false, true) => hash_of_objects(manifest.objects().map(|it| it.hash)),
+        (false, false) => manifest.file_hash().0,
+    };
+    releases.manifests().iter().enumerate().map(hash).collect()
 }
 
 impl Case<'_> {
+    /// The release that the harness has found, if it is any.
+    fn release_with(&self, hash: Bytes32) -> Option<Release> {
+        self.output_hashes.iter().position(|it| *it == hash.0)
+    }
+
     fn key_interval(&self) -> Time {
         self.plan.key_interval_us as Time
     }
@@ -121,7 +148,7 @@ impl Case<'_> {
 
     /// The plan's length of a block of this generation.
     fn block_bytes(&self, generation: u32) -> u64 {
-        self.scaled(self.manifest.layout().block_len_of(generation) as u64)
+        self.scaled(self.releases.layout().block_len_of(generation) as u64)
     }
 
     /// Whether the harness made this peer's data rot by then.

@@ -56,9 +56,14 @@ fn judge_looks(case: &Case, out: &mut Findings, saves: &[Time]) {
                 (spoiled, removed) = (ever_spoiled.then_some(time), Some(time));
             }
             Event::Output { moment, hash } => {
-                let right = hash.is_some_and(|hash| hash.0 == case.output_hash);
-                out.conduct.ends_with_file = right;
-                if right || spoiled > last_save {
+                let release = hash.and_then(|hash| case.release_with(hash));
+                if let Some(release) =
+                    release.filter(|_| moment == Moment::Saved && case.plan.channel)
+                {
+                    out.conduct.following.saves.push((time, release));
+                }
+                out.conduct.ends_with_file = release.is_some();
+                if release.is_some() || spoiled > last_save {
                     continue;
                 }
                 match (moment, hash) {
@@ -70,7 +75,7 @@ fn judge_looks(case: &Case, out: &mut Findings, saves: &[Time]) {
                         let what = "the output path holds a wrong file";
                         out.breach(Promise::OutputIsRightOrAbsent, time, what);
                     }
-                    (_, None) if last_save > removed => {
+                    (_, None) if last_save > removed && !may_be_updating(case, out, time) => {
                         out.breach(Promise::SaveSurvives, time, "the saved file is gone");
                     }
                     (_, None) => {}
@@ -79,6 +84,17 @@ fn judge_looks(case: &Case, out: &mut Findings, saves: &[Time]) {
             _ => {}
         }
     }
+}
+
+/// Whether a ledger that has come out offers the player another release than it has saved.
+fn may_be_updating(case: &Case, out: &Findings, time: Time) -> bool {
+    let (saved, player) = (out.conduct.following.saved_by(time), &case.plan.peers[case.peer]);
+    let offers = &case.offers[..=case.ledger_times.partition_point(|&it| it <= time)];
+    let others = (0..case.output_hashes.len()).filter(|&it| saved.is_some_and(|saved| saved != it));
+    let since = offers.iter().position(|offer| saved.is_some_and(|it| offer.names(it, player)));
+    others
+        .into_iter()
+        .any(|it| offers[since.unwrap_or(0)..].iter().any(|offer| offer.names(it, player)))
 }
 
 /// A process that has reported a save must leave the file alone, even if the harness spoils it.
@@ -95,7 +111,7 @@ fn judge_hands_off(case: &Case, out: &mut Findings, saves: &[Time]) {
                 spoiled = moment != Moment::Killed;
                 let what = match hash {
                     None => "took away a saved file that had been changed",
-                    Some(hash) if hash.0 == case.output_hash => {
+                    Some(hash) if case.release_with(hash).is_some() => {
                         "overwrote a change to a saved file"
                     }
                     Some(_) => continue,
@@ -115,7 +131,7 @@ fn confirmed(case: &Case, save: Time) -> bool {
         Event::Output { moment, hash }
             if time >= save || (moment == Moment::Saved && time >= started) =>
         {
-            Some(hash.is_some_and(|hash| hash.0 == case.output_hash))
+            Some(hash.and_then(|hash| case.release_with(hash)).is_some())
         }
         // The harness spoiled the file before it looked, which is no fault of the peer's.
         Event::Rot { saved_output: true } if time >= save => Some(true),

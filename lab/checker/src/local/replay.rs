@@ -7,6 +7,7 @@ use patchswarm_trust::{Digest, PeerId};
 use super::blocks::Flow;
 use super::evidence::Expulsions;
 use super::evidence::Standing::{Expelled, Reprieved, Suspended};
+use super::following::Follower;
 use super::pace::Pace;
 use super::{Case, Findings, deliveries, output};
 use crate::Promise;
@@ -33,7 +34,12 @@ pub(super) fn judge(case: Case, source: &impl Source) -> Findings {
         saves: Vec::new(),
     };
     replay.out.conduct.course.sent = Sliced::new(case.end);
-    if let Err(what) = source.replay(case.peer, |line| replay.step(line)) {
+    let follower = Follower::new(case, &mut replay.out);
+    let step = |line: &Line| {
+        replay.step(line);
+        follower.iter().for_each(|it| it.step(&mut replay.out, replay.last_line, &line.event));
+    };
+    if let Err(what) = source.replay(case.peer, step) {
         replay.out.breach(Promise::Record, replay.last_line.max(0), what);
     }
     replay.end_run(NEVER);
@@ -133,7 +139,7 @@ impl Replay<'_> {
         let course = &mut self.out.conduct.course;
         match event {
             Event::Send { blocks, .. } => {
-                let layout = self.case.manifest.layout();
+                let layout = self.case.releases.layout();
                 let len: usize = blocks.iter().map(|it| layout.block_len_of(it.generation)).sum();
                 course.sent.add(time, self.case.scaled(len as u64));
             }
@@ -260,7 +266,7 @@ impl Replay<'_> {
     }
 
     fn disclose(&mut self, time: Time, key: KeyId, secret: Digest) {
-        let place = self.identity.and_then(|key| self.case.manifest.origin_index(&key));
+        let place = self.identity.and_then(|key| self.case.releases.first().origin_index(&key));
         if place != Some(key.0.origin) {
             let what = format!("disclosed a key of chain {}, which is not its own", key.0);
             return self.out.breach(Promise::KeysAreTrue, time, what);

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Formatter};
 
+use patchswarm_scenario::Turn;
+
 use crate::report::Excused;
 use crate::{Promise, Report};
 
@@ -50,6 +52,14 @@ impl Verdicts {
                 .untried
                 .extend([Promise::CommitsOnlyIfConfirmed, Promise::GetsItsConfirmation]);
         }
+        let turns = || report.channel.iter().flat_map(|it| &it.turns).map(|it| it.turn);
+        if turns().next().is_none() {
+            use Promise::{GetsTheHotfix, InstallsWhatIsOffered, KeepsItsTicket};
+            verdicts.untried.extend([InstallsWhatIsOffered, GetsTheHotfix, KeepsItsTicket]);
+        }
+        let lacks = |turn| turns().all(|it| it != turn);
+        verdicts.untried.extend(lacks(Turn::Rollback).then_some(Promise::WithdrawnIsNotServed));
+        verdicts.untried.extend(lacks(Turn::Beta).then_some(Promise::ClosedStaysClosed));
         verdicts
     }
 
@@ -82,7 +92,7 @@ impl Verdicts {
     }
 }
 
-const STATEMENTS: [(Promise, &str); 32] = [
+const STATEMENTS: [(Promise, &str); 37] = [
     (Promise::Record, "Each record is whole, and agrees with itself and the neighbours'."),
     (Promise::SavedFileIsRight, "A saved file has the publisher's hash."),
     (Promise::OutputIsRightOrAbsent, "The output is absent or right at all times."),
@@ -121,6 +131,11 @@ const STATEMENTS: [(Promise, &str); 32] = [
     (Promise::StopsOnlyIfWithdrawn, "Only the publisher's withdrawal stops a peer."),
     (Promise::FallsQuiet, "Peers fall quiet after it."),
     (Promise::GetsItsConfirmation, "A player that reaches an origin gets its confirmation."),
+    (Promise::InstallsWhatIsOffered, "A player installs only what its channel offers it."),
+    (Promise::WithdrawnIsNotServed, "A withdrawn release's own objects are not served."),
+    (Promise::ClosedStaysClosed, "A closed channel's objects go only to its tickets."),
+    (Promise::GetsTheHotfix, "A player that stays ends with what its channel offers."),
+    (Promise::KeepsItsTicket, "No player needs a new ticket for a later release."),
 ];
 
 #[cfg(test)]

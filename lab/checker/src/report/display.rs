@@ -55,6 +55,8 @@ impl Report {
             100.0 * self.players_share
         )?;
         writeln!(f, "  bill       {}", self.bill)?;
+        let turns = self.channel.iter().flat_map(|it| &it.turns);
+        turns.into_iter().try_for_each(|turn| writeln!(f, "  hotfix     {turn}"))?;
         if let Some(late) = self.after_warm_up {
             let (wait, studio) = (late.wait_s, 100.0 * late.studio_share);
             writeln!(

@@ -8,6 +8,7 @@ mod moments;
 mod origins;
 mod tally;
 mod time_spent;
+mod turns;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -27,11 +28,12 @@ pub(crate) use moments::Theme;
 pub use origins::{Charged, OriginLoad, OriginTraffic, Received};
 pub use tally::Latecomers;
 pub use time_spent::{Phase, TimeSpent, Uplinks, Wait};
+pub use turns::{Channel, Turned};
 pub use waits::{Group, Quantiles, Waits};
 
 use crate::spans::seconds;
 use crate::summary::Keys;
-use crate::swarm::{Swarm, clocks, expulsion, innocence, keys, proofs, withdrawal};
+use crate::swarm::{Swarm, clocks, expulsion, innocence, keys, offers, proofs, withdrawal};
 use crate::violation::Breaches;
 use crate::{Summary, Violation};
 
@@ -131,6 +133,9 @@ pub struct Report {
     pub link_faults: BTreeMap<String, Bans>,
     /// What came of a withdrawal, and of the questions before commits.
     pub withdrawal: Withdrawal,
+    /// What came of the hotfixes, in a launch on a channel.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub channel: Option<Channel>,
     /// Wrong clocks and refusals.
     pub clocks: Clocks,
     /// What each attack did, as honest peers recorded it.
@@ -175,6 +180,7 @@ impl Report {
         let (swarm, out) = (&Swarm::new(plan, summaries), &mut breaches);
         let time_error = Summary::time_error(summaries);
         swarm.judge_finishing(out);
+        offers::judge(swarm, out);
         let (mut injectors, expulsion_excuses) = expulsion::judge(swarm, out);
         let expelled = injectors.iter().filter(|x| x.peers_expelled > 0 && x.peers_late == 0);
 
@@ -191,6 +197,7 @@ impl Report {
             expulsion_excuses,
             link_faults: tally::link_faults(swarm),
             withdrawal: withdrawal::judge(swarm, out),
+            channel: Channel::of(swarm),
             clocks: clocks::judge(swarm, out),
             attacks: tally::attacks(swarm, &injectors),
             origins: origins::loads(swarm),

@@ -9,6 +9,7 @@ pub(crate) mod innocence;
 mod islands;
 pub(crate) mod keys;
 mod network;
+pub(crate) mod offers;
 pub(crate) mod proofs;
 mod reach;
 pub(crate) mod withdrawal;
@@ -35,6 +36,9 @@ const ITEMS_AT_ONCE: usize = 128;
 pub(crate) struct Swarm<'a> {
     pub(crate) plan: &'a Plan,
     pub(crate) end: Time,
+    /// When each of the later ledgers of a launch on a channel came out.
+    pub(crate) ledger_times: Vec<Time>,
+    is_simulated: bool,
     /// The peers that ever started.
     pub(crate) peers: BTreeMap<PeerIndex, &'a PeerSummary>,
     /// Those of them that are honest.
@@ -92,6 +96,8 @@ impl<'a> Swarm<'a> {
         let mut swarm = Self {
             plan,
             end,
+            ledger_times: summaries.iter().flat_map(|it| &it.ledger_times).copied().collect(),
+            is_simulated: summaries.iter().all(|it| it.machine.is_none()),
             peers,
             honest,
             owners,
@@ -169,7 +175,7 @@ impl<'a> Swarm<'a> {
         self.plan.cuts.iter().filter(|cut| cut.separates(a, b)).map(network::cut_span).collect()
     }
 
-    fn key_interval(&self) -> Time {
+    pub(crate) fn key_interval(&self) -> Time {
         self.plan.key_interval_us as Time
     }
 

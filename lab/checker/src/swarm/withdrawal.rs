@@ -10,14 +10,12 @@ use super::Swarm;
 use crate::Promise;
 use crate::figures::Withdrawal;
 use crate::life::Life;
-use crate::spans::{DAWN, NEVER, Span, Spans, Time, seconds};
+use crate::spans::{DAWN, NEVER, SECOND, Span, Spans, Time, seconds};
 use crate::summary::PeerSummary;
 use crate::violation::Breaches;
 
-const SECOND: Time = 1_000_000;
-
 /// A confirmation is fresh for as long as it can take to hear out three dead origins on the slowest line.
-const FRESH: Time = 20 * SECOND;
+pub(super) const FRESH: Time = 20 * SECOND;
 
 /// A host that comes into reach may be taken for absent for this long, by dials that have just failed.
 /// So many key intervals, and so much more.
@@ -51,9 +49,13 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> Withdrawal {
         .filter_map(|origin| Some((origin, &swarm.peers.get(&origin)?.life)))
         .collect();
     let mut later = (1..).zip(swarm.plan.later_ledgers());
-    let end = later.find(|(_, it)| it.effect != Effect::None).map(|(number, _)| number);
+    let end = later
+        .find(|(_, it)| matches!(it.effect, Effect::Replaces | Effect::Withdraws))
+        .map(|(number, _)| number);
     let replacements = swarm.plan.changes.iter().filter(|it| it.replaces);
-    let replaced_at = replacements.map(|it| micros(it.at_s) as Time).min().unwrap_or(NEVER);
+    let replacements =
+        replacements.map(|it| it.at_s).chain(swarm.plan.hotfixes.iter().map(|it| it.at_s));
+    let replaced_at = replacements.map(|at_s| micros(at_s) as Time).min().unwrap_or(NEVER);
     let release = Release { first_ledger_against: end.unwrap_or(u32::MAX), replaced_at };
     for (index, peer) in swarm.honest().filter(|(_, peer)| !peer.life.seen.is_empty()) {
         let life = &peer.life;

@@ -77,7 +77,8 @@ fn nothing_is_judged_against_the_wrong_patch() {
     let mut launch = Launch::clean();
     launch.patch[0] ^= 1;
     let Launch { plan, timeline, manifest, .. } = &launch;
-    let run = Run { plan, bound: &launch.bound(), timeline, manifest, byte_scale: 1.0 };
+    let run =
+        Run { plan, bound: &launch.bound(), timeline, manifest, hotfixes: &[], byte_scale: 1.0 };
     let result = check(&run, &launch.patch, &launch.records);
     assert!(matches!(result, Err(CheckError::WrongPatch(0))));
 }

@@ -48,6 +48,7 @@ pub(crate) struct Launch {
     pub(crate) plan: Plan,
     pub(crate) timeline: Timeline,
     pub(crate) manifest: Manifest,
+    pub(crate) hotfixes: Vec<Manifest>,
     pub(crate) patch: Vec<u8>,
     pub(crate) records: Vec<Record>,
     pub(crate) chain: Chain,
@@ -92,6 +93,7 @@ impl Launch {
             byte_scale: 1.0,
             plan,
             manifest,
+            hotfixes: Vec::new(),
             patch,
         }
     }
@@ -102,9 +104,9 @@ impl Launch {
     }
 
     pub(crate) fn report(&self) -> Report {
-        let Self { plan, timeline, manifest, .. } = self;
-        let run =
-            Run { plan, bound: &self.bound(), timeline, manifest, byte_scale: self.byte_scale };
+        let Self { plan, timeline, manifest, hotfixes, .. } = self;
+        let (bound, byte_scale) = (&self.bound(), self.byte_scale);
+        let run = Run { plan, bound, timeline, manifest, hotfixes, byte_scale };
         check(&run, &self.patch, &self.records).unwrap()
     }
 

@@ -8,6 +8,7 @@ mod excuses;
 mod expulsion;
 mod files;
 mod findable;
+mod hotfixes;
 mod innocence;
 mod keys;
 mod launch;

@@ -37,7 +37,7 @@ impl Launch {
         launch
     }
 
-    fn note(&mut self, peer: PeerIndex, time: f64, seen: Seen) -> &mut Self {
+    pub(crate) fn note(&mut self, peer: PeerIndex, time: f64, seen: Seen) -> &mut Self {
         self.see(peer, time, timeline::Event::Statements { seen });
         self
     }

@@ -87,6 +87,11 @@ pub struct SimArgs {
     /// Leave out every `line` and `new_port`
     #[arg(long)]
     clean_lines: bool,
+    // Gains a control for what a hotfix costs. Off because the scenario says what happens. Turn it on
+    // for that comparison. See journal/hotfixes-in-the-lab.md.
+    /// Leave out every hotfix, and keep the game on its channel
+    #[arg(long, conflicts_with = "random")]
+    no_hotfixes: bool,
     // Gains the rare paths of the random launches for a written scenario; not measured. Off because
     // the waits are then not those of a real launch. Turn it on to replay a random launch from its
     // file. See journal/what-the-simulator-found.md.
@@ -136,6 +141,9 @@ impl SimArgs {
         }
         if self.no_attacks {
             scenario = scenario.without_attacks();
+        }
+        if self.no_hotfixes {
+            scenario = scenario.without_hotfixes();
         }
         if let Some(speed) = self.disk_mb_s {
             scenario = scenario.with_disks(speed);

@@ -63,6 +63,8 @@ pub(super) fn draw(dice: &mut Dice, seed: u64, attacks: &[AttackKind]) -> (Scena
         time_faults: Vec::new(),
         withdrawals: Vec::new(),
         changes: Vec::new(),
+        channel: false,
+        hotfixes: Vec::new(),
     };
     let busy_s = patch_bytes as f64 * 8e-6 / up_mbit_min / 2.0 + 3.0 * key_interval_s;
     let sites = &SITES[..dice.count(1, SITES.len())];
@@ -94,6 +96,7 @@ pub(super) fn plain_group(
         changed_percent: None,
         linger_s: None,
         commits: false,
+        beta: false,
         upload_copies: None,
         goal_s: None,
         min_mbit: None,

@@ -37,6 +37,7 @@ impl Launch<'_> {
             ..self.vigil.as_ref().map(Vigil::seen).unwrap_or_default()
         });
         self.display.close(self.timeline.end_us, self.cpu.now);
+        self.take_turns()?;
         self.stop_everyone()?;
         self.note_calls()?;
 

@@ -95,7 +95,8 @@ impl Launch<'_> {
     }
 
     fn start(&mut self, peer: PeerIndex) -> Result<()> {
-        let (command, contacts) = self.stage.command(peer, self.timeline.release_us);
+        let (command, contacts) =
+            self.stage.command(peer, self.timeline.release_us, self.offer().live);
         // Noted first, so that it comes before anything in the peer's own record.
         self.note(peer, Event::Up { identity: Bytes32(self.stage.current_id(peer).0) })?;
         contacts.into_iter().try_for_each(|given| self.note(peer, Event::Contact { given }))?;

@@ -29,7 +29,7 @@ impl Launch<'_> {
                 _ => {}
             }
         }
-        saves_us.keys().for_each(|&peer| self.display.news(peer, &News::Saved));
+        saves_us.keys().for_each(|&peer| self.display.news(peer, &News::Saved { version: None }));
         for peer in running {
             self.note_at(lost_us, peer, Event::Down { how: Ending::Killed })?;
         }

@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
 use patchswarm_scenario::timeline::Bytes32;
-use patchswarm_scenario::{Attack, Nat, PeerIndex, Role};
+use patchswarm_scenario::{Attack, Nat, PeerIndex, Release, Role};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -19,13 +19,19 @@ const CONTACTS_PER_GROUP: usize = 2;
 const LINGER_BEYOND_US: u64 = 3_600_000_000;
 
 impl Stage<'_> {
-    /// What `peer` runs in a launch that was released at `release_us`, and its first contacts.
-    pub(crate) fn command(&self, peer: PeerIndex, release_us: u64) -> (Command, Vec<PeerIndex>) {
+    /// What `peer` runs in a launch that was released at `release_us`, and its first contacts. An attacker
+    /// keeps to the release that is `live` as it starts.
+    pub(crate) fn command(
+        &self,
+        peer: PeerIndex,
+        release_us: u64,
+        live: Release,
+    ) -> (Command, Vec<PeerIndex>) {
         let planned = &self.plan.peers[peer];
         let mut rng = ChaCha8Rng::seed_from_u64(self.plan.seed);
         rng.set_stream(1 + peer as u64);
         let mut command = match planned.attack {
-            Some(attack) => self.attacker(peer, attack, release_us, rng.random()),
+            Some(attack) => self.attacker(peer, attack, (release_us, live), rng.random()),
             None => self.honest(peer),
         };
         command.arg("--json");
@@ -77,39 +83,56 @@ impl Stage<'_> {
 
     fn honest(&self, peer: PeerIndex) -> Command {
         let mut command = Command::new(&self.programs.peer);
-        let manifest = self.folder.manifest();
+        let manifest = match &self.studio {
+            Some(studio) => studio.channel_url().into(),
+            None => self.folder.manifest(),
+        };
+        let served = match self.plan.channel {
+            true => vec!["--follow".into(), manifest.clone(), "--store".into(), self.source(peer)],
+            false => vec![manifest.clone(), self.source(peer), "--repair".into()],
+        };
         match self.plan.peers[peer].role {
             Role::Origin => {
-                command.arg("origin").args([manifest, self.source(peer)]).arg("--repair");
+                command.arg("origin").args(served);
                 command.arg("--key").arg(self.origin_key(peer));
                 let servers = crate::time_servers::addresses(self.plan, peer);
                 command.args(servers.map(|address| format!("--time-server=ntp://{address}")));
             }
-            Role::Seeder => {
-                command.arg("seed").args([manifest, self.source(peer)]).arg("--repair");
-            }
+            Role::Seeder => _ = command.arg("seed").args(served),
             Role::Mirror => unreachable!("mirrors are not among the peers"),
-            Role::Player if self.plan.is_update() => {
+            Role::Player if self.plan.has_installs() => {
                 self.add_download(peer, command.arg("update").arg(manifest).arg("--install"));
+                command.args(self.plan.channel.then_some("--product=lab"));
             }
             Role::Player => {
                 self.add_download(peer, command.arg("get").arg(manifest).arg("--output"))
             }
         }
+        command.args(self.plan.channel.then(|| format!("--publisher={}", self.publisher.id())));
         command.arg("--commands");
         command
     }
 
-    fn attacker(&self, peer: PeerIndex, attack: Attack, release_us: u64, seed: u64) -> Command {
+    fn attacker(
+        &self,
+        peer: PeerIndex,
+        attack: Attack,
+        (release_us, live): (u64, Release),
+        seed: u64,
+    ) -> Command {
         let mut command = Command::new(&self.programs.attacker);
         self.add_download(
             peer,
-            command.arg("attacker").arg(self.folder.manifest()).arg("--output"),
+            command.arg("attacker").arg(self.folder.manifest_of(live)).arg("--output"),
         );
         command.arg("--attack").arg(attack.kind.to_string());
         command.arg("--from-us").arg((release_us + attack.from_us).to_string());
         command.arg("--seed").arg(seed.to_string());
-        command.arg("--patch").arg(self.folder.patch());
+        command.arg("--patch").arg(if self.plan.channel {
+            self.objects()
+        } else {
+            self.folder.patch()
+        });
         command.arg("--coven").arg(self.coven());
         command.arg("--admission-key").arg(self.admission_key());
         command.arg("--tickets").arg(attack.tickets.to_string());

@@ -77,6 +77,8 @@ pub(super) fn scenario(seed: u64, family: Family) -> Scenario {
         time_faults: Vec::new(),
         withdrawals: Vec::new(),
         changes: Vec::new(),
+        channel: false,
+        hotfixes: Vec::new(),
     };
     let regions = &REGIONS[..dice.pick(&[1, 2, 2, 3, 3])];
     let wait_s = patch_mbit / (scale * supply_mbit);
