@@ -125,6 +125,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [A seeder's lock, and other mends](a-seeders-lock.md)
 - [Three small savings](three-small-savings.md): profiles of a source and a waiting player, a wider prefetch, and two trials that were dropped.
 - [Modelling the full launch](modelling-the-full-launch.md)
+- [The swarm outlives a release](the-swarm-outlives-a-release.md)
 
 ## For the studio
 

@@ -100,11 +100,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
 }
 
 fn billing_messages() -> [Message; 5] {
-    let voucher = Voucher::sign(&LAUNCH.manifest, &identity(2), Giver::new(&id(ORIGIN), true), 9);
+    let voucher = Voucher::sign(&LAUNCH.manifest, &identity(2), Giver::new(&id(ORIGIN), true), 9, 0);
     let (taker, ticket) = (id(2), Some(LAUNCH.ticket(2)));
     let filing = Filing { taker, voucher, ticket, sharers: 1, wants_clearing: true, path: vec![1] };
     [
-        Message::GetVoucher(Some(voucher)),
+        Message::GetVoucher { period: 0, last: Some(voucher) },
         Message::Voucher(voucher),
         Message::Bookkeepers(vec![Way { lot: 1, hops: 1 }; SHARDS]),
         Message::Filing(Box::new(filing)),

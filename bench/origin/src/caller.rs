@@ -60,13 +60,14 @@ impl Caller {
     }
 
     /// Tells the server that it has had so many blocks from it in all.
-    pub(crate) fn vouch(&self, blocks: u32) {
+    pub(crate) fn vouch(&self, blocks: u32, period: u64) {
         let giver = Giver::new(&self.server.0, true);
         self.send(&Message::Voucher(Voucher::sign(
             &self.stage.manifest,
             &self.identity,
             giver,
             blocks,
+            period,
         )));
     }
 

@@ -8,6 +8,7 @@ use patchswarm_trust::{Identity, Manifest, PeerId, Register};
 
 use crate::conduct::Conduct;
 use crate::random::Streams;
+use crate::reach::Reaches;
 use crate::store::{Done, Job, Outcome, Task};
 use crate::watchdog::Watchdog;
 use crate::wire::Message;
@@ -15,7 +16,11 @@ use crate::workload::Workload;
 use crate::{Event, Fault, LinkId, Now, Output, Role, Settings, Time};
 
 pub(crate) struct Context {
+    /// The lead's, with the catalogue's objects for its generations.
     pub(crate) manifest: Arc<Manifest>,
+    pub(crate) reaches: Reaches,
+    /// How many generations the lead itself has.
+    pub(crate) patch_generations: u32,
     pub(crate) identity: Identity,
     pub(crate) id: PeerId,
     pub(crate) role: Role,
@@ -61,6 +66,8 @@ impl Context {
             wanted: selection.as_ref().map_or(all, |it| it.generations.range(..all).count() as u32),
             payload: selection.as_ref().map_or(0, |it| it.payload.get()),
             manifest: settings.manifest.clone(),
+            reaches: Reaches::new(&settings.manifest),
+            patch_generations: all,
             identity: settings.identity.clone(),
             id: settings.identity.id(),
             role: settings.role,
@@ -152,6 +159,7 @@ impl Context {
             || (self.role == Role::Seeder && self.manifest.seeders().is_some())
     }
 
+    /// Of the whole catalogue.
     pub(crate) fn generations(&self) -> u32 {
         self.manifest.layout().generations()
     }

@@ -1,7 +1,7 @@
 //! What a peer reports: to its user, and to the record that the checker reads.
 
 use patchswarm_coding::Coefficients;
-use patchswarm_trust::{ChainId, Digest, PeerId};
+use patchswarm_trust::{ChainId, Digest, PatchId, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::Role;
@@ -83,7 +83,15 @@ pub enum Event {
     Corrected { by_ms: i64 },
     /// Our clock is no longer refused or doubted.
     Admitted,
-    /// We hold the publisher's withdrawal. Nothing is fetched, served or cleared after this.
+    /// In a game's swarm: we hold this release from now on. The order of a run's first such lines gives its catalogue.
+    Hold { release: PatchId, leads: bool },
+    /// We no longer do.
+    LetGo { release: PatchId },
+    /// In a game's swarm: we hold this release's withdrawal. Its own objects are not traded after this, nor is it cleared.
+    ReleaseWithdrawn { release: PatchId },
+    /// The ledger has voided these expulsions, or they have lapsed.
+    Pardoned { culprits: Vec<PeerId> },
+    /// We hold the publisher's withdrawal, of every release. Nothing is fetched, served or cleared after this.
     Withdrawn,
     /// The driver may save or commit. A commit lacks a confirmation only by the launcher's choice.
     Cleared { act: Act, is_confirmed: bool },

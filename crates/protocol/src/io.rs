@@ -1,13 +1,14 @@
 //! What goes into a node and what comes out. Sockets and the simulator drive it alike.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use patchswarm_trust::{Conviction, PeerId, Ticket};
+use patchswarm_trust::{Conviction, Manifest, PatchId, PeerId, Ticket};
 
 use crate::statements::{Heard, Order};
 use crate::store::{Job, Outcome};
 use crate::wire::{Address, Home, Message};
-use crate::{Afterwards, ClockPolicy, Event, Goal, Memo, Now, Time};
+use crate::{Afterwards, ClockPolicy, Event, Goal, Holding, Memo, Now, Time};
 
 /// Names one connection. A driver never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -109,6 +110,8 @@ pub enum Input {
     Import(patchswarm_trust::Generation),
     /// The driver has no more use for this generation, and wants its room.
     Free(u32),
+    /// The driver has deleted this whole generation. It is fetched again only if a later [`Input::Hold`] selects it.
+    Deleted(u32),
     /// Replaces the launcher's goal.
     Goal(Goal),
     /// What must follow the download, by the driver's latest estimate.
@@ -130,8 +133,19 @@ pub enum Input {
     ProofLost(PeerId),
     /// The user wants the proof against a peer that we shut out on an origin's word.
     FetchProof(PeerId),
-    /// About the publisher's statements.
+    /// About the publisher's statements, for the release that the node was started with.
     Statements(Heard),
+    /// The same for any release that it holds.
+    StatementsOf(PatchId, Heard),
+    /// Hold this release too, if the node [can](crate::Node::can_hold), or hold it on these terms from now on. Later jobs
+    /// need the [store](crate::store::Store::holding) for the new [catalogue](crate::Node::catalogue).
+    Hold(Box<Holding>),
+    /// Hold this release no longer, unless it leads.
+    LetGo(PatchId),
+    /// Once every release is withdrawn, keep the links for so long in case another comes. Until this comes that is no time.
+    AwaitSuccessor(Duration),
+    /// Answers [`Output::ReviewProofs`]: the proofs against these peers are deleted.
+    ProofsVoided(Vec<PeerId>),
     /// What to do about a wrong clock from now on. Until this comes it is [`ClockPolicy::Strict`].
     ClockPolicy(ClockPolicy),
     /// How many time servers an origin has. Until this comes it has none, and states its own clock.
@@ -214,8 +228,13 @@ pub enum Output {
     Unsave,
     /// Delete this generation, as [`Input::Free`] asked. No save needs it.
     Free(u32),
-    /// About the publisher's statements.
+    /// About the publisher's statements, for the release that the node was started with.
     Statements(Order),
+    /// The same for each of the others.
+    StatementsOf(PatchId, Order),
+    /// Delete the kept proofs that [are void](patchswarm_trust::Proof::is_void) under this manifest, and answer with
+    /// [`Input::ProofsVoided`].
+    ReviewProofs(Arc<Manifest>),
     /// For the user and the record.
     Event(Event),
 }

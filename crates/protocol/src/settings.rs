@@ -46,6 +46,25 @@ pub struct Selection {
     pub generations: BTreeSet<u32>,
     /// The most of them that the disk can hold. [`crate::Input::Free`] makes room for more.
     pub held_max: Option<NonZero<u32>>,
+    /// Further generations that are said to be on the disk. They are only served, and each is hashed when it first is.
+    pub kept: BTreeSet<u32>,
+}
+
+/// A release for a running node to [hold](crate::Input::Hold), beside those that it has.
+#[derive(Clone, Debug)]
+pub struct Holding {
+    /// It must be of the node's [swarm](Manifest::swarm).
+    pub manifest: Arc<Manifest>,
+    /// Whether it becomes the lead: the release that a player fetches and saves, and whose name the driver dials under.
+    pub leads: bool,
+    /// Needed if the node's own does not cover it.
+    pub ticket: Option<Ticket>,
+    /// By the release's own generations. A source fetches all of every release, and a player only its lead's.
+    pub selection: Option<Selection>,
+    /// What is on disk of the objects that it adds to those that are fetched.
+    pub stored: Stored,
+    /// See [`Settings::places`]. A release that is held already keeps its own.
+    pub places: Vec<Place>,
 }
 
 /// What a launcher asks for. Paid sources give only what other players fall short of it.

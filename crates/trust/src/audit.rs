@@ -112,9 +112,15 @@ impl Blend {
 }
 
 impl Audit {
-    /// Its name.
-    pub fn id(&self) -> AuditId {
-        let hash = Digest::of(&postcard::to_stdvec(self).expect("an audit is plain data"));
+    /// Its name, which is the same whatever number its object has.
+    pub fn id(&self, manifest: &Manifest) -> AuditId {
+        let fields = match manifest.signed_object(self.generation) {
+            Some(object) => {
+                postcard::to_stdvec(&(object, self.coefficients, self.salt, &self.scope))
+            }
+            None => postcard::to_stdvec(self),
+        };
+        let hash = Digest::of(&fields.expect("an audit is plain data"));
         *hash.0.first_chunk().expect("a hash is longer")
     }
 

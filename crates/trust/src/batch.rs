@@ -9,7 +9,8 @@ use patchswarm_coding::Coefficients;
 use serde::{Deserialize, Serialize};
 
 use crate::domain::{Derive, Kind, Message};
-use crate::{Digest, Identity, Manifest, PatchId, PeerId, Signature, VerifyError};
+use crate::manifest::Subject;
+use crate::{Date, Digest, Identity, Manifest, PatchId, PeerId, Signature, VerifyError};
 
 /// Four blocks to a signature save three quarters of its cost. Each further level would save half
 /// as much again, and add 0.2% to the smallest blocks.
@@ -22,10 +23,12 @@ const REMEMBERED_MAX: usize = 64;
 /// An uploader's signature on a batch, and the path from one of its blocks to what was signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchSignature {
-    /// Over the patch and the batch's root.
+    /// Over the patch and the batch's root, or else the game, the root and the date.
     pub of_root: Signature,
     /// The siblings, nearest the block first.
     pub path: Vec<Digest>,
+    /// Present just in [a game's swarm](Manifest::has_game_swarm).
+    pub date: Option<Date>,
 }
 
 /// The signatures that were verified last, so that the rest of a batch costs only hashes.
@@ -34,7 +37,7 @@ pub struct VerifiedBatches(Mutex<VecDeque<Verified>>);
 
 /// The signature's own bytes belong here. A bad block that got in with a false signature on a known
 /// root could not be proved bad.
-type Verified = (Digest, Signature, PeerId, PatchId);
+type Verified = (Digest, Signature, PeerId, PatchId, Option<Date>);
 
 /// What is signed for one block.
 #[derive(Clone, Copy)]
@@ -43,18 +46,23 @@ pub(crate) struct Leaf(Digest);
 impl Leaf {
     /// Leaves have a label of their own. An attacker can choose the coefficients that an honest
     /// peer signs, and if a leaf could pass for an inner node, it would choose a forged leaf's hash.
-    pub(crate) fn new(generation: u32, coefficients: &Coefficients, payload_hash: Digest) -> Self {
-        let fields: [&[u8]; _] = [&coefficients.0, &payload_hash.0, &generation.to_le_bytes()];
+    pub(crate) fn new(subject: Subject, coefficients: &Coefficients, payload_hash: Digest) -> Self {
+        let fields: [&[u8]; _] = [&coefficients.0, &payload_hash.0, &subject.bytes()];
         Self(Digest(Derive::BlockLeaf.hash(&fields)))
     }
 }
 
 impl BatchSignature {
     /// One for each of at most [`BATCH_MAX`] leaves.
-    pub(crate) fn sign(manifest: &Manifest, identity: &Identity, leaves: &[Leaf]) -> Vec<Self> {
+    pub(crate) fn sign(
+        manifest: &Manifest,
+        identity: &Identity,
+        date: Option<Date>,
+        leaves: &[Leaf],
+    ) -> Vec<Self> {
         let mut paths = vec![Vec::new(); leaves.len()];
-        let of_root = identity.sign(&message(manifest, root(leaves, &mut paths)));
-        paths.into_iter().map(|path| Self { of_root, path }).collect()
+        let of_root = identity.sign(&message(manifest, root(leaves, &mut paths), date));
+        paths.into_iter().map(|path| Self { of_root, path, date }).collect()
     }
 
     pub(crate) fn verify(
@@ -64,14 +72,14 @@ impl BatchSignature {
         leaf: Leaf,
         known: &VerifiedBatches,
     ) -> Result<(), VerifyError> {
-        if self.path.len() > DEPTH_MAX {
+        if self.path.len() > DEPTH_MAX || self.date.is_some() != manifest.has_game_swarm() {
             return Err(VerifyError::Signature);
         }
         let root = self.path.iter().copied().fold(leaf.0, join);
-        let batch = (root, self.of_root, *signer, manifest.id());
+        let batch = (root, self.of_root, *signer, manifest.swarm(), self.date);
         let known = || known.0.lock().unwrap_or_else(PoisonError::into_inner);
         if !known().contains(&batch) {
-            signer.verify(&message(manifest, root), &self.of_root)?;
+            signer.verify(&message(manifest, root, self.date), &self.of_root)?;
             let mut known = known();
             known.truncate(REMEMBERED_MAX - 1);
             known.push_front(batch);
@@ -98,8 +106,9 @@ fn join(a: Digest, b: Digest) -> Digest {
     Digest(Derive::BlockNode.hash(&[&a.min(b).0, &a.max(b).0]))
 }
 
-fn message(manifest: &Manifest, root: Digest) -> Message {
-    Message::new(Kind::Block, manifest.id()).field(root.0)
+fn message(manifest: &Manifest, root: Digest, date: Option<Date>) -> Message {
+    let kind = if manifest.has_game_swarm() { Kind::ObjectBlock } else { Kind::Block };
+    Message::new(kind, manifest.scope_of_blocks()).field(root.0).date(date)
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::{BATCH_MAX, Leaf};
 use crate::{
-    BatchSignature, Digest, Identity, Manifest, PeerId, Ticket, VerifiedBatches, VerifyError,
+    BatchSignature, Date, Digest, Identity, Manifest, PeerId, Ticket, VerifiedBatches, VerifyError,
 };
 
 /// A coded block as it travels. The link that it arrives on says who must have signed it.
@@ -21,7 +21,7 @@ pub struct Block {
     pub generation: u32,
     /// The weight of each source block in the payload.
     pub coefficients: Coefficients,
-    /// Over the patch, the generation, the coefficients and the payload's hash.
+    /// Over the generation or its object, the coefficients and the payload's hash.
     pub signature: BatchSignature,
     /// The mix.
     pub payload: Bytes,
@@ -40,7 +40,8 @@ pub struct SignedHeader {
 }
 
 impl Block {
-    /// Vouches for `payload`. If it is wrong the signer will be expelled, so check it first.
+    /// Vouches for `payload`. If it is wrong the signer will be expelled, so check it first. Any date is
+    /// the ledger's.
     pub fn sign(
         manifest: &Manifest,
         identity: &Identity,
@@ -48,23 +49,30 @@ impl Block {
         coefficients: Coefficients,
         payload: Bytes,
     ) -> (Self, SignedHeader) {
-        Self::sign_all(manifest, identity, generation, vec![(coefficients, payload)]).remove(0)
+        Self::sign_all(
+            manifest,
+            (identity, manifest.date()),
+            generation,
+            vec![(coefficients, payload)],
+        )
+        .remove(0)
     }
 
     /// Like [`sign`](Self::sign), with one signature for every few blocks.
     pub fn sign_all(
         manifest: &Manifest,
-        identity: &Identity,
+        (identity, date): (&Identity, Option<Date>),
         generation: u32,
         mixes: impl IntoIterator<Item = (Coefficients, Bytes)>,
     ) -> Vec<(Self, SignedHeader)> {
         let (hashes, mixes): (Vec<_>, Vec<_>) =
             mixes.into_iter().map(|mix| (Digest::of(&mix.1), mix)).unzip();
-        let leaves =
-            mixes.iter().zip(&hashes).map(|(mix, &hash)| Leaf::new(generation, &mix.0, hash));
+        let subject = manifest.subject(generation);
+        let leaves = mixes.iter().zip(&hashes).map(|(mix, &hash)| Leaf::new(subject, &mix.0, hash));
         let leaves = Vec::from_iter(leaves);
-        let signatures =
-            leaves.chunks(BATCH_MAX).flat_map(|it| BatchSignature::sign(manifest, identity, it));
+        let signatures = leaves
+            .chunks(BATCH_MAX)
+            .flat_map(|it| BatchSignature::sign(manifest, identity, date, it));
         let signer = identity.id();
         let signed = |(((coefficients, payload), payload_hash), signature)| {
             let header = SignedHeader {
@@ -107,7 +115,7 @@ impl Block {
         signature.verify(
             manifest,
             signer,
-            Leaf::new(generation, &coefficients, payload_hash),
+            Leaf::new(manifest.subject(generation), &coefficients, payload_hash),
             known,
         )?;
         Ok(SignedHeader {

@@ -48,7 +48,7 @@ impl Chain {
     /// Unless `len` is from 1 to [`CHAIN_LEN_MAX`].
     pub fn new(manifest: &Manifest, origin: u8, len: u32, rng: &mut impl CryptoRng) -> Self {
         assert!((1..=CHAIN_LEN_MAX).contains(&len), "a chain cannot have {len} keys");
-        let patch = manifest.id();
+        let patch = manifest.swarm();
         let mut secrets = Vec::with_capacity(len as usize);
         let mut secret = random_bytes(rng);
         for index in (1..=len).rev() {
@@ -92,7 +92,7 @@ impl KeyRelease {
         if !(1..=CHAIN_LEN_MAX).contains(&index) {
             return Err(VerifyError::KeyIndex(index));
         }
-        let key = Key { patch: manifest.id(), chain, index, secret };
+        let key = Key { patch: manifest.swarm(), chain, index, secret };
         let is_true = match known.filter(|known| (known.patch, known.chain) == (key.patch, chain)) {
             Some(known) if known.index >= index => known.secret_at(index) == secret,
             Some(known) => key.secret_at(known.index) == known.secret,

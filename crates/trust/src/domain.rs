@@ -1,12 +1,13 @@
 //! Every label that keeps one use of a key or a hash apart from another (design rules 3 and 4).
 
-use crate::{ChainId, PatchId, PeerId};
+use crate::{ChainId, Date, PatchId, PeerId};
 
 /// The types of signed message.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Kind {
     Ticket,
     Block,
+    ObjectBlock,
     TagPage,
     Tripwire,
     Stamp,
@@ -52,6 +53,7 @@ impl Kind {
         match self {
             Self::Ticket => b"patchswarm ticket\n",
             Self::Block => b"patchswarm block\n",
+            Self::ObjectBlock => b"patchswarm object block\n",
             Self::TagPage => b"patchswarm tag page\n",
             Self::Tripwire => b"patchswarm tripwire\n",
             Self::Stamp => b"patchswarm stamp\n",
@@ -108,6 +110,12 @@ impl Message {
         self
     }
 
+    /// Appends a date, which only a game's swarm has.
+    pub(crate) fn date(self, date: Option<Date>) -> Self {
+        let Some(date) = date else { return self };
+        self.field(date.0.to_le_bytes())
+    }
+
     /// Appends the name of one key of one chain.
     pub(crate) fn key(self, chain: ChainId, index: u32) -> Self {
         self.field([chain.origin]).field(chain.anchor).field(index.to_le_bytes())
@@ -122,6 +130,7 @@ impl Message {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Derive {
     PatchId,
+    SwarmId,
     ChainStep,
     MacA,
     MacM,
@@ -146,6 +155,7 @@ impl Derive {
     fn context(self) -> &'static str {
         match self {
             Self::PatchId => "patchswarm 1 patch id",
+            Self::SwarmId => "patchswarm 1 swarm id",
             Self::ChainStep => "patchswarm 1 chain step",
             Self::MacA => "patchswarm 1 mac matrix a",
             Self::MacM => "patchswarm 1 mac matrix m",

@@ -92,7 +92,8 @@ impl Excerpt {
     /// wrong there, it then convicts. This takes no bytes of the patch.
     pub fn bears_out(&self, manifest: &Manifest, sketch: &Sketch) -> bool {
         let is_signed = |payload_hash| {
-            let leaf = Leaf::new(self.generation, &self.coefficients, payload_hash);
+            let leaf =
+                Leaf::new(manifest.subject(self.generation), &self.coefficients, payload_hash);
             self.signature.verify(manifest, &self.signer, leaf, &VerifiedBatches::default()).is_ok()
         };
         let column = self.chunk.checked_mul((CHUNK_LEN / COLUMN_LEN) as u32);
@@ -115,9 +116,20 @@ impl Excerpt {
         let column = (chunk as usize * CHUNK_LEN / COLUMN_LEN + wrong) as u32;
         let file = generation.get(..manifest.layout().file_len(index))?;
         let file = Place::new(manifest, index, column)?.open_file(file);
-        Proof { signer, ticket, generation: index, coefficients, signature, column, payload, file }
-            .verify(manifest)
-            .ok()
+        let object = manifest.signed_object(index);
+        Proof {
+            signer,
+            ticket,
+            generation: index,
+            object,
+            coefficients,
+            signature,
+            column,
+            payload,
+            file,
+        }
+        .verify(manifest)
+        .ok()
     }
 }
 

@@ -15,7 +15,7 @@ const ROW_LEN: usize = 64;
 pub(crate) const BLOCK_LEN_MAX: usize = 1 << 20;
 
 /// Keeps a manifest under 32 MiB, and still allows 8 TiB in blocks of 256 KiB.
-const GENERATIONS_MAX: u64 = 1 << 20;
+pub(crate) const GENERATIONS_MAX: u64 = 1 << 20;
 
 /// The offset and the length of each of a patch's generations.
 ///
@@ -47,6 +47,17 @@ pub enum LayoutError {
     /// Two generations would be downloaded into one file.
     #[error("the object {0} is listed twice")]
     RepeatedObject(Digest),
+}
+
+impl Object {
+    /// The length of its blocks, in any release.
+    pub(crate) fn block_len(&self) -> usize {
+        block_len_for(self.len as usize)
+    }
+}
+
+fn block_len_for(len: usize) -> usize {
+    len.div_ceil(GENERATION_BLOCKS).next_multiple_of(ROW_LEN)
 }
 
 impl Layout {
@@ -134,7 +145,7 @@ impl Layout {
 
     /// The length of the generation's blocks. A short one's are trimmed, to a multiple of 64.
     pub fn block_len_of(&self, generation: u32) -> usize {
-        self.file_len(generation).div_ceil(GENERATION_BLOCKS).next_multiple_of(ROW_LEN)
+        block_len_for(self.file_len(generation))
     }
 
     /// The length of the generation with its zero padding: 32 blocks.

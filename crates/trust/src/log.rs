@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::pages::LogPages;
 use crate::domain::{Kind, Message};
-use crate::{Identity, Manifest, PeerId, Signature, VerifyError};
+use crate::{Date, Identity, Manifest, PeerId, Signature, VerifyError};
 
 /// The entries in a full page.
 pub const LOG_PAGE_LEN: u32 = 128;
@@ -21,6 +21,8 @@ pub struct LogId {
     pub origin: u8,
     /// Drawn at random at every start, so that a disk that is rolled back reuses no position.
     pub run: [u8; 8],
+    /// When it was begun, in [a game's swarm](Manifest::has_game_swarm).
+    pub begun: Option<Date>,
 }
 
 /// Entries of one page: an origin's word that it has a proof against each of these peers on disk.
@@ -51,7 +53,7 @@ impl LogPart {
 
     /// Checks the origin's signature, given the `earlier` entries of the page.
     pub fn verify(&self, manifest: &Manifest, earlier: &[PeerId]) -> Result<(), VerifyError> {
-        if earlier.len() != self.offset() {
+        if earlier.len() != self.offset() || self.log.begun.is_some() != manifest.has_game_swarm() {
             return Err(VerifyError::Signature);
         }
         let origin = manifest.origin_key(self.log.origin)?;
@@ -74,9 +76,10 @@ impl LogPart {
     }
 
     fn message(&self, manifest: &Manifest, earlier: &[PeerId]) -> Message {
-        let start = Message::new(Kind::Log, manifest.id())
+        let start = Message::new(Kind::Log, manifest.swarm())
             .field([self.log.origin])
             .field(self.log.run)
+            .date(self.log.begun)
             .field(self.page().to_le_bytes());
         earlier.iter().chain(&self.culprits).fold(start, |message, it| message.field(it.0))
     }
@@ -87,7 +90,7 @@ mod tests {
     use super::*;
     use crate::fixture::{ORIGINS, Patch, STRANGER, UPLOADER, alterations, identity};
 
-    const LOG: LogId = LogId { origin: 0, run: [7; 8] };
+    const LOG: LogId = LogId { origin: 0, run: [7; 8], begun: None };
 
     #[test]
     fn only_the_named_origin_can_list_a_peer() {

@@ -1,12 +1,14 @@
 //! Keys for the linear MAC: an origin's, for one interval, and a peer's own.
 
 use std::fmt;
+use std::sync::Arc;
 
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, LinearMac, SourceTagger, Tag};
 use rand::CryptoRng;
 
 use crate::domain::Derive;
 use crate::ids::random_bytes;
+use crate::manifest::Subject;
 use crate::{ChainId, Key, KeyRelease, Layout, Manifest};
 
 /// A chain's key, expanded so that it can tag blocks and unmask pages.
@@ -20,7 +22,8 @@ pub struct MacKey {
 ///
 /// Within a generation the tag is linear in the coefficients and the payload together, so the
 /// tag of a mix is the same mix of the tags. A change to either, or to the generation, shows.
-pub struct PrivateMac(Secrets);
+#[derive(Clone)]
+pub struct PrivateMac(Arc<Secrets>, Layout);
 
 impl Key {
     /// Derives the MAC's matrices and the key to the masks.
@@ -32,7 +35,7 @@ impl Key {
 /// Gathers a generation's source tags under one key, so that one reading can serve many keys.
 pub struct Tagger<'a> {
     secrets: &'a Secrets,
-    generation: u32,
+    subject: Subject,
     tagger: SourceTagger<'a>,
 }
 
@@ -40,7 +43,7 @@ impl MacKey {
     pub(crate) fn new(manifest: &Manifest, key: &KeyRelease) -> Self {
         let KeyRelease { chain, index, secret } = key;
         let material: [&[u8]; _] =
-            [&manifest.id().0, &[chain.origin], &chain.anchor, &index.to_le_bytes(), secret];
+            [&manifest.swarm().0, &[chain.origin], &chain.anchor, &index.to_le_bytes(), secret];
         Self { release: key.clone(), secrets: Secrets::derive(manifest.layout(), &material) }
     }
 
@@ -64,26 +67,27 @@ impl MacKey {
 
     pub(crate) fn unmasked(
         &self,
-        generation: u32,
+        subject: Subject,
         tags: [Tag; GENERATION_BLOCKS],
     ) -> [Tag; GENERATION_BLOCKS] {
-        self.secrets.toggle_masks(generation, tags)
+        self.secrets.toggle_masks(subject, tags)
     }
 
-    pub(crate) fn tagger(&self, generation: u32) -> Tagger<'_> {
-        self.secrets.tagger(generation)
-    }
-
-    #[cfg(test)]
-    pub(crate) fn masked_tags(&self, generation: u32, bytes: &[u8]) -> [Tag; GENERATION_BLOCKS] {
-        self.secrets.masked_tags(generation, bytes)
+    pub(crate) fn tagger(&self, subject: Subject) -> Tagger<'_> {
+        self.secrets.tagger(subject)
     }
 }
 
 impl PrivateMac {
     /// Draws a new key.
     pub fn new(manifest: &Manifest, rng: &mut impl CryptoRng) -> Self {
-        Self(Secrets::derive(manifest.layout(), &[&random_bytes(rng)]))
+        let secrets = Secrets::derive(manifest.layout(), &[&random_bytes(rng)]);
+        Self(Arc::new(secrets), manifest.layout().clone())
+    }
+
+    /// The same key, for a [catalogue](crate::Catalogue) that has grown.
+    pub fn extended_to(&self, manifest: &Manifest) -> Self {
+        Self(self.0.clone(), manifest.layout().clone())
     }
 
     /// The tag of a block.
@@ -91,7 +95,8 @@ impl PrivateMac {
     /// # Panics
     /// If the payload has a length that no block of this patch could have.
     pub fn tag(&self, generation: u32, coefficients: &Coefficients, payload: &[u8]) -> Tag {
-        self.0.mac.tag(payload) ^ Tag::combine(coefficients, &self.0.masks(generation))
+        self.0.mac.tag(payload)
+            ^ Tag::combine(coefficients, &self.0.masks(Subject::Generation(generation)))
     }
 
     /// The tags of a generation's source blocks, each with its unit vector for coefficients.
@@ -99,12 +104,15 @@ impl PrivateMac {
     /// # Panics
     /// If `bytes` is shorter than the generation's part of the file. Padding is optional.
     pub fn source_tags(&self, generation: u32, bytes: &[u8]) -> [Tag; GENERATION_BLOCKS] {
-        self.0.masked_tags(generation, bytes)
+        self.0.masked_tags(
+            generation,
+            &self.1.pad(generation, bytes).expect("the caller has the whole generation"),
+        )
     }
 
     /// For the same tags, from a generation that comes in pieces.
     pub fn tagger(&self, generation: u32) -> Tagger<'_> {
-        self.0.tagger(generation)
+        self.0.tagger(Subject::Generation(generation))
     }
 
     /// The same tags if the generation matches `manifest`, without holding it. Each piece is
@@ -134,7 +142,7 @@ impl Tagger<'_> {
 
     /// The masked tags.
     pub fn finish(self) -> [Tag; GENERATION_BLOCKS] {
-        self.secrets.toggle_masks(self.generation, self.tagger.finish())
+        self.secrets.toggle_masks(self.subject, self.tagger.finish())
     }
 }
 
@@ -151,7 +159,6 @@ impl fmt::Debug for PrivateMac {
 }
 
 struct Secrets {
-    layout: Layout,
     mac: LinearMac,
     mask_key: [u8; 32],
 }
@@ -160,19 +167,19 @@ impl Secrets {
     fn derive(layout: &Layout, material: &[&[u8]]) -> Self {
         let (mut a, mut m) = (Derive::MacA.stream(material), Derive::MacM.stream(material));
         let mac = LinearMac::new(layout.block_len(), |out| a.fill(out), |out| m.fill(out));
-        Self { layout: layout.clone(), mac, mask_key: Derive::MaskKey.hash(material) }
+        Self { mac, mask_key: Derive::MaskKey.hash(material) }
     }
 
-    fn tagger(&self, generation: u32) -> Tagger<'_> {
-        Tagger { secrets: self, generation, tagger: self.mac.source_tagger() }
+    fn tagger(&self, subject: Subject) -> Tagger<'_> {
+        Tagger { secrets: self, subject, tagger: self.mac.source_tagger() }
     }
 
     /// One mask for each source block of each generation (design rule 3). Any nine bare tags are
     /// linearly dependent, and the same mix of their blocks is an error that the MAC cannot see.
-    fn masks(&self, generation: u32) -> [Tag; GENERATION_BLOCKS] {
+    fn masks(&self, subject: Subject) -> [Tag; GENERATION_BLOCKS] {
         let mut masks = [[0; 8]; GENERATION_BLOCKS];
         blake3::Hasher::new_keyed(&self.mask_key)
-            .update(&generation.to_le_bytes())
+            .update(&subject.bytes())
             .finalize_xof()
             .fill(masks.as_flattened_mut());
         masks.map(Tag)
@@ -180,17 +187,15 @@ impl Secrets {
 
     fn toggle_masks(
         &self,
-        generation: u32,
+        subject: Subject,
         tags: [Tag; GENERATION_BLOCKS],
     ) -> [Tag; GENERATION_BLOCKS] {
-        let masks = self.masks(generation);
+        let masks = self.masks(subject);
         std::array::from_fn(|source| tags[source] ^ masks[source])
     }
 
-    fn masked_tags(&self, generation: u32, bytes: &[u8]) -> [Tag; GENERATION_BLOCKS] {
-        let padded =
-            self.layout.pad(generation, bytes).expect("the caller has the whole generation");
-        self.toggle_masks(generation, self.mac.source_tags(&padded))
+    fn masked_tags(&self, generation: u32, padded: &[u8]) -> [Tag; GENERATION_BLOCKS] {
+        self.toggle_masks(Subject::Generation(generation), self.mac.source_tags(padded))
     }
 }
 

@@ -2,8 +2,10 @@
 
 mod amending;
 mod body;
+mod dates;
 mod folders;
 mod state;
+mod swarm;
 
 use std::io::{self, Read};
 use std::path::Path;
@@ -14,6 +16,7 @@ use self::body::{
     Body, FILE, FOLDER, OBJECTS, OBJECTS_IN_FOLDERS, RELEASE, Signed, VERSION, take, take_entries,
 };
 use self::folders::Folders;
+pub(crate) use self::swarm::Subject;
 use crate::domain::Derive;
 use crate::tree::Subtree;
 use crate::{
@@ -28,6 +31,8 @@ use crate::{
 #[derive(Clone, Eq)]
 pub struct Manifest {
     signed: Arc<Checked>,
+    /// Replaces the signed generations, in a [catalogue](crate::Catalogue).
+    catalogued: Option<Arc<Generations>>,
     amendment: Option<Arc<Amendment>>,
     memory: Option<Arc<Memory>>,
     followed: Option<Arc<Followed>>,
@@ -43,6 +48,7 @@ impl PartialEq for Manifest {
         (&self.signed, &self.amendment, &self.memory)
             == (&other.signed, &other.amendment, &other.memory)
             && (&self.followed, &self.seeders) == (&other.followed, &other.seeders)
+            && self.catalogued == other.catalogued
     }
 }
 
@@ -57,7 +63,8 @@ struct Amendment {
 #[derive(PartialEq, Eq)]
 struct Checked {
     id: PatchId,
-    layout: Layout,
+    game_swarm: Option<PatchId>,
+    generations: Generations,
     body: Body,
     is_of_first_release: bool,
     listing: Option<Arc<Listing>>,
@@ -66,6 +73,11 @@ struct Checked {
     index: Option<Range<usize>>,
     /// The label, the body and the signature, exactly as they were read.
     head: Vec<u8>,
+}
+
+#[derive(PartialEq, Eq)]
+struct Generations {
+    layout: Layout,
     /// Each generation's subtree value. Objects' are signed. A file's follow the signature, since its
     /// hash vouches for them.
     values: Vec<Digest>,
@@ -202,7 +214,8 @@ impl Manifest {
         if !self.layout().has_objects() {
             return Err(ManifestError::Malformed);
         }
-        let body = new_body(&self.signed.layout, self.file_hash(), salt, terms, publisher);
+        let body =
+            new_body(&self.signed.generations.layout, self.file_hash(), salt, terms, publisher);
         let message = body.message(salt, kind, &self.signed.head[contents]);
         Self::from_bytes(&[message.as_bytes(), &publisher.sign(&message).0].concat())
     }
@@ -255,18 +268,19 @@ impl Manifest {
         let memory = body.terms.game.clone().or_else(plain).map(|it| Arc::new(Memory::new(it)));
         let checked = Checked {
             id,
-            layout,
+            game_swarm: swarm::id_of(&body).filter(|_| layout.has_objects()),
+            generations: Generations { layout, values },
             body,
             is_of_first_release,
             listing,
             folders,
             index,
             head,
-            values,
         };
         let (amendment, followed, seeders, found_at, kept_by_a_fork) = Default::default();
         Ok(Self {
             signed: Arc::new(checked),
+            catalogued: None,
             amendment,
             memory,
             followed,
@@ -280,7 +294,7 @@ impl Manifest {
     pub fn to_bytes(&self) -> Vec<u8> {
         file_bytes(
             &self.signed.head,
-            if self.layout().has_objects() { &[] } else { &self.signed.values },
+            if self.layout().has_objects() { &[] } else { &self.signed.generations.values },
         )
     }
 
@@ -301,7 +315,11 @@ impl Manifest {
 
     /// How the patch is cut up.
     pub fn layout(&self) -> &Layout {
-        &self.signed.layout
+        &self.generations().layout
+    }
+
+    fn generations(&self) -> &Generations {
+        self.catalogued.as_deref().unwrap_or(&self.signed.generations)
     }
 
     /// The generation as a file of its own. A player keeps any release's generations so.
@@ -388,7 +406,7 @@ impl Manifest {
     }
 
     pub(crate) fn generation_value(&self, generation: u32) -> Result<Digest, VerifyError> {
-        let value = self.signed.values.get(generation as usize);
+        let value = self.generations().values.get(generation as usize);
         value.copied().ok_or(VerifyError::NoSuchGeneration(generation))
     }
 

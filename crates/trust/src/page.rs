@@ -4,6 +4,7 @@ use patchswarm_coding::{GENERATION_BLOCKS, SourceTagger, Tag};
 use serde::{Deserialize, Serialize};
 
 use crate::domain::{Kind, Message};
+use crate::manifest::Subject;
 use crate::tripwire::{TAGS_LEN, Tripwires};
 use crate::{
     ChainId, Identity, Key, KeyRelease, MacKey, Manifest, Signature, SignedHeader, Tagger,
@@ -36,7 +37,7 @@ pub struct TagPage {
 
 /// A page that its chain's origin signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Page(TagPage);
+pub struct Page(TagPage, Subject);
 
 /// A key with its tripwires: all that its origin needs to make its pages.
 pub struct PageKey {
@@ -47,6 +48,7 @@ pub struct PageKey {
 /// Gathers one page's tags, so that one reading of a generation can serve many keys.
 pub struct PageTagger<'a> {
     id: PageId,
+    subject: Subject,
     key: &'a PageKey,
     tags: Tagger<'a>,
     tripwire_tags: SourceTagger<'a, TAGS_LEN>,
@@ -63,11 +65,13 @@ impl PageKey {
     }
 
     /// Begins a generation's page.
-    pub fn tagger(&self, generation: u32) -> PageTagger<'_> {
+    pub fn tagger(&self, manifest: &Manifest, generation: u32) -> PageTagger<'_> {
+        let subject = manifest.subject(generation);
         PageTagger {
+            subject,
             id: PageId { chain: self.key.chain(), index: self.key.index(), generation },
             key: self,
-            tags: self.key.tagger(generation),
+            tags: self.key.tagger(subject),
             tripwire_tags: self.tripwires.mac.source_tagger(),
         }
     }
@@ -82,10 +86,10 @@ impl PageTagger<'_> {
 
     /// The caller must have checked the very bytes that it added, as for [`TagPage::issue`].
     pub fn sign(self, manifest: &Manifest, origin: &Identity) -> Page {
-        let Self { id, key, tags, tripwire_tags } = self;
-        let tripwires = key.tripwires.mask(id.generation, tripwire_tags.finish());
+        let Self { id, subject, key, tags, tripwire_tags } = self;
+        let tripwires = key.tripwires.mask(subject, tripwire_tags.finish());
         let page = TagPage { id, masked: tags.finish(), tripwires, signature: Signature([0; 64]) };
-        Page(TagPage { signature: origin.sign(&page.message(manifest)), ..page })
+        Page(TagPage { signature: origin.sign(&page.message(manifest)), ..page }, subject)
     }
 }
 
@@ -103,7 +107,7 @@ impl TagPage {
         bytes: &[u8],
     ) -> Page {
         let key = PageKey::of(manifest, &key.release);
-        let mut tagger = key.tagger(generation);
+        let mut tagger = key.tagger(manifest, generation);
         tagger.add(&bytes[..manifest.layout().file_len(generation)]);
         tagger.sign(manifest, origin)
     }
@@ -113,13 +117,14 @@ impl TagPage {
         manifest.check_generation(self.id.generation)?;
         let origin = manifest.origin_key(self.id.chain.origin)?;
         origin.verify(&self.message(manifest), &self.signature)?;
-        Ok(Page(self))
+        let subject = manifest.subject(self.id.generation);
+        Ok(Page(self, subject))
     }
 
     fn message(&self, manifest: &Manifest) -> Message {
-        Message::new(Kind::TagPage, manifest.id())
+        Message::new(Kind::TagPage, manifest.swarm())
             .key(self.id.chain, self.id.index)
-            .field(self.id.generation.to_le_bytes())
+            .field(manifest.subject(self.id.generation).bytes())
             .field(self.masked.map(|tag| tag.0).as_flattened())
             .field(self.tripwires.as_flattened())
     }
@@ -145,7 +150,7 @@ impl Tripwire {
     /// If the payload has a length that no block of this patch could have.
     pub fn fails(&self, page: &Page, header: &SignedHeader, payload: &[u8]) -> bool {
         let (release, generation) = (self.release(), header.generation());
-        let expected = || self.expected(generation, &page.0.tripwires, header.coefficients());
+        let expected = || self.expected(page.1, &page.0.tripwires, header.coefficients());
         page.id() == PageId { chain: release.chain, index: release.index, generation }
             && self.tag(payload) != expected()
     }
@@ -156,7 +161,7 @@ impl MacKey {
     pub fn unmask(&self, page: &Page) -> Option<[Tag; GENERATION_BLOCKS]> {
         let id = page.id();
         ((id.chain, id.index) == (self.chain(), self.index()))
-            .then(|| self.unmasked(id.generation, page.signed().masked))
+            .then(|| self.unmasked(page.1, page.signed().masked))
     }
 }
 

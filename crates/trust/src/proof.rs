@@ -4,6 +4,7 @@
 //! of the file and on nothing else. A proof opens that chunk against the manifest, opens the
 //! column against the uploader's signature, and lets the verifier redo the mix.
 
+mod files;
 mod first_release;
 mod quote;
 
@@ -13,18 +14,15 @@ use serde::{Deserialize, Serialize};
 
 pub use self::quote::Quote;
 use crate::batch::Leaf;
+use crate::manifest::Subject;
 use crate::tree::Subtree;
 use crate::{
-    BatchSignature, Digest, Grant, Manifest, Opening, PeerId, SignedHeader, Ticket, VerifiedBatches,
+    BatchSignature, Digest, Manifest, OBJECT_LEN_MAX, Object, Opening, PeerId, SignedHeader,
+    Ticket, VerifiedBatches,
 };
 
 /// Bytes that each source block takes from one chunk of the file.
 pub(crate) const COLUMN_LEN: usize = CHUNK_LEN / GENERATION_BLOCKS;
-
-/// Start an evidence file. The second format adds [`Grant::SeederOfAll`], and the third [`Grant::Game`].
-/// A proof has the first format that can hold its ticket.
-const FILE_LABELS: [&[u8]; 3] =
-    [b"patchswarm proof 1\n", b"patchswarm proof 2\n", b"patchswarm proof 3\n"];
 
 /// An accusation as it travels or is stored. Who made it does not matter.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,8 +32,10 @@ pub struct Proof {
     /// The accused's. Keys cost nothing, so without it one attacker could make true proofs without
     /// end, for every peer to check, keep and pass on.
     pub ticket: Ticket,
-    /// The signed block's generation.
+    /// The signed block's generation. Beside an `object` it only says what the proof's builder called that.
     pub generation: u32,
+    /// In [a game's swarm](Manifest::has_game_swarm), what the block is of. Its signer has named it, so no release need list it.
+    pub object: Option<Object>,
     /// The signed block's coefficients.
     pub coefficients: Coefficients,
     /// The block's signature. The payload's hash, which it covers, follows from `payload`.
@@ -76,6 +76,9 @@ pub enum ProofError {
     /// The accused is an origin, or the ticket does not admit it.
     #[error("the proof does not show that the accused was admitted to this patch's swarm")]
     Ticket,
+    /// The game's ledger has set the proof aside.
+    #[error("the proof has lapsed, or the game's owner has voided it")]
+    Void,
 }
 
 impl Proof {
@@ -112,6 +115,7 @@ impl Proof {
             signer: header.signer(),
             ticket,
             generation: header.generation(),
+            object: manifest.signed_object(header.generation()),
             coefficients: *header.coefficients(),
             signature: header.signature(),
             column,
@@ -122,14 +126,13 @@ impl Proof {
 
     /// Checks the proof, leaving the signatures for last because they cost the most.
     pub fn verify(self, manifest: &Manifest) -> Result<Conviction, ProofError> {
-        let place =
-            Place::new(manifest, self.generation, self.column).ok_or(ProofError::OutOfRange)?;
-        let quotes_the_file = match place.in_file {
-            Some(at) => (place.file.value_from(&self.file, at))
-                .is_some_and(|value| manifest.generation_value(self.generation) == Ok(value)),
-            None => self.file == Opening::default(),
+        let place = match (self.object, manifest.has_game_swarm()) {
+            (Some(object), true) => Place::in_object(object, self.column),
+            (None, false) => Place::new(manifest, self.generation, self.column),
+            _ => None,
         };
-        if !quotes_the_file {
+        let place = place.ok_or(ProofError::OutOfRange)?;
+        if !place.is_quoted_by(&self.file) {
             return Err(ProofError::FileChunk);
         }
         let payload_hash = place.payload_hash(&self.payload).ok_or(ProofError::PayloadChunk)?;
@@ -143,7 +146,8 @@ impl Proof {
             return Err(ProofError::Innocent);
         }
 
-        let leaf = Leaf::new(self.generation, &self.coefficients, payload_hash);
+        let subject = self.object.map_or(Subject::Generation(self.generation), Subject::Object);
+        let leaf = Leaf::new(subject, &self.coefficients, payload_hash);
         let verified =
             self.signature.verify(manifest, &self.signer, leaf, &VerifiedBatches::default());
         if verified.is_err() && !self.is_signed_as_in_first_release(manifest, payload_hash) {
@@ -152,36 +156,20 @@ impl Proof {
         if !self.ticket.makes_answerable(manifest, &self.signer) {
             return Err(ProofError::Ticket);
         }
+        if self.is_void(manifest) {
+            return Err(ProofError::Void);
+        }
         Ok(Conviction(self))
+    }
+
+    /// Whether the manifest's ledger sets the proof aside, however true it is.
+    pub fn is_void(&self, manifest: &Manifest) -> bool {
+        manifest.voids_proof(self.signature.date)
     }
 
     /// Whom the proof names. Until it is verified, that means nothing.
     pub fn accused(&self) -> PeerId {
         self.signer
-    }
-
-    /// The proof as an evidence file.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_extend(self, self.file_label().to_vec()).expect("a proof is plain data")
-    }
-
-    /// Reads an evidence file, without verifying it.
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, ProofError> {
-        let (label, wire) =
-            bytes.split_at_checked(FILE_LABELS[0].len()).ok_or(ProofError::Malformed)?;
-        let proof = match postcard::take_from_bytes(wire) {
-            Ok((proof, [])) => Some(proof),
-            _ => Self::from_first_release(wire),
-        };
-        proof.filter(|it| it.file_label() == label).ok_or(ProofError::Malformed)
-    }
-
-    fn file_label(&self) -> &'static [u8] {
-        match self.ticket.grant {
-            Grant::Player | Grant::Seeder => FILE_LABELS[0],
-            Grant::SeederOfAll => FILE_LABELS[1],
-            Grant::Game(_) => FILE_LABELS[2],
-        }
     }
 }
 
@@ -202,21 +190,39 @@ pub(crate) struct Place {
     payload: Subtree,
     in_payload: usize,
     file: Subtree,
+    file_value: Digest,
     /// The offset within the generation; `None` if the column is all padding.
     in_file: Option<usize>,
 }
 
 impl Place {
     pub(crate) fn new(manifest: &Manifest, generation: u32, column: u32) -> Option<Self> {
-        let (layout, column) = (manifest.layout(), column as usize);
-        // A generation past the end has blocks of no length, and so no columns.
-        let block_len = layout.block_len_of(generation);
+        let file = Subtree::generation(manifest.layout(), generation);
+        Self::of(manifest.object(generation)?, file, column)
+    }
+
+    fn in_object(object: Object, column: u32) -> Option<Self> {
+        let is_possible = object.len as usize <= OBJECT_LEN_MAX;
+        Self::of(object, Subtree::whole(object.len.into()), column).filter(|_| is_possible)
+    }
+
+    fn of(object: Object, file: Subtree, column: u32) -> Option<Self> {
+        let (block_len, column) = (object.block_len(), column as usize);
         (column < block_len / COLUMN_LEN).then(|| Self {
             payload: Subtree::whole(block_len as u64),
             in_payload: column * COLUMN_LEN,
-            file: Subtree::generation(layout, generation),
-            in_file: Some(column * CHUNK_LEN).filter(|&at| at < layout.file_len(generation)),
+            file,
+            file_value: object.hash,
+            in_file: Some(column * CHUNK_LEN).filter(|&at| at < object.len as usize),
         })
+    }
+
+    /// Whether the file has just this chunk here.
+    fn is_quoted_by(&self, chunk: &Opening) -> bool {
+        match self.in_file {
+            Some(at) => self.file.value_from(chunk, at) == Some(self.file_value),
+            None => *chunk == Opening::default(),
+        }
     }
 
     /// The hash of the payload that has this chunk here.

@@ -61,12 +61,12 @@ impl Register {
     /// As [`Key::expand`] does, unless somebody holds the result already.
     pub fn expand(&self, key: &Key, manifest: &Manifest) -> Arc<MacKey> {
         let mut expanded = self.0.expanded.lock().unwrap_or_else(PoisonError::into_inner);
-        let of_patch = expanded.iter().rev().filter(|(patch, _)| *patch == manifest.id());
+        let of_patch = expanded.iter().rev().filter(|(patch, _)| *patch == manifest.swarm());
         let mut held = of_patch.filter_map(|(_, mac)| mac.upgrade());
         held.find(|mac| mac.release == key.release()).unwrap_or_else(|| {
             let mac = Arc::new(key.expand(manifest));
             expanded.retain(|(_, mac)| mac.strong_count() > 0);
-            expanded.push((manifest.id(), Arc::downgrade(&mac)));
+            expanded.push((manifest.swarm(), Arc::downgrade(&mac)));
             mac
         })
     }

@@ -4,7 +4,7 @@ mod word;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::word::{LedgerMark, Word};
+pub use self::word::{LedgerMark, ReleaseTag, ReleaseWord, Word};
 use crate::domain::{Kind, Message};
 use crate::{
     ChainId, Digest, Identity, MacKey, Manifest, NONCE_STEPS_MAX, NoncePath, Signature, VerifyError,
@@ -88,7 +88,7 @@ impl Stamp {
     }
 
     fn message(&self, manifest: &Manifest) -> Message {
-        Message::new(Kind::Stamp, manifest.id())
+        Message::new(Kind::Stamp, manifest.swarm())
             .key(self.chain, self.index)
             .field(self.root.0)
             .field(self.earliest_ms.to_le_bytes())

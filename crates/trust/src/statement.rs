@@ -161,6 +161,14 @@ impl Statement {
         digits.filter(|(found, wanted)| found == wanted).count() >= TAG_DIGITS_MIN
     }
 
+    /// Whether its reason ends with the tag of some other patch. That proves nothing either.
+    pub fn names_another_than(&self, patch: PatchId) -> bool {
+        let tag = tag_of(patch);
+        let end =
+            self.withdrawal_reason().and_then(|it| it.get(it.len().checked_sub(tag.len())?..));
+        end.is_some_and(|it| it != tag && it.starts_with(" [patch "))
+    }
+
     /// Signs a withdrawal of this patch. The `signer` may be its publisher, the game's owner or a granted key.
     pub fn withdrawal(
         patch: PatchId,

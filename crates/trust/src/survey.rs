@@ -132,7 +132,7 @@ impl Survey {
             stalled,
             is_short,
         } = standing;
-        Message::new(Kind::Answer, manifest.id())
+        Message::new(Kind::Answer, manifest.swarm())
             .field(self.signature.0)
             .field([seeder, finished, refused, keyed].map(u8::from))
             .field([payload, percent])
@@ -143,7 +143,7 @@ impl Survey {
     }
 
     fn question(&self, manifest: &Manifest) -> Message {
-        Message::new(Kind::Survey, manifest.id())
+        Message::new(Kind::Survey, manifest.swarm())
             .field([self.origin])
             .field(self.at_ms.to_le_bytes())
             .field(self.one_in.to_le_bytes())

@@ -6,7 +6,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::domain::{Derive, GamePart, Kind, Message};
-use crate::{GameId, Identity, Manifest, ParseError, PeerId, Signature, VerifyError};
+use crate::{GameId, Identity, Manifest, ParseError, PatchId, PeerId, Signature, VerifyError};
 
 const TEXT_PREFIX: &str = "patchswarm-ticket:";
 
@@ -33,6 +33,9 @@ pub enum Grant {
     SeederOfAll,
     /// A place in the swarms of one game's releases.
     Game(Arc<GameGrant>),
+    /// [`Player`](Self::Player) or, if the flag is set, [`Seeder`](Self::Seeder), with the same signature. It names its
+    /// release, so that peers who lack that can verify it too.
+    Release(Arc<(PatchId, bool)>),
 }
 
 /// What a ticket for a game gives.
@@ -105,6 +108,7 @@ impl Grant {
             Self::Player => String::new(),
             Self::Seeder => "seeder:".into(),
             Self::SeederOfAll => "seeder-of-all:".into(),
+            Self::Release(grant) => format!("release:{}:{}:", grant.0, grant.1),
             Self::Game(grant) => {
                 format!("game:{}:", hex::encode(postcard::to_stdvec(grant).expect("plain data")))
             }
@@ -113,6 +117,14 @@ impl Grant {
 
     /// Reads the start of a ticket's text, and returns the rest too.
     fn from_text(text: &str) -> Option<(Self, &str)> {
+        if let Some(text) = text.strip_prefix("release:") {
+            let (release, text) = text.split_once(':')?;
+            let (is_seeder, rest) = text.split_once(':')?;
+            return Some((
+                Self::Release(Arc::new((release.parse().ok()?, is_seeder.parse().ok()?))),
+                rest,
+            ));
+        }
         let Some(text) = text.strip_prefix("game:") else {
             let mut grants = [Self::SeederOfAll, Self::Seeder, Self::Player].into_iter();
             return grants.find_map(|it| Some((it.clone(), text.strip_prefix(&it.text())?)));
@@ -154,12 +166,21 @@ impl Ticket {
         admission.verify(&game_message(peer, grant), &self.signature).is_ok().then_some(grant)
     }
 
+    /// The form in which a ticket for this manifest travels. In a game's swarm, it must name what it is for.
+    pub fn naming(self, manifest: &Manifest) -> Self {
+        if !manifest.has_game_swarm() || !matches!(self.grant, Grant::Player | Grant::Seeder) {
+            return self;
+        }
+        Self { grant: Grant::Release(Arc::new((manifest.id(), self.is_for_seeder()))), ..self }
+    }
+
     /// Whether the issuer vouches that the key is a seeder's.
     pub fn is_for_seeder(&self) -> bool {
         match &self.grant {
             Grant::Player => false,
             Grant::Seeder | Grant::SeederOfAll => true,
             Grant::Game(grant) => grant.is_seeder,
+            Grant::Release(grant) => grant.1,
         }
     }
 
@@ -174,6 +195,9 @@ impl Ticket {
     pub fn covers(&self, manifest: &Manifest) -> Result<(), VerifyError> {
         match &self.grant {
             Grant::Game(grant) if !manifest.terms().open => grant.admits(manifest),
+            Grant::Release(grant) if !manifest.terms().open && grant.0 != manifest.id() => {
+                Err(VerifyError::TicketSignature)
+            }
             _ => Ok(()),
         }
     }
@@ -198,7 +222,12 @@ impl Ticket {
         if !may_issue {
             return Err(VerifyError::TicketIssuer);
         }
-        if matches!(&self.grant, Grant::Game(grant) if !grant.is_within_limits()) {
+        let is_well_formed = match &self.grant {
+            Grant::Game(grant) => grant.is_within_limits(),
+            Grant::Release(_) => manifest.has_game_swarm(),
+            _ => true,
+        };
+        if !is_well_formed {
             return Err(VerifyError::TicketSignature);
         }
         self.issuer
@@ -242,6 +271,7 @@ fn message(manifest: &Manifest, peer: &PeerId, grant: &Grant) -> Message {
     let (start, number) = match grant {
         Grant::Player => (Message::new(Kind::Ticket, manifest.id()), 0),
         Grant::Seeder => (Message::new(Kind::Ticket, manifest.id()), 1),
+        Grant::Release(grant) => (Message::new(Kind::Ticket, grant.0), grant.1.into()),
         Grant::SeederOfAll => (Message::studio_ticket(manifest.terms().admission), 2),
         Grant::Game(grant) => return game_message(peer, grant),
     };

@@ -8,6 +8,7 @@ use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, Mac, Tag};
 use serde::{Deserialize, Serialize};
 
 use crate::domain::{Derive, Kind, Message};
+use crate::manifest::Subject;
 use crate::{ChainId, Identity, Key, KeyRelease, Manifest, Signature, VerifyError};
 
 /// Tripwires ahead of each key. With the key, they cut an interval into quarters.
@@ -70,7 +71,7 @@ impl TripwireRelease {
     }
 
     fn message(&self, manifest: &Manifest) -> Message {
-        let message = Message::new(Kind::Tripwire, manifest.id()).key(self.chain, self.index);
+        let message = Message::new(Kind::Tripwire, manifest.swarm()).key(self.chain, self.index);
         message.field([self.number]).field(self.secret)
     }
 }
@@ -92,11 +93,11 @@ impl Tripwire {
     /// The tag that a good block with these coefficients has.
     pub(crate) fn expected(
         &self,
-        generation: u32,
+        subject: Subject,
         masked: &TripwireTags,
         coefficients: &Coefficients,
     ) -> [u8; TAG_LEN] {
-        let (masks, number) = (masks(&self.release.secret, generation), self.release.number);
+        let (masks, number) = (masks(&self.release.secret, subject), self.release.number);
         let tags: [_; GENERATION_BLOCKS] = std::array::from_fn(|source| {
             Tag(masked[source].as_chunks().0[usize::from(number)]) ^ Tag(masks[source])
         });
@@ -118,10 +119,10 @@ impl Tripwires {
 
     pub(crate) fn mask(
         &self,
-        generation: u32,
+        subject: Subject,
         tags: [Tag<TAGS_LEN>; GENERATION_BLOCKS],
     ) -> TripwireTags {
-        let masks = self.secrets.map(|secret| masks(&secret, generation));
+        let masks = self.secrets.map(|secret| masks(&secret, subject));
         std::array::from_fn(|source| {
             std::array::from_fn(|at| tags[source].0[at] ^ masks[at / TAG_LEN][source][at % TAG_LEN])
         })
@@ -130,7 +131,7 @@ impl Tripwires {
 
 fn secret(manifest: &Manifest, key: &KeyRelease, number: u8) -> [u8; 32] {
     let KeyRelease { chain, index, secret } = key;
-    let (patch, index) = (manifest.id().0, index.to_le_bytes());
+    let (patch, index) = (manifest.swarm().0, index.to_le_bytes());
     Derive::Tripwire.hash(&[&patch, &[chain.origin], &chain.anchor, &index, secret, &[number]])
 }
 
@@ -139,11 +140,9 @@ fn expand(manifest: &Manifest, secret: &[u8; 32]) -> Mac<TAG_LEN> {
     Mac::new(manifest.layout().block_len(), |out| a.fill(out), |out| m.fill(out))
 }
 
-fn masks(secret: &[u8; 32], generation: u32) -> [[u8; TAG_LEN]; GENERATION_BLOCKS] {
+fn masks(secret: &[u8; 32], subject: Subject) -> [[u8; TAG_LEN]; GENERATION_BLOCKS] {
     let mut masks = [[0; TAG_LEN]; GENERATION_BLOCKS];
-    Derive::TripwireMasks
-        .stream(&[secret, &generation.to_le_bytes()])
-        .fill(masks.as_flattened_mut());
+    Derive::TripwireMasks.stream(&[secret, &subject.bytes()]).fill(masks.as_flattened_mut());
     masks
 }
 

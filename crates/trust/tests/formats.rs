@@ -131,7 +131,7 @@ fn block_and_proof() {
     let (manifest, vector, payload) = (manifest(), [3; 32], [9; 64]);
     let uploader = Identity::from_bytes(&UPLOADER_SEED);
     let mixes = [vector, [4; 32]].map(|it| (Coefficients(it), payload.to_vec().into()));
-    let (block, signed_header) = Block::sign_all(&manifest, &uploader, 1, mixes).remove(0);
+    let (block, signed_header) = Block::sign_all(&manifest, (&uploader, None), 1, mixes).remove(0);
     let hash = blake3::hash(&payload);
     let [leaf, sibling]: [[u8; 32]; _] =
         [vector, [4; 32]].map(|it| derive("block leaf", &[&it, hash.as_bytes(), &[1, 0, 0, 0]]));
@@ -139,7 +139,7 @@ fn block_and_proof() {
     let signed = [&b"patchswarm block\n"[..], &manifest.id().0, &root];
     let signature = SigningKey::from_bytes(&UPLOADER_SEED).sign(&signed.concat()).to_bytes();
     let header = [&[1][..], &vector, &signature, &[1], &sibling].concat();
-    assert_eq!(wire(&block), [&header[..], &[64], &payload].concat());
+    assert_eq!(wire(&block), [&header[..], &[0, 64], &payload].concat());
 
     let ticket = Ticket::issue(&manifest, &uploader.id(), &identity());
     let signed_header = signed_header.with_ticket(Arc::new(ticket.clone()));

@@ -123,7 +123,7 @@ impl Count {
     fn signed(&self, rig: &Rig) -> Voucher {
         let [signer, giver] = [self.signer, self.giver].map(|it| it.map_or(OWN_PEER, Who::name));
         let giver = Giver::new(&id(giver), self.is_source);
-        Voucher::sign(&rig.launch.manifest, &identity(signer), giver, self.blocks)
+        Voucher::sign(&rig.launch.manifest, &identity(signer), giver, self.blocks, 0)
     }
 }
 
@@ -192,7 +192,7 @@ impl Words {
             Self::Raw(_) => return None,
             Self::Hello { ticket_of, seeder, isolated, payload } => {
                 let ticket = ticket_of.map(|owner| rig.launch.ticket(owner.name()));
-                Message::Hello(Hello { ticket, seeder, isolated, payload, home: None })
+                Message::Hello(Hello { ticket, seeder, isolated, payload, ..Hello::default() })
             }
             Self::Goodbye(full) => {
                 Message::Goodbye(if full { CloseReason::Full } else { CloseReason::Expelled })
@@ -269,7 +269,7 @@ impl Words {
                 let bytes = rig.launch.generation(audit.generation);
                 let review = prints.map(Review::Chunks);
                 let review = review.or_else(|| audit.review(&rig.launch.manifest, &bytes))?;
-                Message::Review { audit: audit.id(), review: Box::new(review) }
+                Message::Review { audit: audit.id(&rig.launch.manifest), review: Box::new(review) }
             }
             Self::Excerpt(signer, mix) => {
                 let block = mix.signed_by(signer, rig);
@@ -288,7 +288,7 @@ impl Words {
             }
             Self::GetLedger(offset) => Message::GetLedger { offset },
             Self::GetReceipt => Message::GetReceipt,
-            Self::GetVoucher(last) => Message::GetVoucher(last.map(|it| it.signed(rig))),
+            Self::GetVoucher(last) => Message::GetVoucher { period: 0, last: last.map(|it| it.signed(rig)) },
             Self::Voucher(count) => Message::Voucher(count.signed(rig)),
             Self::Bookkeepers(lot, hops) => Message::Bookkeepers(vec![Way { lot, hops }; SHARDS]),
             Self::Filing(count, has_ticket, wants_clearing, path) => {

@@ -79,7 +79,10 @@ fn screen_evidence(
                 true => Review::Agrees,
                 false => Review::Chunks(vec![[0; 4]]),
             };
-            stage.send(id, Message::Review { audit: audit.id(), review: Box::new(review) });
+            stage.send(
+                id,
+                Message::Review { audit: audit.id(&stage.manifest), review: Box::new(review) },
+            );
             return None;
         }
         Message::Excerpt(excerpt) if stage.is_colluder(&excerpt.signer) => return None,

@@ -20,8 +20,14 @@ impl Takings {
         message: &Message,
     ) -> Option<Message> {
         self.blocks += u32::from(matches!(message, Message::Block(_)));
-        let Message::GetVoucher(last) = message else { return None };
+        let Message::GetVoucher { period, last } = message else { return None };
         let blocks = *self.before.get_or_insert(last.map_or(0, |it| it.blocks)) + self.blocks;
-        Some(Message::Voucher(Voucher::sign(manifest, own, Giver::new(source, true), blocks)))
+        Some(Message::Voucher(Voucher::sign(
+            manifest,
+            own,
+            Giver::new(source, true),
+            blocks,
+            *period,
+        )))
     }
 }

@@ -152,7 +152,7 @@ impl Player {
                 self.ask_for_blocks();
             }
             Message::Block(block) => self.take(&block),
-            Message::GetVoucher(_) => self.caller.vouch(self.blocks_taken),
+            Message::GetVoucher { period, .. } => self.caller.vouch(self.blocks_taken, period),
             Message::Shortfall { blocks, .. } => {
                 self.session.owed -= usize::from(blocks);
                 self.ask_for_blocks();

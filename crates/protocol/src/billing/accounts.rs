@@ -179,7 +179,10 @@ impl Accounts {
         let step = usual.min(cx.blocks_in_mib(TRUST_MIB.0)).min(trust / 2);
         if is_unknown || account.had - account.had_when_asked >= step {
             account.had_when_asked = account.had;
-            cx.send(link, Message::GetVoucher(account.voucher));
+            cx.send(
+                link,
+                Message::GetVoucher { period: cx.manifest.billing_period(), last: account.voucher },
+            );
         }
     }
 
@@ -191,7 +194,8 @@ impl Accounts {
         ticket: Option<Arc<Ticket>>,
     ) {
         let Some(taker) = self.takers.get_mut(&link) else { return };
-        let account = self.accounts.get_mut(&taker.peer);
+        let is_current = voucher.period == cx.manifest.billing_period();
+        let account = self.accounts.get_mut(&taker.peer).filter(|_| is_current);
         let is_new = |it: &&mut Account| it.had_when_asked > 0 && voucher.blocks > it.vouched();
         let Some(account) = account.filter(is_new) else { return };
         if voucher.giver != Giver::new(&cx.id, cx.is_source())

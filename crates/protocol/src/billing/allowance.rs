@@ -17,7 +17,8 @@ const SLOW_RATE: f64 = 10_000_000.0;
 
 /// In blocks.
 pub(super) fn allowance(cx: &Context) -> u32 {
-    let patch = f64::from(cx.generations()) * f64::from(FULL);
+    let largest = cx.reaches.own.iter().map(|it| it.numbering.generations()).max();
+    let patch = f64::from(largest.unwrap_or(cx.patch_generations)) * f64::from(FULL);
     ((patch * PATCHES) as u32).max(cx.blocks_in_mib(ALLOWANCE_MIB_MIN))
 }
 
@@ -33,6 +34,7 @@ pub(super) fn is_overdrawn(cx: &Context, vouchers: &[Voucher]) -> bool {
 /// The same for vouchers that anybody may have put together.
 pub(super) fn proves_overdrawn(cx: &Context, taker: &PeerId, vouchers: &[Voucher]) -> bool {
     vouchers.is_sorted_by(|a, b| a.giver < b.giver)
+        && vouchers.iter().all(|it| it.period == cx.manifest.billing_period())
         && is_overdrawn(cx, vouchers)
         && vouchers.iter().all(|it| it.verify(&cx.manifest, taker).is_ok())
 }

@@ -30,6 +30,7 @@ impl Books {
     /// Returns the evidence of a finding, if the giver should have one.
     pub(super) fn enter(&mut self, cx: &Context, filing: &Filing) -> Option<Vec<Voucher>> {
         let &Filing { taker, voucher, wants_clearing, .. } = filing;
+        (voucher.period == cx.manifest.billing_period()).then_some(())?;
         voucher.verify(&cx.manifest, &taker).ok()?;
         while self.entries >= ENTRIES_MAX {
             self.entries -= self.vouchers.pop_lru()?.1.len();

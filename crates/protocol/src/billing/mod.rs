@@ -52,7 +52,11 @@ impl Billing {
     /// When a channel turns to this release, as in a rollback, players that have had it once need much of it again.
     /// So every allowance begins anew. Only the studio can bring that about.
     pub(crate) fn ledger_changed(&mut self, cx: &Context, former: &Manifest) {
-        if live_on(&cx.manifest).any(|name| live_on(former).all(|it| it != name)) {
+        let is_anew = match cx.manifest.has_game_swarm() {
+            true => cx.manifest.billing_period() != former.billing_period(),
+            false => live_on(&cx.manifest).any(|name| live_on(former).all(|it| it != name)),
+        };
+        if is_anew {
             self.accounts.forget_all();
             self.books = Books::default();
         }

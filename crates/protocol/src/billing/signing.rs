@@ -20,6 +20,8 @@ pub(crate) struct Signing(LruCache<PeerId, Count>);
 
 #[derive(Default)]
 struct Count {
+    /// The giver's, in which all this is counted.
+    period: u64,
     /// In our last voucher.
     vouched: u32,
     /// Those that have come since.
@@ -47,14 +49,19 @@ impl Signing {
         &mut self,
         cx: &mut Context,
         (link, by): (LinkId, Neighbour),
-        last: Option<Voucher>,
+        (period, last): (u64, Option<Voucher>),
     ) {
         if by.role == Role::Player && !by.relayed {
             return;
         }
         let count = self.0.get_or_insert_mut(by.peer, Count::default);
+        if std::mem::replace(&mut count.period, period) != period {
+            count.vouched = 0;
+        }
         if let Some(last) = last.filter(|it| it.blocks > count.vouched) {
-            if last.giver != giver_of(by) || last.verify(&cx.manifest, &cx.id).is_err() {
+            if (last.giver, last.period) != (giver_of(by), period)
+                || last.verify(&cx.manifest, &cx.id).is_err()
+            {
                 return cx.blame(link, Fault::Forgery);
             }
             count.vouched = last.blocks;
@@ -67,8 +74,13 @@ impl Signing {
 impl Count {
     fn answer(&mut self, cx: &mut Context, link: LinkId, to: Neighbour) {
         if self.is_asked && self.new > 0 {
-            *self = Self { vouched: self.vouched.saturating_add(self.new), ..Self::default() };
-            let voucher = Voucher::sign(&cx.manifest, &cx.identity, giver_of(to), self.vouched);
+            *self = Self {
+                period: self.period,
+                vouched: self.vouched.saturating_add(self.new),
+                ..Self::default()
+            };
+            let voucher =
+                Voucher::sign(&cx.manifest, &cx.identity, giver_of(to), self.vouched, self.period);
             cx.send(link, Message::Voucher(voucher));
         }
     }

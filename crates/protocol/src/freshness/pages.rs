@@ -78,8 +78,7 @@ pub(crate) struct Upstream<'a> {
 
 impl Pages {
     pub(crate) fn new(cx: &Context) -> Self {
-        let all = if cx.is_source() { cx.generations() as usize } else { 0 };
-        let capacity = (all * SOURCE_KEYS_CACHED).max(PLAYER_PAGES_MAX);
+        let capacity = capacity(cx);
         Self {
             cache: LruCache::sparse(cache_size(cx, capacity)),
             capacity,
@@ -92,6 +91,11 @@ impl Pages {
             sent: Sent::default(),
             tagging: Tagging::new(cx),
         }
+    }
+
+    pub(crate) fn catalogue_grew(&mut self, cx: &Context) {
+        self.capacity = capacity(cx);
+        self.tagging.extend(cx);
     }
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
@@ -130,7 +134,7 @@ impl Pages {
                 upstream.routes.missed_pages(cx, link);
             }
         }
-        let of = choose(cx, upstream.routes, id.chain, &asked, is_hurried);
+        let of = choose(cx, upstream.routes, id, &asked, is_hurried);
         if of.len() > 1 {
             self.hurries.take(cx.now, most, span);
         }
@@ -313,6 +317,11 @@ impl Pages {
     }
 }
 
+fn capacity(cx: &Context) -> usize {
+    let all = if cx.is_source() { cx.generations() as usize } else { 0 };
+    (all * SOURCE_KEYS_CACHED).max(PLAYER_PAGES_MAX)
+}
+
 fn cache_size(cx: &Context, capacity: usize) -> NonZero<usize> {
     let origins = if cx.is_source() { cx.manifest.terms().origins.len() } else { 1 };
     NonZero::new(capacity * origins).unwrap_or(NonZero::<usize>::MIN)
@@ -320,19 +329,16 @@ fn cache_size(cx: &Context, capacity: usize) -> NonZero<usize> {
 
 /// Whom to ask for a page next. Colluders bring stamps and hold pages back, so once one has failed
 /// us anyone with a route is tried, and several at once if the key is out already.
-fn choose(
-    cx: &Context,
-    routes: &Routes,
-    chain: ChainId,
-    asked: &Asked,
-    is_late: bool,
-) -> Vec<LinkId> {
-    let mut links = routes.suppliers(cx, Some(chain));
-    if asked.tries > 0 {
+fn choose(cx: &Context, routes: &Routes, id: PageId, asked: &Asked, is_late: bool) -> Vec<LinkId> {
+    let mut links = routes.suppliers(cx, Some(id.chain));
+    // A parent that holds no release with this object cannot even ask for its page.
+    let knows = |link: &LinkId| cx.reaches.shares(*link, id.generation);
+    if asked.tries > 0 || (!links.is_empty() && !links.iter().any(knows)) {
         let others: Vec<_> =
             routes.ranked(cx).into_iter().filter(|it| !links.contains(it)).collect();
         links.extend(others);
     }
+    links.retain(knows);
     let has_origin = links.iter().any(|&link| routes.is_origin(link));
     // Once each parent has been late, all others rank above them, and mostly ask us in turn.
     let is_nearer = |link: &LinkId| routes.is_nearer(cx, *link);

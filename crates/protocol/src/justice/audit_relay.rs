@@ -79,7 +79,7 @@ impl AuditRelay {
         reviewers: impl FnOnce(&Context) -> Vec<Reviewer>,
     ) {
         let Some(hops_left) = hops_left.min(AUDIT_HOPS).checked_sub(1) else { return };
-        let id = audit.id();
+        let id = audit.id(&cx.manifest);
         if let Some(passed) = self.passed.get_mut(&id) {
             if !passed.askers.contains(&link) {
                 passed.askers.push(link);

@@ -166,7 +166,7 @@ impl Audits {
         let awaited = to.into_iter().map(answers).collect();
         let covers = newest(blocks.iter().map(|it| &it.0));
         let sent = Sent { subject, chunk, covers, prints, at: cx.now, awaited, forwarders };
-        self.sent.insert(audit.id(), sent);
+        self.sent.insert(audit.id(&cx.manifest), sent);
     }
 
     /// Acts on an answer to an audit of ours, and says whether it was one. Its quote must be true.

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use patchswarm_trust::{Conviction, LogPart, PeerId, PeerSet, Proof};
-use serde::{Deserialize, Serialize};
+use patchswarm_trust::{Conviction, PeerId, PeerSet, Proof};
 
+use super::Memo;
 use super::surplus::Surplus;
 use crate::context::Context;
 use crate::wire::Tally;
@@ -12,22 +12,6 @@ use crate::{Event, LinkId, Output, Settings, Time};
 
 /// Promise 3b lets a suspended peer back in at most 16 intervals after it first calls.
 const LAPSE_INTERVALS: f64 = 15.5;
-
-/// What a node must still know after a restart, besides its proofs.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Memo {
-    /// Entries of an origin's log. They are verified again at every start.
-    Log(LogPart),
-    /// A suspended peer first called, or the user asked for its proof, at this Unix time in ms.
-    Contact(PeerId, u64),
-    /// No proof came after that, so the peer is let in until one does.
-    Reprieved(PeerId),
-    /// Earlier programs listed crowds by short ids, which an honest key can share. Such an entry is
-    /// passed over, and the origins list its culprits again by their keys.
-    ShortPage,
-    /// Its proof was synced, which voids the earlier memos about this peer.
-    Proven(PeerId),
-}
 
 pub(crate) struct Culprits {
     proven: PeerSet,
@@ -208,6 +192,36 @@ impl Culprits {
         was_proven
     }
 
+    /// The proofs against the `voided` are gone, and no log names the `unlisted` any more. Returns those who are then free.
+    pub(crate) fn forget(
+        &mut self,
+        cx: &mut Context,
+        voided: &[PeerId],
+        unlisted: &[PeerId],
+    ) -> Vec<PeerId> {
+        let known = BTreeSet::from_iter(
+            voided.iter().chain(unlisted).copied().filter(|it| self.knows_key(it)),
+        );
+        for peer in voided {
+            self.surplus.remove(cx, *peer);
+            self.unlisted -= usize::from(self.proven.remove(peer) && !self.is_listed(peer));
+        }
+        for peer in unlisted {
+            self.lost.remove(peer);
+            self.unlisted += usize::from(self.listed.remove(peer) && self.proven.contains(peer));
+        }
+        let free = Vec::from_iter(known.into_iter().filter(|it| !self.knows_key(it)));
+        for peer in &free {
+            self.end_wait(peer);
+            self.reprieved.remove(peer);
+            self.tally.count -= 1;
+            self.toggle_in_sum(peer);
+            // A later suspension begins a new wait for its proof.
+            cx.outputs.extend(self.noted.take(peer).map(|it| Output::Remember(Memo::Proven(it))));
+        }
+        free
+    }
+
     /// A verified log names these peers. Returns those that are newly suspended.
     pub(crate) fn list(&mut self, cx: &mut Context, names: &[PeerId]) -> Vec<PeerId> {
         let mut suspended = Vec::new();
@@ -289,9 +303,13 @@ impl Culprits {
         let is_new = !self.knows_key(&peer);
         if is_new {
             self.tally.count = self.tally.count.saturating_add(1);
-            let hash = blake3::hash(&peer.0);
-            self.tally.sum.iter_mut().zip(hash.as_bytes()).for_each(|(sum, byte)| *sum ^= byte);
+            self.toggle_in_sum(&peer);
         }
         is_new
+    }
+
+    fn toggle_in_sum(&mut self, peer: &PeerId) {
+        let hash = blake3::hash(&peer.0);
+        self.tally.sum.iter_mut().zip(hash.as_bytes()).for_each(|(sum, byte)| *sum ^= byte);
     }
 }

@@ -29,11 +29,14 @@ pub(crate) struct LogWriter {
     signings: Allowance,
 }
 
+fn new_log(cx: &mut Context, origin: u8) -> LogId {
+    LogId { origin, run: cx.rng.evidence.random(), begun: cx.manifest.date() }
+}
+
 impl LogWriter {
     pub(crate) fn new(cx: &mut Context, origin: u8) -> Self {
         let (due, deferred, prompt, signings) = Default::default();
-        let log = LogId { origin, run: cx.rng.evidence.random() };
-        Self { log, due, deferred, prompt, signings }
+        Self { log: new_log(cx, origin), due, deferred, prompt, signings }
     }
 
     /// The proof against a culprit that no log lists is synced. We are linked to these `origins`.
@@ -54,7 +57,10 @@ impl LogWriter {
         if self.due.is_empty() || !self.signings.take(cx.now, SIGNINGS, cx.interval / 4) {
             return;
         }
-        self.due.retain(|culprit| !culprits.is_listed(culprit));
+        self.due.retain(|culprit| culprits.is_known(culprit) && !culprits.is_listed(culprit));
+        if !cx.manifest.may_extend_log(self.log.begun) {
+            self.log = new_log(cx, self.log.origin);
+        }
         while !self.due.is_empty() {
             let signed = logs.append(cx, self.log, &self.due);
             self.due.drain(..signed.len());

@@ -76,12 +76,29 @@ impl Logs {
         let mut logs =
             Self { pages, lengths, links, fetcher, news, spare_copies, gaps, grew_at, owed };
         for memo in memos {
-            if let Memo::Log(part) = memo {
+            if let Some(part) = memo.log() {
                 logs.add(cx, part);
             }
         }
         let listed = logs.pages.parts().flat_map(|page| page.culprits).collect();
         (logs, listed)
+    }
+
+    pub(crate) fn has_void(&self, cx: &Context) -> bool {
+        self.lengths.keys().any(|it| cx.manifest.voids_log(it.begun))
+    }
+
+    /// Drops the logs that the ledger voids. Returns those whom only they named, and those whom the rest name.
+    pub(crate) fn forget_void(&mut self, cx: &Context) -> (Vec<PeerId>, Vec<PeerId>) {
+        let (void, standing): (Vec<_>, Vec<_>) =
+            self.pages.parts().partition(|it| cx.manifest.voids_log(it.log.begun));
+        (self.pages, self.lengths, self.gaps) =
+            (LogPages::new(&cx.register), BTreeMap::new(), Gaps::default());
+        standing.iter().for_each(|it| self.insert(it));
+        let listed = BTreeSet::from_iter(standing.into_iter().flat_map(|it| it.culprits));
+        let unlisted =
+            void.into_iter().flat_map(|it| it.culprits).filter(|it| !listed.contains(it));
+        (unlisted.collect(), listed.into_iter().collect())
     }
 
     pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId) {
@@ -126,8 +143,11 @@ impl Logs {
     }
 
     /// This neighbour says that it has so many entries of each log.
-    pub(crate) fn heard_lengths(&mut self, link: LinkId, lengths: Vec<(LogId, u32)>) {
-        lengths.into_iter().for_each(|(log, len)| self.heard_length(link, log, len));
+    pub(crate) fn heard_lengths(&mut self, cx: &Context, link: LinkId, lengths: Vec<(LogId, u32)>) {
+        lengths
+            .into_iter()
+            .filter(|it| !cx.manifest.voids_log(it.0.begun))
+            .for_each(|(log, len)| self.heard_length(link, log, len));
     }
 
     fn heard_length(&mut self, link: LinkId, log: LogId, len: u32) {
@@ -161,6 +181,9 @@ impl Logs {
         link: LinkId,
         part: LogPart,
     ) -> Vec<PeerId> {
+        if cx.manifest.voids_log(part.log.begun) {
+            return Vec::new();
+        }
         let (log, page, end) = (part.log, part.page(), part.end());
         let added = self.add(cx, &part);
         if added == Some(false) {
@@ -201,8 +224,10 @@ impl Logs {
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context, routes: &Routes, patience: Duration) {
-        let mut fetcher = std::mem::take(&mut self.fetcher);
-        for (link, wanted) in fetcher.poll(cx, patience, |&(log, end)| !self.has(log, end)) {
+        let (mut fetcher, manifest) = (std::mem::take(&mut self.fetcher), cx.manifest.clone());
+        for (link, wanted) in fetcher
+            .poll(cx, patience, |&(log, end)| !self.has(log, end) && !manifest.voids_log(log.begun))
+        {
             // A page that grows while it is on its way is asked for again once it has come. On a full
             // line, each further answer would repeat all the earlier ones, and make the rest later.
             let owed = fetcher.owed_by(link);
@@ -279,7 +304,10 @@ impl Logs {
     /// Says whether the part is true. `None` if it adds nothing, or if we lack the entries before it.
     fn add(&mut self, cx: &Context, part: &LogPart) -> Option<bool> {
         let earlier = self.pages.entries(part.log, part.page()).get(..part.offset())?;
-        if part.culprits.is_empty() || self.has(part.log, part.end()) {
+        if part.culprits.is_empty()
+            || cx.manifest.voids_log(part.log.begun)
+            || self.has(part.log, part.end())
+        {
             return None;
         }
         Some(part.verify(&cx.manifest, earlier).map(|()| self.insert(part)).is_ok())
@@ -299,7 +327,7 @@ impl Logs {
     fn keep(&mut self, cx: &mut Context, part: LogPart) -> Vec<PeerId> {
         self.news.iter_mut().for_each(|(is_due, _)| *is_due = true);
         self.grew_at = Some(cx.now);
-        cx.outputs.push_back(Output::Remember(Memo::Log(part.clone())));
+        cx.outputs.push_back(Output::Remember(Memo::from(part.clone())));
         part.culprits
     }
 

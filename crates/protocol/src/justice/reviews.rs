@@ -73,7 +73,7 @@ impl Reviews {
         }
         let hops_left = hops_left.min(AUDIT_HOPS);
         let queue = self.waiting.entry(link).or_default();
-        queue.push(Waiting { id: audit.id(), audit, hops_left, since: cx.now });
+        queue.push(Waiting { id: audit.id(&cx.manifest), audit, hops_left, since: cx.now });
         // One that has found something goes first, and then the neighbour's own.
         queue.sort_by_key(|it| (it.audit.chunk().is_none(), Reverse(it.hops_left)));
         queue.truncate(WAITING_MAX.0);

@@ -11,7 +11,7 @@ use super::history::Outcome;
 use super::places::Priority;
 use super::{Link, Mesh, Neighbour, listed, turn_away};
 use crate::context::Context;
-use crate::wire::{Address, CloseReason, Contact, Hello, Message};
+use crate::wire::{Address, CloseReason, Contact, Hello, Listed, Message};
 use crate::{Event, Fault, LinkId, Output, Role};
 
 /// Links that one key may have opened to us without a hello. Several honest dials get through
@@ -46,8 +46,9 @@ impl Mesh {
             return turn_away(cx, id, why);
         }
         let isolated = self.is_isolated(cx);
-        let link =
+        let mut link =
             Link::new(cx.now, peer, Address { direct: seen_at, home: None }, dialled, isolated);
+        link.said = (cx.reaches.listed(), cx.payload);
         self.links.insert(id, link);
         self.by_peer.insert((peer, id));
         self.strangers.insert(id);
@@ -56,6 +57,7 @@ impl Mesh {
             seeder: cx.role == Role::Seeder,
             isolated,
             payload: cx.payload,
+            releases: cx.reaches.listed(),
             home: self.home,
         };
         cx.send(id, Message::Hello(hello));
@@ -133,26 +135,14 @@ impl Mesh {
             self.cut(cx, id, Fault::NoTicket);
             return None;
         };
-        if ticket.as_ref().is_some_and(|it| it.covers(&cx.manifest).is_err()) {
-            self.keep_out(cx, id, has_news);
+        if !self.is_covered(cx, id, (ticket.as_ref(), &hello.releases), has_news) {
             return None;
         }
         // Or attackers who introduce each other as seeders would get those dials as well.
         let misnamed = role == Role::Player && self.book.get(&peer).is_some_and(|it| it.seeder);
         let is_stranded = self.calls_as_stranded(&peer);
         self.update(id, |link| {
-            link.priority =
-                ticket
-                    .as_ref()
-                    .filter(|_| cx.is_source())
-                    .map(|it| {
-                        if it.is_self_made(&peer) {
-                            Priority::LAST
-                        } else {
-                            Priority::of(it, &cx.id)
-                        }
-                    })
-                    .unwrap_or_default();
+            link.priority = ticket.as_ref().map(|it| priority(cx, &peer, it)).unwrap_or_default();
             link.choice = ticket.as_ref().and_then(|it| listed::our_place_for(cx, it));
             link.ticket = ticket.map(Arc::new);
             link.chosen &= !misnamed && !is_stranded;
@@ -179,7 +169,14 @@ impl Mesh {
             self.close(cx, id, CloseReason::Full);
             return None;
         }
-        self.links.get_mut(&id)?.role = Some(role);
+        let link = self.links.get_mut(&id)?;
+        link.role = Some(role);
+        cx.reaches.linked(
+            id,
+            (peer, link.ticket.clone()),
+            hello.releases.clone(),
+            std::mem::take(&mut link.said),
+        );
         self.strangers.remove(&id);
         if self.is_first_in_line(id) {
             self.line.spared = Some(id);
@@ -202,13 +199,22 @@ impl Mesh {
         self.neighbour(id)
     }
 
-    /// For a true ticket that does not cover the release by our ledger. That is no fault, since ledgers change. A
+    /// Whether a true ticket covers a release that we share, by our ledger. If not that is no fault, since ledgers change. A
     /// peer that may know better stays a stranger while we fetch its ledger, for as long as any stranger may wait.
-    fn keep_out(&mut self, cx: &mut Context, id: LinkId, has_news: bool) {
-        match has_news {
-            true => self.update(id, |link| link.awaits_ledger = true),
-            false => self.close(cx, id, CloseReason::NoTicket),
+    fn is_covered(
+        &mut self,
+        cx: &mut Context,
+        id: LinkId,
+        (ticket, releases): (Option<&Ticket>, &[Listed]),
+        has_news: bool,
+    ) -> bool {
+        match cx.reaches.covers(&cx.manifest, &self.links[&id].peer, ticket, releases) {
+            Some(true) => return true,
+            Some(false) if has_news => self.update(id, |link| link.awaits_ledger = true),
+            Some(false) => self.close(cx, id, CloseReason::NoTicket),
+            None => self.close(cx, id, CloseReason::Rewiring),
         }
+        false
     }
 
     /// Those who waited for this have had their messages dropped meanwhile, so they must link again.
@@ -231,7 +237,8 @@ impl Mesh {
     /// A newcomer to an open patch that no origin answers admits itself, until one does.
     pub(super) fn make_own_ticket(&mut self, cx: &Context) {
         if self.ticket.is_none() && cx.manifest.terms().open && self.is_isolated(cx) {
-            self.ticket = Some(Ticket::issue(&cx.manifest, &cx.id, &cx.identity));
+            self.ticket =
+                Some(Ticket::issue(&cx.manifest, &cx.id, &cx.identity).naming(&cx.manifest));
         }
     }
 
@@ -269,6 +276,14 @@ impl Mesh {
     }
 }
 
+fn priority(cx: &Context, peer: &PeerId, ticket: &Ticket) -> Priority {
+    match cx.is_source() {
+        true if ticket.is_self_made(peer) => Priority::LAST,
+        true => Priority::of(ticket, &cx.id),
+        false => Priority::default(),
+    }
+}
+
 /// The peer's role and ticket, if it may come in. An origin of an open patch hands a ticket to
 /// whoever comes without, or with one of its own making.
 fn credentials(
@@ -283,9 +298,10 @@ fn credentials(
     let open = cx.manifest.terms().open;
     let issues = cx.role == Role::Origin && open;
     let ticket = match hello.ticket.as_ref().filter(|it| !(issues && it.is_self_made(peer))) {
-        Some(ticket) => ticket.verify(&cx.manifest, peer).ok().map(|()| ticket.clone())?,
+        Some(ticket) => Some(ticket.clone().naming(&cx.manifest))
+            .filter(|it| it.verify(&cx.manifest, peer).is_ok())?,
         None if issues => {
-            let ticket = Ticket::issue(&cx.manifest, peer, &cx.identity);
+            let ticket = Ticket::issue(&cx.manifest, peer, &cx.identity).naming(&cx.manifest);
             cx.send(id, Message::Ticket(ticket.clone()));
             ticket
         }

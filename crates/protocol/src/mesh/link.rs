@@ -9,7 +9,7 @@ use super::gossip::Scope;
 use super::places::Priority;
 use crate::context::Context;
 use crate::time::Allowance;
-use crate::wire::{Address, Contact};
+use crate::wire::{Address, Contact, Listed};
 use crate::{Role, Time};
 
 pub(super) struct Link {
@@ -41,6 +41,8 @@ pub(super) struct Link {
     /// Known once its ticket has been accepted.
     pub(super) role: Option<Role>,
     pub(super) payload: u8,
+    /// The releases and the payload in our hello, until the neighbour is let in.
+    pub(super) said: (Vec<Listed>, u8),
     pub(super) whole: bool,
     /// How many neighbours it last said were waiting for its blocks.
     pub(super) takers: u8,
@@ -97,6 +99,7 @@ impl Link {
             awaits_ledger: false,
             role: None,
             payload: 0,
+            said: Default::default(),
             whole: false,
             takers: u8::MAX,
             opened_at: now,

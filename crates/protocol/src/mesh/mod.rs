@@ -129,7 +129,7 @@ impl Mesh {
             line: Line::new(),
             stranded: Stranded::default(),
             region: Region::default(),
-            ticket: settings.ticket.clone(),
+            ticket: settings.ticket.clone().map(|it| it.naming(&cx.manifest)),
             home: None,
             departed: Vec::new(),
             evictions: Allowance::default(),
@@ -273,6 +273,10 @@ impl Mesh {
         let mut takers = Vec::from_iter(players().filter(|it| it.chosen).map(|link| link.takers));
         takers.sort_unstable();
         takers.get(takers.len() / 2).copied()
+    }
+
+    pub(crate) fn set_payload(&mut self, id: LinkId, payload: u8) {
+        self.update(id, |link| link.payload = payload);
     }
 
     pub(crate) fn set_takers(&mut self, id: LinkId, takers: u8) {

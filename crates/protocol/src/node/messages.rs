@@ -16,7 +16,7 @@ const EARLY_MAX: (usize, usize) = (8, 64);
 const EARLY_LEN_MAX: usize = 8 << 10;
 
 impl Node {
-    pub(super) fn on_message(&mut self, link: LinkId, message: Message) {
+    pub(super) fn on_message(&mut self, link: LinkId, mut message: Message) {
         let cx = &mut self.cx;
         if !message.is_within_limits() {
             return cx.blame(link, Fault::Garbage);
@@ -33,7 +33,12 @@ impl Node {
             return;
         };
         cx.message_cost = message.cost();
-        self.hand_on(link, neighbour, message);
+        match cx.reaches.import(link, &mut message) {
+            true => self.hand_on(link, neighbour, message),
+            // It has used a name that we never gave out.
+            false if message.is_bookkeeping() => cx.blame(link, Fault::Garbage),
+            false => {}
+        }
         self.charge(link, neighbour);
     }
 
@@ -61,9 +66,10 @@ impl Node {
     }
 
     fn hand_on(&mut self, link: LinkId, neighbour: Neighbour, message: Message) {
-        let Self { cx, evidence: Evidence { logs, proofs, culprits, .. }, .. } = self;
+        let cx = &mut self.cx;
         match message {
             Message::Hello(_) => cx.blame(link, Fault::Garbage),
+            Message::Releases { releases, payload } => self.on_releases(link, releases, payload),
             Message::Ticket(ticket) => self.mesh.ticket(cx, ticket),
             Message::Goodbye(why) => self.mesh.goodbye(cx, link, why),
             Message::Status(status) => self.on_status(link, neighbour, &status),
@@ -87,7 +93,9 @@ impl Node {
                 self.download.fell_short(cx, link, generation, blocks, &mut self.inventory);
             }
             Message::Block(block) => self.on_block(link, neighbour, block),
-            Message::GetVoucher(last) => self.billing.signing.asked(cx, (link, neighbour), last),
+            Message::GetVoucher { period, last } => {
+                self.billing.signing.asked(cx, (link, neighbour), (period, last))
+            }
             Message::Voucher(voucher) => self.on_voucher(link, voucher),
             Message::Bookkeepers(ways) => self.billing.heard_ways(cx, link, ways),
             Message::Filing(it) => self.billing.heard_filing(cx, (link, neighbour), *it),
@@ -115,8 +123,18 @@ impl Node {
             Message::Audit { audit, hops_left } => self.on_audit(link, *audit, hops_left),
             Message::Review { audit, review } => self.on_review(link, audit, *review),
 
-            Message::LogLengths(lengths) => logs.heard_lengths(link, lengths),
-            Message::LogPages(ends) => logs.heard_of_pages(link, ends),
+            Message::Survey(survey) => self.on_survey(link, survey),
+            Message::Answer(answer) => self.surveys.answered(cx, link, *answer),
+            Message::Failed(failure) => self.surveys.failed(cx, neighbour.role, &failure),
+            other => self.hand_on_news_of_culprits(link, other),
+        }
+    }
+
+    fn hand_on_news_of_culprits(&mut self, link: LinkId, message: Message) {
+        let Self { cx, evidence: Evidence { logs, proofs, culprits, .. }, .. } = self;
+        match message {
+            Message::LogLengths(lengths) => logs.heard_lengths(cx, link, lengths),
+            Message::LogPages(ends) => logs.heard_of_pages(cx, link, ends),
             Message::GetLog(log, from) => logs.serve(cx, link, log, from),
             Message::Log(part) => self.on_log(link, part),
             Message::HaveProofs(names) => proofs.offered(cx, link, &names, culprits),
@@ -128,25 +146,22 @@ impl Node {
             Message::LackProofs(names) => proofs.refused(cx, link, &names),
             Message::Proof(proof) | Message::UrgentProof(proof) => self.on_proof(link, *proof),
 
-            Message::Statement(_) | Message::Receipt | Message::GetReceipt => {}
-            Message::LedgerHead(_) | Message::GetLedger { .. } | Message::LedgerPart(_) => {}
-            Message::NotServed | Message::CollectProofs(_) => {}
-            Message::Survey(survey) => self.on_survey(link, survey),
-            Message::Answer(answer) => self.surveys.answered(cx, link, *answer),
-            Message::Failed(failure) => self.surveys.failed(cx, neighbour.role, &failure),
+            // The statements have seen the rest.
+            _ => {}
         }
     }
 
     fn on_hello(&mut self, link: LinkId, hello: &Hello) {
         self.answer_caller(link);
         self.on_caller(link);
-        let has_news = self.statements.awaits_ledger_from(link);
+        let has_news = self.statements.lead().awaits_ledger_from(link);
         let Some(neighbour) = self.mesh.hello(&mut self.cx, link, hello, has_news) else { return };
         // Hundreds of players have their tag pages through one source, and evidence goes up through it.
         if neighbour.role != Role::Player {
             self.cx.outputs.push_back(Output::Favour(link));
         }
         self.download.linked(&self.cx, link, neighbour);
+        self.review_reach(link, false);
         self.upload.linked(&mut self.cx, link, neighbour.peer, neighbour.rank);
         self.billing.linked(&mut self.cx, link, neighbour);
         self.routes.linked(link, neighbour);
@@ -250,6 +265,16 @@ impl Node {
         let asked = self.download.delivered(cx, link, block.generation, &mut self.inventory);
         if is_from_a_server && asked.is_some() {
             self.billing.signing.received(cx, link, neighbour);
+        }
+        // No lasting proof could be made of it. Honest senders have yet to hear of a ledger that has only just come.
+        if !cx.manifest.takes_block(block.signature.date, cx.corrected_ms()) {
+            self.inventory.forget_requested(block.generation, 0);
+            let is_excused = self.timers.ledger.is_some_and(|at| cx.now - at < cx.interval * 2);
+            return match asked {
+                None => cx.blame(link, Fault::Flood),
+                Some(_) if is_excused => self.download.look_again(),
+                Some(_) => self.download.useless(cx, link),
+            };
         }
         let useless = self.gate.arrive(cx, sender, block, asked.is_some(), &mut self.inventory);
         match (asked, useless) {

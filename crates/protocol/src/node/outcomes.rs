@@ -8,7 +8,7 @@ use crate::justice::FailedBlock;
 use crate::store::{BackedUp, Done, Haste, Judgement, Leftover, Source};
 use crate::transfer::Consequence;
 use crate::wire::Message;
-use crate::{Fault, Output, Role, Verdict};
+use crate::{Fault, LinkId, Output, Role, Verdict};
 
 impl Node {
     pub(super) fn on_outcome(&mut self, done: Done) {
@@ -51,7 +51,11 @@ impl Node {
             Done::Inspected { generation, intact, leftovers } => {
                 self.on_inspected(generation, intact, leftovers)
             }
-            Done::Probed => {}
+            Done::Vacated(generation, blocks) => {
+                inventory.vacated(cx, generation);
+                gate.keep_recalled(cx, blocks, inventory);
+            }
+            Done::Probed | Done::Relabelled => {}
             Done::Carried { generation } => {
                 self.carrier.has_room_for(generation, inventory);
                 self.download.fed_at = cx.now;
@@ -60,11 +64,7 @@ impl Node {
                 self.on_judged(source, header, payload, judgement)
             }
             Done::Compared { link, signer, salt, chunk } => {
-                if self.evidence.culprits.is_proven(&signer) {
-                    cx.send(link, Message::HaveProofs(vec![signer]));
-                } else if let Some(chunk) = chunk {
-                    cx.send(link, Message::WrongChunk { signer, salt, chunk });
-                }
+                self.on_compared(link, (signer, salt), chunk)
             }
             Done::Convicted { link, conviction: None } => cx.blame(link, Fault::Forgery),
             Done::Convicted { link, conviction: Some(conviction) } => {
@@ -122,6 +122,14 @@ impl Node {
         }
     }
 
+    fn on_compared(&mut self, link: LinkId, (signer, salt): (PeerId, [u8; 8]), chunk: Option<u32>) {
+        if self.evidence.culprits.is_proven(&signer) {
+            self.cx.send(link, Message::HaveProofs(vec![signer]));
+        } else if let Some(chunk) = chunk {
+            self.cx.send(link, Message::WrongChunk { signer, salt, chunk });
+        }
+    }
+
     fn on_tagged(&mut self, generation: u32, pages: Vec<Page>) {
         if pages.is_empty() {
             self.damage_whole(generation);
@@ -172,6 +180,9 @@ impl Node {
 
     /// Stored data has rotted. Nothing wrong has been signed, and it is fetched again: into memory, if the patch is saved.
     pub(super) fn damage(&mut self, generation: u32) {
+        if self.inventory.lose_if_kept(&self.cx, generation) {
+            return;
+        }
         if !self.saved && std::mem::take(&mut self.saving) {
             self.cx.outputs.push_back(Output::Unsave);
         }

@@ -60,7 +60,7 @@ impl Node {
 
     fn answer_seals(&mut self, queue: Queue, time: StatedTime) {
         let Self { cx, routes, authority: Some(authority), .. } = self else { return };
-        let word = (self.statements.word(), self.evidence.logs.total());
+        let word = (self.statements.word(&cx.reaches), self.evidence.logs.total());
         self.seals.answer(cx, routes, authority, queue, time, word);
         self.timers.pages = cx.now;
     }

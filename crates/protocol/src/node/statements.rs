@@ -1,39 +1,33 @@
 //! Between the node and its [`Statements`](crate::statements::Statements), which see every input first.
 
-use std::sync::Arc;
-
 use patchswarm_trust::{Digest, NoncePath};
 
 use super::Node;
-use crate::statements::Order;
+
 use crate::wire::{Message, StampReply};
-use crate::{LinkId, Output};
+use crate::{LinkId, Stored};
 
 impl Node {
-    /// Whether the node holds a withdrawal, and so does nothing but tell others of it.
+    /// Whether the node has stopped for good since all that it holds is withdrawn, and does nothing but tell others.
     pub fn is_withdrawn(&self) -> bool {
-        self.statements.is_withdrawn()
+        self.statements.has_stopped()
     }
 
     pub(super) fn obey_statements(&mut self) {
         if self.statements.take_wish_for_a_stamp() {
             self.seals.hurry();
         }
-        while let Some(output) = self.statements.poll() {
-            if let Output::Statements(Order::Changed(manifest)) = &output {
-                let manifest = &manifest.with_seeders_of(&self.cx.manifest);
-                let former = std::mem::replace(&mut self.cx.manifest, Arc::new(manifest.clone()));
-                self.billing.ledger_changed(&self.cx, &former);
-                self.mesh.ledger_changed(&mut self.cx);
-            }
-            self.cx.outputs.push_back(output);
+        self.statements.settle();
+        self.cx.outputs.extend(std::iter::from_fn(|| self.statements.poll()));
+        if self.statements.take_change() {
+            self.releases_changed((Stored::Unknown, &[]));
         }
     }
 
     /// Whoever wants only a confirmation needs no ticket and no place. An origin answers at once, unless it
     /// has time servers to ask first.
     pub(super) fn on_strangers_seal(&mut self, link: LinkId, seal: Digest) {
-        if !self.statements.lets_stranger_ask(link) {
+        if !self.statements.lead().lets_stranger_ask(link) {
             return;
         }
         let authority =
@@ -44,7 +38,7 @@ impl Node {
             &self.cx,
             seal,
             time,
-            (self.statements.word(), self.evidence.logs.total()),
+            (self.statements.word(&self.cx.reaches), self.evidence.logs.total()),
         );
         let reply = StampReply { seal, path: NoncePath::default(), stamp };
         self.cx.send(link, Message::Stamp(Box::new(reply)));

@@ -25,7 +25,11 @@ impl Node {
             is_unreached: false,
             origins: self.routes.origins().into_iter().filter(is_heard).filter_map(place).collect(),
             failures: self.surveys.failures.counts(),
-            withholds_yes: self.statements.word().speaks_for == 0,
+            withholds_yes: self
+                .statements
+                .word(&self.cx.reaches)
+                .on(self.lead())
+                .is_none_or(|it| it.speaks_for == 0),
         })
     }
 

@@ -197,8 +197,8 @@ impl Meaning {
 
 /// The table's first column, for a verified stamp: the origins that have had their say by it, as bits,
 /// and whether its signer is sure that the release stands.
-pub(super) fn read_stamp(stamp: &Stamp) -> (u16, bool) {
+pub(super) fn read_stamp(stamp: &Stamp, speaks_for: u16) -> (u16, bool) {
     let signer = 1 << stamp.chain.origin;
-    let is_sure = stamp.word.speaks_for & signer != 0;
-    (if is_sure { stamp.word.speaks_for } else { signer }, is_sure)
+    let is_sure = speaks_for & signer != 0;
+    (if is_sure { speaks_for } else { signer }, is_sure)
 }

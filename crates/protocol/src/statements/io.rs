@@ -73,7 +73,8 @@ pub enum Order {
     Withdrawn,
     /// The channel now names another release. Tell the user.
     Superseded(Superseded),
-    /// A player has passed the withdrawal on, and ends.
+    /// A player has passed the withdrawal on, and is done with this release. Its node ends too if that
+    /// [has stopped](crate::Node::is_withdrawn).
     Leave,
     /// The act may be done now.
     Cleared(Cleared),

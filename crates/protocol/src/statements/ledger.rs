@@ -80,6 +80,7 @@ impl Statements {
         }
         let withdrawal = ledger.withdrawal(cx.manifest.id()).cloned();
         cx.ledgers.pass_over(candidate.clone());
+        cx.checked.extend(cx.peer.map(|_| candidate.clone()));
         if cx.ledgers.has_keeper() {
             cx.offer(candidate.clone());
         } else if candidate.is_trusted
@@ -268,6 +269,7 @@ impl Shared {
             is_replaced: self.ledgers.is_replaced
                 || (follows && !channels().any(|(_, it)| it.names(id))),
             ledger: self.mark(),
+            releases: Vec::new(),
         }
     }
 }

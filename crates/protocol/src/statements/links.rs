@@ -11,9 +11,9 @@ use patchswarm_pacing::SlimMap;
 use patchswarm_trust::{LedgerHead, PeerId, Statement};
 
 use super::spread::{Fetched, Spread};
-use super::{Candidate, Shared, Statements};
-use crate::wire::{Lane, LedgerPart, Message};
-use crate::{Input, LinkId, Output, Time};
+use super::{Candidate, Fate, Shared, Statements};
+use crate::wire::{Lane, LedgerPart, Message, RELEASES_MAX};
+use crate::{LinkId, Output, Time};
 
 /// A stranger's seals are answered at most this often.
 const STRANGERS_PAUSE: Duration = Duration::from_millis(500);
@@ -62,6 +62,8 @@ struct Link {
     is_withdrawn: bool,
     /// It has sent a withdrawal that did not verify.
     has_sent_a_doubtful_one: bool,
+    /// How many it has sent that name no release.
+    untagged: usize,
     sealed_at: Option<Time>,
 }
 
@@ -76,6 +78,7 @@ impl Statements {
             has_receipt: false,
             is_withdrawn: false,
             has_sent_a_doubtful_one: false,
+            untagged: 0,
             sealed_at: None,
         };
         self.links.all.insert(id, link);
@@ -88,26 +91,49 @@ impl Statements {
         }
     }
 
-    /// Returns what a node is to have.
-    pub(super) fn received(&mut self, id: LinkId, message: Message) -> Option<Input> {
-        if self.links.forgers.contains(&id) {
-            return None;
+    /// Takes on the links of another release's machine, as if they had just opened. Those that `owe` us nothing have spoken.
+    pub(super) fn inherit_links(&mut self, other: &Self, owe: impl Fn(LinkId) -> bool) {
+        for (&id, link) in &other.links.all {
+            self.linked(id, link.peer);
+            other.links.spread.head_of(id).inspect(|&&head| self.heard_head(id, head));
+            if link.heard_at.is_some() && !owe(id) {
+                self.spoke(id, &Message::Receipt);
+            }
         }
-        let is_honest = match &message {
+    }
+
+    /// The neighbour has come to hold our release, and has so far passed over any withdrawal of it.
+    pub(super) fn repeat_withdrawal(&mut self, id: LinkId) {
+        self.cx.outputs.extend(withdrawal(&self.cx).map(|it| Output::Send(id, it)));
+    }
+
+    pub(super) fn received(&mut self, id: LinkId, message: &Message) -> Fate {
+        if self.links.forgers.contains(&id) {
+            return Fate::Taken;
+        }
+        let manifest = &self.cx.manifest;
+        let is_honest = match message {
             Message::Statement(_) | Message::LedgerHead(_) if !message.is_within_limits() => false,
+            // Ours may still follow.
+            Message::Statement(it)
+                if manifest.has_game_swarm() && !it.seems_to_withdraw(manifest.id()) =>
+            {
+                self.try_untagged(id, it);
+                return Fate::Passed;
+            }
             Message::Statement(theirs) => self.heard_withdrawal(id, theirs),
             Message::LedgerPart(part) => self.heard_part(id, part),
             // Not yet the sender's say, since a withdrawal may follow.
             Message::LedgerHead(head) => {
                 self.heard_head(id, **head);
-                return Some(Input::Message(id, message));
+                return Fate::Passed;
             }
             Message::Stamp(reply) => {
                 let hearing = self.hearing.as_mut();
                 if let Some(at) = hearing.and_then(|it| it.answered_by(&self.cx, id, reply)) {
                     self.says.stamped(&self.cx, &reply.stamp, at);
                     self.follow_the_origins();
-                    return None;
+                    return Fate::Taken;
                 }
                 true
             }
@@ -118,13 +144,13 @@ impl Statements {
         };
         if !is_honest {
             self.links.note_forger(id);
-            return Some(Input::Garbage(id));
+            return Fate::Forged(id);
         }
         // A withdrawal would have come first on this lane. A message on another may have overtaken it.
         if message.lane() == Lane::Control && !self.links.unverified.contains_key(&id) {
-            self.spoke(id, &message);
+            self.spoke(id, message);
         }
-        Some(Input::Message(id, message))
+        Fate::Passed
     }
 
     fn heard_other(&mut self, id: LinkId, message: &Message) {
@@ -132,6 +158,7 @@ impl Statements {
         let (links, cx) = (&mut self.links, &mut self.cx);
         let is_origin = links.origins.contains(&id);
         match message {
+            _ if !cx.leads => {}
             &Message::GetLedger { offset } => links.spread.asked(cx, id, offset, is_origin),
             Message::GetReceipt => links.owe_receipt(cx, id),
             Message::NotServed if is_origin => self.says.refused(cx, peer, opened_at),
@@ -160,6 +187,17 @@ impl Statements {
         self.consider(Candidate { ledger, is_trusted: self.links.origins.contains(&id) });
         self.step_links();
         true
+    }
+
+    /// A long reason has no room for the tag that names its release. Such a withdrawal may be another release's.
+    fn try_untagged(&mut self, id: LinkId, theirs: &Statement) {
+        let link = self.links.all.get_mut(&id).filter(|it| it.untagged < RELEASES_MAX);
+        if let Some(link) = link.filter(|_| !theirs.names_another_than(self.cx.manifest.id())) {
+            link.untagged += 1;
+            if self.adopt(theirs).is_ok() {
+                self.was_told(id);
+            }
+        }
     }
 
     /// Returns false for a forgery. A neighbour with another ledger may know other keys than we do.
@@ -273,10 +311,17 @@ impl Links {
         self.live_links_to_origins(cx).map(|id| self.all[&id].peer)
     }
 
-    /// Those of them whose ledgers we do not lack.
-    pub(super) fn origins_with_no_news(&self, cx: &Shared) -> impl Iterator<Item = PeerId> {
+    /// Those of them whose ledgers we do not lack, and that hold the release.
+    pub(super) fn origins_with_no_news(
+        &self,
+        cx: &Shared,
+        holds: impl Fn(LinkId) -> bool,
+    ) -> impl Iterator<Item = PeerId> {
         let has_none = |id: &LinkId| self.spread.head_of(*id).is_none_or(|it| !cx.lacks(it));
-        self.live_links_to_origins(cx).filter(has_none).map(|id| self.all[&id].peer)
+        self.live_links_to_origins(cx)
+            .filter(has_none)
+            .filter(move |&id| holds(id))
+            .map(|id| self.all[&id].peer)
     }
 
     fn live_links_to_origins(&self, cx: &Shared) -> impl Iterator<Item = LinkId> {
@@ -361,7 +406,7 @@ impl Links {
                 cx.outputs.push_back(Output::Send(id, Message::Receipt));
             }
             // With another ledger than ours, one of us may have yet to fetch the other's.
-            if link.is_withdrawn && self.spread.head_of(id) == cx.head().as_ref() {
+            if link.is_withdrawn && !cx.goes_on && self.spread.head_of(id) == cx.head().as_ref() {
                 self.close(cx, id);
             }
         }
@@ -404,7 +449,7 @@ impl Links {
 }
 
 fn head(cx: &Shared) -> Option<Message> {
-    cx.head().map(|it| Message::LedgerHead(it.into()))
+    cx.head().filter(|_| cx.leads).map(|it| Message::LedgerHead(it.into()))
 }
 
 fn withdrawal(cx: &Shared) -> Option<Message> {

@@ -10,11 +10,12 @@
 //! | `calls`, `places` | when peers are dialled for it, and when files and URLs are read |
 //! | `ledger` | which ledger we hold, and what that forbids |
 //! | `spread` | how a ledger gets from one neighbour to the next |
+//! | `releases` | one such machine for each release that a node holds |
 //! | `says` | what the origins have said since we woke |
 //! | `links` | withdrawals and receipts on the open links |
 //! | `withdrawn` | all that a node still does once it holds a withdrawal |
 //!
-//! Every [`Node`](crate::Node) has this machine. One who runs no node drives it alone.
+//! Every [`Node`](crate::Node) has this machine for each of its releases. One who runs no node drives it alone.
 
 mod answers;
 mod calls;
@@ -23,6 +24,7 @@ mod io;
 mod ledger;
 mod links;
 mod places;
+mod releases;
 mod says;
 mod spread;
 mod withdrawn;
@@ -41,10 +43,11 @@ pub use self::io::{Act, Exchange, Heard, Order, Superseded, Why};
 use self::ledger::{Candidate, Ledgers};
 use self::links::Links;
 use self::places::Places;
+pub(crate) use self::releases::Releases;
 use self::says::Says;
 use self::withdrawn::Withdrawn;
 use crate::wire::Contact;
-use crate::{ClockPolicy, Event, Input, Now, Output, Role, Settings, Time};
+use crate::{ClockPolicy, Event, Input, LinkId, Now, Output, Role, Time};
 
 /// Timeouts are looked at this often while a question is open, and otherwise this often.
 const TICKS: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(250));
@@ -77,6 +80,11 @@ struct Shared {
     ledgers: Ledgers,
     /// `None` for a caller, which has no node and no disk.
     peer: Option<(Role, PeerId)>,
+    /// Of a node's machines, only the lead's trades ledgers. It and the others tell each other of those that they have checked.
+    leads: bool,
+    checked: Vec<Candidate>,
+    /// The node would go on in spite of a withdrawal, so that closes no link.
+    goes_on: bool,
     contacts: Vec<Contact>,
     now: Time,
     wall_ms: u64,
@@ -91,6 +99,24 @@ struct Shared {
     wants_stamp: bool,
     clock_policy: ClockPolicy,
     outputs: VecDeque<Output>,
+}
+
+/// What becomes of an input that the machine has seen. The last goes before the others.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fate {
+    Passed,
+    Taken,
+    Forged(LinkId),
+}
+
+impl Fate {
+    fn applied_to(self, input: Input) -> Option<Input> {
+        match self {
+            Self::Passed => Some(input),
+            Self::Taken => None,
+            Self::Forged(link) => Some(Input::Garbage(link)),
+        }
+    }
 }
 
 impl Statements {
@@ -114,6 +140,9 @@ impl Statements {
             ledgers: Ledgers::new(&places),
             manifest,
             peer: None,
+            leads: true,
+            checked: Vec::new(),
+            goes_on: false,
             now: now.monotonic,
             wall_ms: now.wall_ms,
             better_time: None,
@@ -148,13 +177,17 @@ impl Statements {
         teller
     }
 
-    pub(crate) fn of_peer(settings: &Settings, now: Now) -> Self {
-        let (manifest, places) = (Manifest::clone(&settings.manifest), settings.places.clone());
-        let mut contacts = settings.contacts.clone();
+    fn of_peer(
+        manifest: Manifest,
+        places: Vec<Place>,
+        (role, id): (Role, PeerId),
+        (mut contacts, seed): (Vec<Contact>, [u8; 32]),
+        now: Now,
+    ) -> Self {
         // An origin remembers thousands of players, who leave once they know of a withdrawal.
-        contacts.sort_by_key(|it| settings.role == Role::Origin && !it.seeder);
-        let mut machine = Self::asker(manifest, places, &contacts, settings.seed, now);
-        machine.cx.peer = Some((settings.role, settings.identity.id()));
+        contacts.sort_by_key(|it| role == Role::Origin && !it.seeder);
+        let mut machine = Self::asker(manifest, places, &contacts, seed, now);
+        machine.cx.peer = Some((role, id));
         // They may have come from a file or a URL that the next run does not find.
         let manifest = &machine.cx.manifest;
         if manifest.statements().next().is_some() || manifest.withdrawal().is_some() {
@@ -162,10 +195,10 @@ impl Statements {
         } else {
             machine.is_unkept = machine.cx.manifest.ledger().is_some();
         }
-        if settings.role != Role::Player {
+        if role != Role::Player {
             machine.cx.pass_over_successor();
         }
-        if settings.role == Role::Origin {
+        if role == Role::Origin {
             machine.open(Purpose::CatchUp);
         }
         machine
@@ -173,41 +206,43 @@ impl Statements {
 
     /// Takes an input, and returns whatever of it is still for a node.
     pub fn take(&mut self, now: Now, input: Input) -> Option<Input> {
+        match input {
+            Input::Statements(heard) => {
+                self.hear(now, heard);
+                None
+            }
+            input => self.see(now, &input).applied_to(input),
+        }
+    }
+
+    fn hear(&mut self, now: Now, heard: Heard) {
         self.mind_the_clocks(now);
-        let (rest, is_news) = match input {
-            Input::Linked { link, peer, .. } => {
-                self.linked(link, peer);
-                (Some(input), true)
-            }
-            Input::Message(link, message) => (self.received(link, message), false),
-            Input::Closed(link) => {
-                self.closed(link);
-                (Some(input), true)
-            }
+        self.heard(heard);
+        self.step();
+    }
+
+    fn see(&mut self, now: Now, input: &Input) -> Fate {
+        self.mind_the_clocks(now);
+        let mut fate = Fate::Passed;
+        match *input {
+            Input::Linked { link, peer, .. } => self.linked(link, peer),
+            Input::Message(link, ref message) => fate = self.received(link, message),
+            Input::Closed(link) => self.closed(link),
             Input::DialFailed(peer) => {
                 self.says.failed(&self.cx, peer);
                 self.hearing.iter_mut().for_each(|it| it.calls.ended(&peer));
                 self.withdrawn.iter_mut().for_each(|it| it.note(&self.cx, peer, false));
-                (Some(input), true)
             }
-            Input::UplinkSpeed(speed) => {
-                self.cx.uplink = speed;
-                (Some(input), false)
-            }
-            Input::ClockPolicy(policy) => {
-                self.cx.clock_policy = policy;
-                (Some(input), false)
-            }
-            Input::Statements(heard) => {
-                self.heard(heard);
-                (None, true)
-            }
-            other => (Some(other), false),
-        };
+            Input::UplinkSpeed(speed) => self.cx.uplink = speed,
+            Input::ClockPolicy(policy) => self.cx.clock_policy = policy,
+            _ => {}
+        }
+        let is_news =
+            matches!(input, Input::Linked { .. } | Input::Closed(_) | Input::DialFailed(_));
         if is_news || self.hearing.is_some() || self.wake_at() <= self.cx.now {
             self.step();
         }
-        rest
+        fate
     }
 
     /// The next thing to do.
@@ -234,9 +269,9 @@ impl Statements {
         self.cx.better_time = time;
     }
 
-    /// For an origin's next [stamp](Stamp::word). It speaks for those that it is linked to,
+    /// For an origin's next [stamp](Stamp::word). It speaks for those that it is linked to and of which `holds` says that they hold the release,
     /// since they would have told it. So one stamp is every origin's say while all is well.
-    pub(crate) fn word(&self) -> Word {
+    fn word(&self, holds: impl Fn(LinkId) -> bool) -> Word {
         let cx = &self.cx;
         if self.hearing.is_some()
             || self.places.has_trouble(cx)
@@ -244,7 +279,7 @@ impl Statements {
         {
             return cx.status(0);
         }
-        let origins = self.links.origins_with_no_news(cx).chain(cx.peer.map(|(_, id)| id));
+        let origins = self.links.origins_with_no_news(cx, holds).chain(cx.peer.map(|(_, id)| id));
         let indexes = origins.filter_map(|it| cx.manifest.origin_index(&it));
         cx.status(indexes.fold(0, |all, it| all | 1 << it))
     }

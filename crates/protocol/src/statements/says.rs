@@ -51,10 +51,14 @@ impl Says {
         if !stamp.abstains() || self.clock.is_none() {
             self.clock = Some((OriginTime::of(stamp), cx.now));
         }
-        let (origins, is_confirmed) = read_stamp(stamp);
+        let Some(word) = stamp.word.on(cx.manifest.id()) else {
+            let origin = cx.manifest.origin_keys().nth(stamp.chain.origin.into());
+            return origin.into_iter().for_each(|it| self.refused(cx, it, drawn_at));
+        };
+        let (origins, is_confirmed) = read_stamp(stamp, word.speaks_for);
         let latest = if is_confirmed { &mut self.sure } else { &mut self.unsure };
         *latest = Some(drawn_at).max(*latest);
-        self.replaced = self.replaced.max(stamp.word.is_replaced.then_some(drawn_at));
+        self.replaced = self.replaced.max(word.is_replaced.then_some(drawn_at));
         if self.stamped.get(&stamp.chain.origin).is_none_or(|it| it.at <= drawn_at) {
             let named = Named { at: drawn_at, mark: stamp.word.ledger, is_confirmed };
             self.stamped.insert(stamp.chain.origin, named);

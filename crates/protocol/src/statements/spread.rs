@@ -196,6 +196,10 @@ impl Spread {
     }
 
     pub(super) fn step(&mut self, cx: &mut Shared) {
+        if !cx.leads {
+            self.fetch = None;
+            return;
+        }
         self.serve(cx);
         if let Some(link) = self.fetch.as_ref().filter(|it| self.is_over(cx, it)).map(|it| it.link)
         {

@@ -54,16 +54,21 @@ impl Withdrawn {
     }
 
     pub(super) fn step(&mut self, cx: &mut Shared, links: &mut Links) {
-        links.close_overdue(cx, ANSWER_MAX);
+        if !cx.goes_on {
+            links.close_overdue(cx, ANSWER_MAX);
+        }
         // Like a save, it is declared once no power cut can undo it, unless the disk has failed.
         if !links.is_writing() && !std::mem::replace(&mut self.is_declared, true) {
             cx.order(Order::Withdrawn);
         }
         if cx.role() != Some(Role::Player) {
-            return self.call_origins(cx, links);
+            return if !cx.goes_on {
+                self.call_origins(cx, links)
+            };
         }
-        let is_done =
-            (links.is_empty() && !links.awaits_a_call) || cx.now - self.since > ANSWER_MAX;
+        let is_done = cx.goes_on
+            || (links.is_empty() && !links.awaits_a_call)
+            || cx.now - self.since > ANSWER_MAX;
         if self.is_declared && is_done && !std::mem::replace(&mut self.has_left, true) {
             cx.order(Order::Leave);
         }

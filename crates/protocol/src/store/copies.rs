@@ -7,17 +7,23 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, PoisonError, RwLock};
 
+use super::homes::Homes;
 use super::{Disk, Store};
 
 pub(super) struct Overlaid {
-    disk: Arc<dyn Disk>,
+    pub(super) homes: Homes,
     /// By offset. No read or write reaches beyond its generation.
-    copies: RwLock<BTreeMap<u64, Vec<u8>>>,
+    copies: Arc<RwLock<BTreeMap<u64, Vec<u8>>>>,
 }
 
 impl Overlaid {
-    pub(super) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, copies: RwLock::default() }
+    pub(super) fn new(homes: Homes) -> Self {
+        Self { homes, copies: Arc::default() }
+    }
+
+    /// The same copies over other homes.
+    pub(super) fn over(&self, homes: Homes) -> Self {
+        Self { homes, copies: self.copies.clone() }
     }
 
     pub(super) fn is_in_memory(&self, offset: u64) -> bool {
@@ -37,7 +43,7 @@ impl Disk for Overlaid {
         let copies = self.copies.read().unwrap_or_else(PoisonError::into_inner);
         let Some((start, at)) = locate(&copies, offset) else {
             drop(copies);
-            return self.disk.read(offset, buffer);
+            return self.homes.read(offset, buffer);
         };
         buffer.copy_from_slice(&copies[&start][at..at + buffer.len()]);
         Ok(())
@@ -47,7 +53,7 @@ impl Disk for Overlaid {
         let mut copies = self.copies.write().unwrap_or_else(PoisonError::into_inner);
         let Some((start, at)) = locate(&copies, offset) else {
             drop(copies);
-            return self.disk.write(offset, bytes);
+            return self.homes.write(offset, bytes);
         };
         copies.entry(start).and_modify(|copy| copy[at..at + bytes.len()].copy_from_slice(bytes));
         Ok(())
@@ -55,22 +61,28 @@ impl Disk for Overlaid {
 
     fn try_in_place(&self, offset: u64, len: usize, attempt: &mut dyn FnMut(&[u8]) -> bool) {
         if !self.is_in_memory(offset) {
-            self.disk.try_in_place(offset, len, attempt);
+            self.homes.try_in_place(offset, len, attempt);
         }
     }
 
     fn fetch(&self, offset: u64, len: usize) -> usize {
-        if self.is_in_memory(offset) { 0 } else { self.disk.fetch(offset, len) }
+        if self.is_in_memory(offset) { 0 } else { self.homes.fetch(offset, len) }
     }
 
     fn settle(&self, offset: u64, len: usize) {
         if !self.is_in_memory(offset) {
-            self.disk.settle(offset, len);
+            self.homes.settle(offset, len);
         }
     }
 }
 
 impl Store {
+    /// From now on this generation is on the disk.
+    pub(super) fn stop_carrying(&self, generation: u32) {
+        let mut copies = self.disk.copies.write().unwrap_or_else(PoisonError::into_inner);
+        copies.remove(&self.manifest.layout().offset(generation));
+    }
+
     /// From now on this generation is in memory, and empty. Another may be `given_up` for it.
     pub(super) fn carry(&self, generation: u32, given_up: Option<u32>) {
         let layout = self.manifest.layout();

@@ -37,6 +37,10 @@ pub(crate) enum Task {
     Recall { generation: u32, blocks: Vec<Held> },
     /// Read held blocks out of their slots, and then write the true generation over them.
     Import { generation: patchswarm_trust::Generation, blocks: Vec<Held> },
+    /// Read held blocks out of the slots of a generation that is no longer fetched, and give back any memory that it has.
+    Vacate { generation: u32, blocks: Vec<Held> },
+    /// Copy these generations' labels from their former homes.
+    Relabel(Vec<u32>),
     /// Mix, self-check and sign.
     Mix(Order),
     /// Find the generations that an earlier run left unfinished, and the blocks in so many places of the backup
@@ -105,6 +109,8 @@ pub(crate) enum Done {
         generation: u32,
         blocks: Vec<(Held, Option<Bytes>)>,
     },
+    Vacated(u32, Vec<(Held, Option<Bytes>)>),
+    Relabelled,
     Mixed(Order, Mixed),
     /// Every generation, the unfinished ones first, and what the backup and the shelf hold.
     Resumed(Vec<u32>, Vec<BackedUp>, Vec<(u32, SignedHeader)>),
@@ -175,6 +181,8 @@ impl Job {
             | Task::BackUp { .. }
             | Task::Shelve(_)
             | Task::Unshelve(_)
+            | Task::Vacate { .. }
+            | Task::Relabel(_)
             | Task::Solve { haste: Haste::InTurn, .. }
             | Task::Receive { .. } => 0,
             Task::Check { .. }
@@ -206,6 +214,7 @@ impl Job {
                 | Task::BackUp { .. }
                 | Task::Shelve(_)
                 | Task::Unshelve(_)
+                | Task::Relabel(_)
                 | Task::Solve { .. }
                 | Task::Import { .. }
                 | Task::Salvage { .. }
@@ -237,6 +246,8 @@ impl Store {
                 self.write_source(generation.index(), generation.bytes())?;
                 Done::Imported { generation: generation.index(), blocks }
             }
+            Task::Vacate { generation, blocks } => self.vacate(generation, blocks, scratch)?,
+            Task::Relabel(generations) => self.relabel(&generations),
             Task::Mix(order) => {
                 let mixed = self.mix(&order, scratch)?;
                 Done::Mixed(order, mixed)
@@ -299,6 +310,17 @@ impl Store {
         let intact = self.is_intact(generation, scratch)?;
         let leftovers = if intact { Vec::new() } else { self.leftovers(generation, scratch)? };
         Ok(Done::Inspected { generation, intact, leftovers })
+    }
+
+    fn vacate(
+        &self,
+        generation: u32,
+        blocks: Vec<Held>,
+        scratch: &mut Scratch,
+    ) -> io::Result<Done> {
+        let blocks = self.recall(blocks, scratch)?;
+        self.stop_carrying(generation);
+        Ok(Done::Vacated(generation, blocks))
     }
 
     /// An error is an answer too.

@@ -12,7 +12,8 @@ use bytes::Bytes;
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, encode};
 use patchswarm_trust::{BatchSignature, Block, Digest, Manifest, PeerId, SignedHeader, Ticket};
 
-use super::{Disk, Scratch, Store, sized};
+use super::homes::Site;
+use super::{Disk, Done, Scratch, Store, sized};
 
 /// Enough to tell a slot that has been rewritten, lost or damaged since it was labelled.
 const CHECK_LEN: usize = 8;
@@ -21,16 +22,16 @@ const CHECK_LEN: usize = 8;
 const HINT_LEN: usize = GENERATION_BLOCKS + CHECK_LEN;
 
 /// What a peer notes of each block: a hint, and room for the longest `Word`.
-pub const LABEL_LEN: usize = 448;
+pub const LABEL_LEN: usize = 464;
 
-/// The heads of all labels come first in their file, and then their tails. Only a game's ticket reaches into a
+/// The heads of all labels come first in their file, and then their tails. Only a game's ticket or a date reaches into a
 /// tail, so the labels that earlier programs wrote are heads.
 const HEAD_LEN: usize = 304;
 const TAIL_LEN: usize = LABEL_LEN - HEAD_LEN;
 
 /// The disk that a label takes in this patch's swarm. An open patch's tickets need no tails, which stay a hole.
 pub fn label_bytes(manifest: &Manifest) -> usize {
-    if manifest.terms().open { HEAD_LEN } else { LABEL_LEN }
+    if manifest.terms().open && !manifest.has_game_swarm() { HEAD_LEN } else { LABEL_LEN }
 }
 
 /// Who answers for a block. Nothing convicts an origin, so its blocks have none.
@@ -51,8 +52,9 @@ pub(crate) struct Leftover {
 impl Store {
     /// Keeps [`LABEL_LEN`] bytes for each block in `labels`, so that a restart loses no unfinished generation and
     /// frees no polluter. They may be stale, damaged or missing, and a failure to read or write them is ignored.
-    pub fn with_labels(self, labels: Arc<dyn Disk>) -> Self {
-        Self { labels: Some(labels), ..self }
+    pub fn with_labels(mut self, labels: Arc<dyn Disk>) -> Self {
+        self.disk.homes.set_labels(labels);
+        self
     }
 
     pub(super) fn label(&self, slot: u8, header: &SignedHeader) {
@@ -61,8 +63,8 @@ impl Store {
 
     /// The generation is whole, so it has no slots any more.
     pub(super) fn clear_labels(&self, generation: u32) {
-        if self.read_heads(generation).is_some() {
-            self.write_heads(generation, 0, BLANK.as_flattened());
+        if let Some(labels) = self.labels(generation).filter(|it| it.read_heads().is_some()) {
+            labels.disk.write(labels.head_offset(0), BLANK.as_flattened()).ok();
         }
     }
 
@@ -70,56 +72,35 @@ impl Store {
     /// than a polluter may stay.
     pub(super) fn order_of_inspection(&self) -> Vec<u32> {
         let mut order = Vec::from_iter(0..self.manifest.layout().generations());
-        order.sort_by_cached_key(|&generation| self.read_heads(generation).is_none());
+        order.sort_by_cached_key(|&it| self.labels(it).and_then(|it| it.read_heads()).is_none());
         order
     }
 
+    /// Blocks stay in their slots when an object changes its home, and the next run looks for their labels in the new one.
+    pub(super) fn relabel(&self, generations: &[u32]) -> Done {
+        for &generation in generations {
+            let former = self.disk.homes.formerly_of(generation).and_then(Labels::of);
+            let Some((from, to)) =
+                former.zip(self.labels(generation)).filter(|(from, to)| !from.is(to))
+            else {
+                continue;
+            };
+            let heads = (0..).zip(from.read_heads().into_iter().flatten());
+            for (slot, head) in heads.filter(|(_, it)| *it != [0; HEAD_LEN]) {
+                to.write(slot, &from.with_tail(slot, &head));
+            }
+        }
+        Done::Relabelled
+    }
+
     fn write_label(&self, generation: u32, slot: u8, label: &[u8; LABEL_LEN]) {
-        let (head, tail) = label.split_at(HEAD_LEN);
-        // The tail goes first, since a head makes the label count.
-        if let Some(labels) = self.labels_for(generation, slot).filter(|_| tail != [0; TAIL_LEN]) {
-            labels.write(self.tail_offset(generation, slot), tail).ok();
-        }
-        self.write_heads(generation, slot, head);
+        self.labels(generation).inspect(|it| it.write(slot, label));
     }
 
-    fn write_heads(&self, generation: u32, slot: u8, bytes: &[u8]) {
-        if let Some(labels) = self.labels_for(generation, slot) {
-            labels.write(head_offset(generation, slot), bytes).ok();
-        }
-    }
-
-    /// A slot in memory needs no label.
-    fn labels_for(&self, generation: u32, slot: u8) -> Option<&dyn Disk> {
-        let is_on_disk = !self.disk.is_in_memory(self.slot_offset(generation, slot));
-        self.labels.as_deref().filter(|_| is_on_disk)
-    }
-
-    /// A tail that is stale or cannot be read does no harm, since the word is verified.
-    fn with_tail(&self, generation: u32, slot: u8, head: &[u8; HEAD_LEN]) -> [u8; LABEL_LEN] {
-        let mut label = [0; LABEL_LEN];
-        label[..HEAD_LEN].copy_from_slice(head);
-        if let Some(labels) = &self.labels {
-            labels.read(self.tail_offset(generation, slot), &mut label[HEAD_LEN..]).ok();
-        }
-        label
-    }
-
-    fn tail_offset(&self, generation: u32, slot: u8) -> u64 {
-        head_offset(self.manifest.layout().generations(), 0)
-            + slot_number(generation, slot) * TAIL_LEN as u64
-    }
-
-    /// Where the file's other contents begin.
-    pub(super) fn end_of_labels(&self) -> u64 {
-        self.tail_offset(self.manifest.layout().generations(), 0)
-    }
-
-    /// `None` if there are none.
-    fn read_heads(&self, generation: u32) -> Option<Heads> {
-        let mut kept = BLANK;
-        self.labels.as_ref()?.read(head_offset(generation, 0), kept.as_flattened_mut()).ok()?;
-        (kept != BLANK).then_some(kept)
+    /// A generation in memory needs none.
+    fn labels(&self, generation: u32) -> Option<Labels<'_>> {
+        let is_on_disk = !self.disk.is_in_memory(self.slot_offset(generation, 0));
+        self.disk.homes.of(generation).filter(|_| is_on_disk).and_then(Labels::of)
     }
 
     /// Moves what has not rotted of a decoded generation into slots. Its private tags say which source
@@ -153,14 +134,18 @@ impl Store {
         generation: u32,
         scratch: &mut Scratch,
     ) -> io::Result<Vec<Leftover>> {
-        let Some(kept) = self.read_heads(generation) else { return Ok(Vec::new()) };
+        let Some((kept, labels)) =
+            self.labels(generation).and_then(|it| Some((it.read_heads()?, it)))
+        else {
+            return Ok(Vec::new());
+        };
         let payload = sized(&mut scratch.tile, self.manifest.layout().block_len_of(generation));
         let mut found = Vec::new();
         for (slot, kept) in (0..).zip(kept).filter(|(_, kept)| *kept != [0; HEAD_LEN]) {
             let coefficients = Coefficients(std::array::from_fn(|i| kept[i]));
             self.disk.read(self.slot_offset(generation, slot), payload)?;
             if kept[..HINT_LEN] == label(&coefficients, Digest::of(payload), &None)[..HINT_LEN] {
-                let whole = self.with_tail(generation, slot, &kept);
+                let whole = labels.with_tail(slot, &kept);
                 let signed = self.verify_label(generation, &whole, payload);
                 found.push(Leftover { slot, coefficients, signed });
             }
@@ -201,12 +186,67 @@ fn label(row: &Coefficients, payload: Digest, word: &Word) -> [u8; LABEL_LEN] {
     label
 }
 
-fn slot_number(generation: u32, slot: u8) -> u64 {
-    u64::from(generation) * GENERATION_BLOCKS as u64 + u64::from(slot)
+/// One generation's labels, in the file of a release that has so many generations.
+struct Labels<'a> {
+    disk: &'a Arc<dyn Disk>,
+    generation: u32,
+    generations: u32,
 }
 
-fn head_offset(generation: u32, slot: u8) -> u64 {
-    slot_number(generation, slot) * HEAD_LEN as u64
+impl<'a> Labels<'a> {
+    fn of((site, generation): (&'a Site, u32)) -> Option<Self> {
+        Some(Self {
+            disk: site.labels.as_ref()?,
+            generation,
+            generations: site.numbering.generations(),
+        })
+    }
+
+    fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(self.disk, other.disk)
+    }
+
+    fn write(&self, slot: u8, label: &[u8; LABEL_LEN]) {
+        let (head, tail) = label.split_at(HEAD_LEN);
+        // The tail goes first, since a head makes the label count.
+        if tail != [0; TAIL_LEN] {
+            self.disk.write(self.tail_offset(slot), tail).ok();
+        }
+        self.disk.write(self.head_offset(slot), head).ok();
+    }
+
+    /// `None` if there are none.
+    fn read_heads(&self) -> Option<Heads> {
+        let mut kept = BLANK;
+        self.disk.read(self.head_offset(0), kept.as_flattened_mut()).ok()?;
+        (kept != BLANK).then_some(kept)
+    }
+
+    /// A tail that is stale or cannot be read does no harm, since the word is verified.
+    fn with_tail(&self, slot: u8, head: &[u8; HEAD_LEN]) -> [u8; LABEL_LEN] {
+        let mut label = [0; LABEL_LEN];
+        label[..HEAD_LEN].copy_from_slice(head);
+        self.disk.read(self.tail_offset(slot), &mut label[HEAD_LEN..]).ok();
+        label
+    }
+
+    fn head_offset(&self, slot: u8) -> u64 {
+        slot_number(self.generation, slot) * HEAD_LEN as u64
+    }
+
+    fn tail_offset(&self, slot: u8) -> u64 {
+        slot_number(self.generations, 0) * HEAD_LEN as u64
+            + slot_number(self.generation, slot) * TAIL_LEN as u64
+    }
+}
+
+/// Where the other contents begin in the file of a release that has so many generations.
+pub(super) fn end_of_labels(generations: u32) -> u64 {
+    slot_number(generations, 0) * LABEL_LEN as u64
+}
+
+fn slot_number(generation: u32, slot: u8) -> u64 {
+    u64::from(generation) * GENERATION_BLOCKS as u64 + u64::from(slot)
 }
 
 #[cfg(test)]
@@ -225,8 +265,12 @@ mod tests {
             account: vec![255; GameGrant::ACCOUNT_LEN_MAX],
             expires_ms: Some(u64::MAX),
         };
-        for (grant, len) in [(Grant::Seeder, HEAD_LEN), (Grant::Game(longest.into()), LABEL_LEN)] {
-            let batch = BatchSignature { of_root: signature, path: vec![Digest([255; 32]); 2] };
+        let latest = Some(patchswarm_trust::Date(u64::MAX));
+        for (grant, date, len) in
+            [(Grant::Seeder, None, HEAD_LEN), (Grant::Game(longest.into()), latest, LABEL_LEN)]
+        {
+            let batch =
+                BatchSignature { of_root: signature, path: vec![Digest([255; 32]); 2], date };
             let word = Some((key, Ticket { issuer: key, grant, signature }, batch));
             let label = label(&Coefficients::default(), Digest([0; 32]), &word);
             assert_eq!(postcard::from_bytes::<Word>(&label[HINT_LEN..len]), Ok(word));

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, Tag, encode_onto, recode};
-use patchswarm_trust::{Block, SignedHeader};
+use patchswarm_trust::{Block, Date, SignedHeader};
 
 use super::{Checked, Disk, Scratch, Store, sized};
 use crate::LinkId;
@@ -19,6 +19,7 @@ pub(crate) struct Order {
     pub(crate) generation: u32,
     /// Tells the node whether the generation was rewritten while this ran.
     pub(crate) epoch: u32,
+    pub(crate) date: Option<Date>,
     pub(crate) inputs: Inputs,
     /// One vector a block, over the inputs.
     pub(crate) weights: Vec<Coefficients>,
@@ -123,7 +124,8 @@ impl Store {
             let tag = self.private.tag(order.generation, &coefficients, &payload);
             (tag == Tag::combine(weights, tags)).then(|| (coefficients, payload.into()))
         });
-        let signed = Block::sign_all(&self.manifest, &self.identity, order.generation, sound);
+        let signed =
+            Block::sign_all(&self.manifest, (&self.identity, order.date), order.generation, sound);
         (signed.len() == order.weights.len()).then_some(signed)
     }
 

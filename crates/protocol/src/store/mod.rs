@@ -8,6 +8,7 @@ mod audit;
 mod backup;
 mod check;
 mod copies;
+mod homes;
 mod job;
 mod leftovers;
 mod mix;
@@ -17,16 +18,18 @@ mod solve;
 mod source;
 
 use std::io;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 
-use patchswarm_coding::{GENERATION_BLOCKS, Tag};
-use patchswarm_trust::{Identity, Manifest, PrivateMac, VerifiedBatches};
+use patchswarm_trust::{Catalogue, Identity, Manifest, PrivateMac, VerifiedBatches};
 use rand::CryptoRng;
 
 use self::copies::Overlaid;
+use self::homes::Homes;
+use self::source::SourceTags;
 pub(crate) use audit::{Recipe, Refuted, Subject};
 pub(crate) use backup::BackedUp;
 pub(crate) use check::{Checked, Finding, Trial};
+pub use homes::Home;
 pub(crate) use job::{Done, Source, Task};
 pub use job::{Job, Outcome};
 pub(crate) use leftovers::Leftover;
@@ -64,12 +67,11 @@ pub struct Store {
     manifest: Arc<Manifest>,
     identity: Identity,
     disk: Overlaid,
-    /// See [`Self::with_labels`].
-    labels: Option<Arc<dyn Disk>>,
+
     /// Never leaves this process, so what passes under it needs no delay and no stamp.
     private: PrivateMac,
     /// Each generation's tags under `private`, made from a buffer that matched the manifest.
-    source_tags: Vec<OnceLock<[Tag; GENERATION_BLOCKS]>>,
+    source_tags: SourceTags,
     batches: VerifiedBatches,
     /// Buffers to decode in. They are shared, so there are only as many as have been needed at once.
     idle_buffers: Mutex<Vec<Vec<u8>>>,
@@ -93,12 +95,12 @@ impl Store {
         rng: &mut impl CryptoRng,
     ) -> Self {
         let private = PrivateMac::new(&manifest, rng);
-        let source_tags = (0..manifest.layout().generations()).map(|_| OnceLock::new()).collect();
+        let source_tags = SourceTags::default().extended_to(manifest.layout().generations());
+        let disk = Overlaid::new(Homes::new(&Catalogue::new(&manifest), disk));
         Self {
             manifest,
             identity,
-            disk: Overlaid::new(disk),
-            labels: None,
+            disk,
             private,
             source_tags,
             batches: VerifiedBatches::default(),

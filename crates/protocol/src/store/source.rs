@@ -1,7 +1,7 @@
 //! Work on decoded generations. Each buffer is checked before anything rests on it.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use patchswarm_coding::{GENERATION_BLOCKS, Tag};
 use patchswarm_trust::{Conviction, Page, PageKey, Proof, SignedHeader};
@@ -15,6 +15,31 @@ const PIECE_LEN: usize = 128 << 10;
 
 /// Under hundreds of keys it is their sums that leave the cache, so fewer pieces are better.
 const TAGGED_PIECE_LEN: usize = 512 << 10;
+
+/// Each generation's private tags, in one run for each time that the catalogue has grown. All its stores share them.
+#[derive(Clone, Default)]
+pub(super) struct SourceTags(Vec<(usize, Arc<[Tags]>)>);
+
+type Tags = OnceLock<[Tag; GENERATION_BLOCKS]>;
+
+impl SourceTags {
+    pub(super) fn extended_to(&self, generations: u32) -> Self {
+        let (mut runs, start) =
+            (self.0.clone(), self.0.last().map_or(0, |(start, run)| start + run.len()));
+        let new = start..generations as usize;
+        runs.extend((!new.is_empty()).then(|| (start, new.map(|_| OnceLock::new()).collect())));
+        Self(runs)
+    }
+}
+
+impl std::ops::Index<usize> for SourceTags {
+    type Output = Tags;
+
+    fn index(&self, generation: usize) -> &Tags {
+        let (start, run) = &self.0[self.0.partition_point(|it| it.0 <= generation) - 1];
+        &run[generation - start]
+    }
+}
 
 pub(crate) enum Judgement {
     Good,
@@ -59,7 +84,8 @@ impl Store {
         scratch: &mut Scratch,
     ) -> io::Result<Vec<Page>> {
         self.fetch(generation);
-        let mut taggers = Vec::from_iter(keys.iter().map(|key| key.tagger(generation)));
+        let mut taggers =
+            Vec::from_iter(keys.iter().map(|key| key.tagger(&self.manifest, generation)));
         let mut add = |piece: &[u8]| taggers.iter_mut().for_each(|tagger| tagger.add(piece));
         let matches = match self.source_tags[generation as usize].get() {
             None => self.hash_and_remember(generation, scratch, add)?,

@@ -45,6 +45,31 @@ impl Announcer {
         }
     }
 
+    /// The link has come to reach these generations. It may have taken us for whole in them, so zeros are said too.
+    pub(crate) fn extend(
+        &self,
+        cx: &mut Context,
+        link: LinkId,
+        gained: &[u32],
+        inventory: &Inventory,
+    ) {
+        if self.hungry.contains(&link) && (!self.said_complete || cx.payload != 0) {
+            send_ranks(
+                cx,
+                link,
+                &Vec::from_iter(gained.iter().map(|&it| self.claim(inventory, it))),
+            );
+        }
+    }
+
+    /// Takes back any `HaveAll`, since what it would mean is about to change.
+    pub(crate) fn retract(&mut self, cx: &mut Context, everyone: impl Iterator<Item = LinkId>) {
+        if std::mem::take(&mut self.said_complete) {
+            self.retracted_at = Some(cx.now);
+            everyone.for_each(|link| cx.send(link, Message::Have(Vec::new())));
+        }
+    }
+
     /// Taking it back costs every neighbour a greeting, and rot may be found and mended many times in an
     /// interval. So for an interval after, only the ranks tell that we are whole again.
     fn may_say_complete(&self, cx: &Context, inventory: &Inventory) -> bool {
@@ -109,8 +134,8 @@ impl Announcer {
                 self.retracted_at = Some(cx.now);
                 everyone.for_each(|link| send_ranks(cx, link, &ranks));
             }
-            (false, true) => {}
-            (false, false) => self.hungry.iter().for_each(|&link| send_ranks(cx, link, &ranks)),
+            (false, true) if cx.payload == 0 => {}
+            (false, _) => self.hungry.iter().for_each(|&link| send_ranks(cx, link, &ranks)),
         }
         (self.said_complete, self.sent_at) = (complete, Some(cx.now));
         true

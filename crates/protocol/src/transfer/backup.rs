@@ -41,6 +41,15 @@ impl Backup {
         (self.is_unread, self.holds) = (false, holds);
     }
 
+    pub(crate) fn is_unread(&self) -> bool {
+        self.is_unread
+    }
+
+    /// The backup may lie in another file from now on, so all is written again.
+    pub(crate) fn moved(&mut self) {
+        self.holds.clear();
+    }
+
     pub(crate) fn written(&mut self, place: u32) {
         self.busy.remove(&place);
     }

@@ -64,6 +64,18 @@ impl Carrier {
         inventory.want_again(generation);
     }
 
+    /// A player that has another download to make writes to its disk again, and carries nothing until it has saved that.
+    pub(crate) fn wind_up(&mut self, cx: &mut Context, inventory: &mut Inventory) {
+        if !self.is_making_room {
+            self.carried.retain(|&(it, _)| !inventory.stop_carrying(cx, it));
+            self.waiting.retain(|&it| !inventory.stop_carrying(cx, it));
+        }
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.carried.is_empty() && self.waiting.is_empty()
+    }
+
     /// Whether a generation has room and is not whole yet.
     pub(crate) fn is_fetching(&self, inventory: &Inventory) -> bool {
         self.carried.iter().any(|&(generation, _)| inventory.held_if_lacking(generation).is_some())

@@ -4,7 +4,9 @@
 //! Players see only their own neighbourhood, and left to themselves ask a lone source for the
 //! same generations again and again. So it names, with each batch, one that it still owes.
 
+use patchswarm_trust::Numbering;
 use rand::RngExt;
+use rand::seq::SliceRandom;
 
 use super::FULL;
 use crate::context::Context;
@@ -26,6 +28,16 @@ impl FirstCopy {
         let start = cx.rng.upload.random_range(0..=count);
         let unsent = (start..count).chain(0..start).map(|generation| (generation, FULL)).collect();
         Self { unsent, turn: 0 }
+    }
+
+    /// Only the lead's objects are named, and first those that the `former` lead lacks.
+    pub(super) fn lead_changed(&mut self, cx: &mut Context, former: &Numbering) {
+        let Some(lead) = cx.reaches.own.first().filter(|_| cx.is_source()) else { return };
+        self.unsent.retain(|&(it, _)| lead.numbering.generation(it).is_some());
+        let mut new =
+            Vec::from_iter(lead.numbering.numbers().filter(|&it| former.generation(it).is_none()));
+        new.shuffle(&mut cx.rng.upload);
+        self.unsent.extend(new.into_iter().map(|it| (it, FULL)));
     }
 
     /// The next generation to name, and how many of its blocks would be new.

@@ -35,7 +35,7 @@ pub(crate) use backup::Backup;
 pub(crate) use carrier::Carrier;
 pub(crate) use download::Download;
 pub(crate) use gate::{Consequence, Gate, Sender};
-pub(crate) use inventory::Inventory;
+pub(crate) use inventory::{Inventory, Wish};
 pub(crate) use plea::{Plea, WANTED_MAX};
 pub use upload::BUSY_LINKS;
 pub(crate) use upload::Upload;

@@ -199,7 +199,7 @@ impl Pace {
 
     /// Starts again from whatever is missing next. That is for when the figure was not yet true, or
     /// when the download has stood still through no fault of its sources.
-    pub(super) fn restart(&mut self) {
+    pub(crate) fn restart(&mut self) {
         (self.plan, self.behind) = (None, Debt::default());
         self.least_rate.iter_mut().for_each(|(_, debt)| *debt = Debt::default());
     }

@@ -11,6 +11,7 @@ use super::recent::Recent;
 use super::upload::REQUESTS_MAX;
 use super::warm::Hint;
 use crate::mesh::Neighbour;
+use crate::reach::Reach;
 use crate::{LinkId, Role, Time};
 
 /// Blocks that a player may owe before it has delivered any, and that a source may.
@@ -40,6 +41,8 @@ pub(super) struct Supplier {
     /// Its rank in each generation. Empty while it has nothing, or everything.
     pub(super) ranks: Vec<u8>,
     pub(super) whole: bool,
+    /// Beyond this its rank counts as zero.
+    pub(super) reach: Reach,
     /// For a generation that it holds in part: how many of its dimensions we are known to have.
     pub(super) drained: BTreeMap<u32, u8>,
     /// As its last status said.
@@ -116,6 +119,7 @@ impl Supplier {
             role: neighbour.role,
             ranks: Vec::new(),
             whole: false,
+            reach: Reach::All,
             drained: BTreeMap::new(),
             serving: false,
             relayed: neighbour.relayed,
@@ -153,7 +157,12 @@ impl Supplier {
     }
 
     pub(super) fn rank(&self, generation: u32) -> u8 {
-        if self.whole { FULL } else { self.ranks.get(generation as usize).copied().unwrap_or(0) }
+        let said = if self.whole {
+            FULL
+        } else {
+            self.ranks.get(generation as usize).copied().unwrap_or(0)
+        };
+        if said > 0 && self.reach.contains(generation) { said } else { 0 }
     }
 
     pub(super) fn owed(&self) -> u32 {

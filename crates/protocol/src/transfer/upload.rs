@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use patchswarm_coding::{Coefficients, Span};
 use patchswarm_pacing::SlimMap;
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{Numbering, PeerId};
 
 use self::outlet::Outlet;
 use self::queue::Queue;
@@ -99,6 +99,11 @@ impl Upload {
         self.loaded -= self.outlets.remove(&link).map_or(0, |outlet| outlet.close(cx));
     }
 
+    /// Another release leads, in place of this one.
+    pub(crate) fn lead_changed(&mut self, cx: &mut Context, former: &Numbering) {
+        self.first_copy.lead_changed(cx, former);
+    }
+
     pub(crate) fn is_busy(&self) -> bool {
         self.loaded > 0
     }
@@ -155,7 +160,7 @@ impl Upload {
         serving: bool,
         inventory: &mut Inventory,
     ) -> Option<u32> {
-        let Order { link, generation, epoch, inputs, weights } = order;
+        let Order { link, generation, epoch, inputs, weights, .. } = order;
         self.mixes -= 1;
         self.mixing -= weights.len();
         let is_spoiled = matches!(mixed, Mixed::Spoiled);
@@ -166,7 +171,9 @@ impl Upload {
         self.loaded -= u32::from(blocks);
         self.stirred.insert(link);
         match mixed {
-            _ if outlet.is_recalling => outlet.fall_short(cx, generation, blocks),
+            _ if outlet.is_recalling || !cx.reaches.trades(link, generation) => {
+                outlet.fall_short(cx, generation, blocks)
+            }
             Mixed::Signed { signed, from_disk } if serving => {
                 if from_disk {
                     self.warm.fetched(cx.now, link, generation);
@@ -266,11 +273,16 @@ impl Upload {
             let next = outlet.requests.front().filter(|_| outlet.planned.is_none());
             let Some(request @ &Request { generation, blocks, .. }) = next else { break };
             let mut found = 0;
-            match if serving { inventory.stock(generation) } else { Stock::Out } {
+            match if serving && cx.reaches.trades(link, generation) {
+                inventory.stock(generation)
+            } else {
+                Stock::Out
+            } {
                 Stock::Ready(inputs, epoch) => {
                     let weights = useful_weights(cx, request, &inputs);
                     found = weights.len() as u8;
-                    let order = Order { link, generation, epoch, inputs, weights };
+                    let date = cx.manifest.date();
+                    let order = Order { link, generation, epoch, date, inputs, weights };
                     outlet.planned = (found > 0).then_some(order);
                 }
                 Stock::Busy => {

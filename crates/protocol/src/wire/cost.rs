@@ -27,7 +27,7 @@ impl Message {
         match self {
             // The hints, shortfalls, cancellations and further requests that go with a trade.
             Self::Request(_) | Self::Block(_) => 5 * MESSAGE_COST,
-            Self::Pages(_) | Self::GetVoucher(_) => 3 * MESSAGE_COST,
+            Self::Pages(_) | Self::GetVoucher { .. } => 3 * MESSAGE_COST,
             Self::GetPages { generations, .. } => generations.len() * (MESSAGE_COST + PAGE_MAX),
             // An origin may be on its second chain.
             Self::Seal(_) => 2 * manifest.terms().origins.len() * STAMP_MAX,

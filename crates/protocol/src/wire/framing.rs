@@ -4,11 +4,11 @@ use bytes::Bytes;
 use patchswarm_coding::GENERATION_BLOCKS;
 use patchswarm_trust::{
     Block, CHUNK_COLUMNS, LOG_PAGE_LEN, Ledger, LogPart, Manifest, NONCE_STEPS_MAX, PRINTS_MAX,
-    Scope, TagPage,
+    SLOTS_MAX, Scope, TagPage,
 };
 use serde::Serialize;
 
-use super::{LedgerPart, Message, SHARDS};
+use super::{Hello, LedgerPart, Message, RELEASES_MAX, SHARDS};
 use crate::billing::{HOPS_MAX, VOUCHERS_MAX};
 use crate::transfer::{WANTED_MAX, WARM_MAX};
 
@@ -187,7 +187,14 @@ impl Message {
                 Scope::Chunk(_, prints) => prints.len() <= CHUNK_COLUMNS,
             },
             Self::Review { .. } => self.encoded_len() <= HEADER_MAX,
-            Self::Stamp(reply) => reply.path.steps.len() <= NONCE_STEPS_MAX,
+            Self::Stamp(reply) => {
+                reply.path.steps.len() <= NONCE_STEPS_MAX
+                    && reply.stamp.word.releases.len() <= RELEASES_MAX
+            }
+            Self::Hello(Hello { releases, .. }) | Self::Releases { releases, .. } => {
+                releases.len() <= RELEASES_MAX
+                    && releases.iter().all(|it| usize::from(it.slot) < SLOTS_MAX)
+            }
             Self::Bookkeepers(ways) => ways.len() == SHARDS,
             Self::Filing(it) => it.path.len() < HOPS_MAX.into(),
             Self::Finding(it) => {
@@ -239,7 +246,8 @@ mod tests {
 
     #[test]
     fn a_block_is_encoded_as_postcard_would_and_its_payload_is_never_copied() {
-        let signature = BatchSignature { of_root: Signature([1; 64]), path: vec![Digest([2; 32])] };
+        let signature =
+            BatchSignature { of_root: Signature([1; 64]), path: vec![Digest([2; 32])], date: None };
         let (coefficients, payload) = (Coefficients([3; 32]), Bytes::from(vec![4; 192]));
         let block = Block { generation: 300, coefficients, signature, payload };
         let message = Message::Block(block.clone());

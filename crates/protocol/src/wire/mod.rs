@@ -2,14 +2,15 @@
 
 mod cost;
 mod framing;
+mod naming;
 
 use std::net::SocketAddr;
 
 use patchswarm_coding::Coefficients;
 use patchswarm_trust::{
     Answer, Audit, AuditId, Block, ChainId, Digest, Excerpt, Grounds, KeyRelease, LedgerHead,
-    LogId, LogPart, NoncePath, PeerId, Proof, Review, Sketch, Stamp, Statement, Survey, TagPage,
-    Ticket, TripwireRelease, Voucher,
+    LogId, LogPart, NoncePath, PeerId, Proof, ReleaseTag, Review, Sketch, Stamp, Statement, Survey,
+    TagPage, Ticket, TripwireRelease, Voucher,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,9 @@ pub(crate) const AUDIT_HOPS: u8 = 8;
 
 /// Answers that one of them may hand back for each audit.
 pub(crate) const REVIEWS_MAX: usize = 3;
+
+/// The most releases that one peer holds at once.
+pub const RELEASES_MAX: usize = 64;
 
 /// Keys are divided among so many bookkeepers.
 pub const SHARDS: usize = 32;
@@ -43,7 +47,8 @@ pub enum Message {
 
     /// The sender can now mix this many independent blocks of these generations.
     Have(Vec<(u32, u8)>),
-    /// The sender wants nothing more. If its [`Hello::payload`] is 0, it holds the whole patch.
+    /// The sender wants nothing more. If its [`Hello::payload`] is 0, it holds the whole patch, or all the
+    /// releases that it trades.
     HaveAll,
     /// From a source: so many blocks of this generation would be new to the whole
     /// swarm. Only a hint.
@@ -190,7 +195,12 @@ pub enum Message {
     /// From a seeder to an origin on its private network: players reach it there.
     PublicAddress(SocketAddr),
     /// From a source, or through a relay: asks for a [`Message::Voucher`] that goes on from the last one.
-    GetVoucher(Option<Voucher>),
+    GetVoucher {
+        /// The sender's [`Voucher::period`].
+        period: u64,
+        /// The last that it has of that period.
+        last: Option<Voucher>,
+    },
     /// All the blocks that the sender has had from the receiver.
     Voucher(Voucher),
     /// Between sources: the sender's way to the bookkeeper of each shard.
@@ -199,6 +209,26 @@ pub enum Message {
     Filing(Box<Filing>),
     /// That bookkeeper's answer, on its way back.
     Finding(Box<Finding>),
+    /// Replaces those two fields of the sender's [`Hello`].
+    Releases {
+        /// See [`Hello::releases`].
+        releases: Vec<Listed>,
+        /// See [`Hello::payload`].
+        payload: u8,
+    },
+}
+
+/// A release that the sender holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listed {
+    /// Which release.
+    pub tag: ReleaseTag,
+    /// Whoever sends to this peer [names](patchswarm_trust::Numbering::name) the release's objects by this.
+    pub slot: u16,
+    /// False if it is withdrawn, or the receiver's ticket does not cover it.
+    pub is_traded: bool,
+    /// The sender's ticket for it, if the one in its hello is for other releases.
+    pub ticket: Option<Ticket>,
 }
 
 /// See [`Message::Bookkeepers`]. The lowest is the best.
@@ -269,6 +299,8 @@ pub struct Hello {
     pub isolated: bool,
     /// Which of a release's payloads it fetches, or 0 if it wants the whole patch.
     pub payload: u8,
+    /// In a game's swarm, the releases that it holds, its lead first.
+    pub releases: Vec<Listed>,
     /// As in [`Status::home`]. A full peer names the sender to others without waiting for that.
     pub home: Option<Home>,
 }

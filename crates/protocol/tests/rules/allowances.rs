@@ -82,6 +82,7 @@ impl Rig {
             &identity(signer),
             Giver::new(&id(giver), true),
             blocks,
+            0,
         )
     }
 
@@ -265,21 +266,21 @@ fn a_player_vouches_only_for_what_it_has_had_and_goes_on_from_its_own_last_vouch
     rig.say(SEEDER, Message::HaveAll);
     // It has lost its disk since it signed this.
     let last = rig.voucher(OWN_PEER, SEEDER, 500);
-    rig.say(SEEDER, Message::GetVoucher(Some(last)));
+    rig.say(SEEDER, Message::GetVoucher { period: 0, last: Some(last) });
     assert!(rig.vouchers_to(SEEDER).is_empty());
     assert_eq!(rig.upload(SEEDER, 3, Flaw::None), 3);
-    (0..2).for_each(|_| rig.say(SEEDER, Message::GetVoucher(Some(last))));
+    (0..2).for_each(|_| rig.say(SEEDER, Message::GetVoucher { period: 0, last: Some(last) }));
     assert_eq!(rig.vouchers_to(SEEDER), [501, 503]);
 
     for (name, last) in [(60, last), (61, Voucher { blocks: 900, ..rig.voucher(OWN_PEER, 61, 1) })]
     {
         rig.link_seeder(name);
-        rig.say(name, Message::GetVoucher(Some(last)));
+        rig.say(name, Message::GetVoucher { period: 0, last: Some(last) });
         assert_eq!(rig.fault_of(name), Some(Fault::Forgery));
     }
     rig.link_holder(ATTACKER);
     assert_eq!(rig.upload(ATTACKER, 2, Flaw::None), 2);
-    rig.say(ATTACKER, Message::GetVoucher(None));
+    rig.say(ATTACKER, Message::GetVoucher { period: 0, last: None });
     assert!(
         rig.vouchers_to(ATTACKER).is_empty(),
         "a player's direct blocks cost the studio nothing"

@@ -42,7 +42,10 @@ pub(crate) fn audits(rig: &mut Rig, name: Name) -> Vec<Audit> {
 }
 
 pub(crate) fn answer(rig: &mut Rig, name: Name, audit: &Audit, review: Review) {
-    rig.say(name, Message::Review { audit: audit.id(), review: Box::new(review) });
+    rig.say(
+        name,
+        Message::Review { audit: audit.id(&rig.launch.manifest), review: Box::new(review) },
+    );
 }
 
 /// Each in the `row` knows the next as [`HONEST`]. Tenths of an interval until the first has expelled

@@ -250,7 +250,7 @@ fn a_few_new_entries_go_to_every_neighbour_and_then_only_the_length() {
 fn parents_that_promise_a_log_and_send_nothing_delay_it_by_under_half_an_interval() {
     let mut rig = keyed_player(1);
     let parts = rig.sign_log(100..100 + 12 * LOG_PAGE_LEN as Name);
-    let made_up = (LogId { origin: 0, run: [9; 8] }, 1 << 20);
+    let made_up = (LogId { origin: 0, run: [9; 8], begun: None }, 1 << 20);
     let real = (parts[0].log, parts[11].end());
     for liar in 10..20 {
         rig.link(liar);

@@ -12,7 +12,7 @@ const CULPRIT: Name = 100;
 const LOGS: u64 = 1_100;
 
 fn log(run: u64) -> LogId {
-    LogId { origin: 0, run: run.to_be_bytes() }
+    LogId { origin: 0, run: run.to_be_bytes(), begun: None }
 }
 
 fn deliver(rig: &mut Rig, via: Name, log: LogId) {

@@ -14,8 +14,12 @@ fn finished_player() -> Rig {
 }
 
 fn finished(mut rig: Rig) -> Rig {
-    rig.settings.selection =
-        Some(Selection { payload: NonZero::<u8>::MIN, generations: [1, 2].into(), held_max: None });
+    rig.settings.selection = Some(Selection {
+        payload: NonZero::<u8>::MIN,
+        generations: [1, 2].into(),
+        held_max: None,
+        kept: [].into(),
+    });
     rig.restart();
     rig.link(ORIGIN);
     rig.link_holder(HONEST);
@@ -65,7 +69,8 @@ fn it_stays_to_judge_a_block_of_a_generation_that_it_does_not_hold() {
 fn cramped_player() -> (Rig, Vec<u32>) {
     let mut rig = keyed_player(4);
     let (generations, held_max) = ((0..4).collect(), NonZero::new(2));
-    rig.settings.selection = Some(Selection { payload: NonZero::<u8>::MIN, generations, held_max });
+    rig.settings.selection =
+        Some(Selection { payload: NonZero::<u8>::MIN, generations, held_max, kept: [].into() });
     rig.restart();
     rig.link(ORIGIN);
     rig.link_holder(HONEST);

@@ -40,7 +40,8 @@ mod tests {
         let origin = Identity::from_bytes(&[1; 32]);
         let (layout, terms) = (Layout::new(1, 64).unwrap(), Terms::example(origin.id()));
         let manifest = Manifest::publish(&[0][..], layout, terms, &origin).unwrap();
-        let (log, culprits) = (LogId { origin: 0, run: [0; 8] }, vec![PeerId([2; 32])]);
+        let (log, culprits) =
+            (LogId { origin: 0, run: [0; 8], begun: None }, vec![PeerId([2; 32])]);
         let page = |from| LogPart::issue(&manifest, &origin, (log, from), &[], culprits.clone());
         let mut frames = Frames::default();
         for message in [0, LOG_PAGE_LEN].map(page).map(Message::Log) {

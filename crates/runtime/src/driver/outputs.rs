@@ -52,7 +52,8 @@ impl Driver {
                 Output::Save => self.saving.ask(),
                 Output::Free(generation) => self.saving.free(generation).await,
                 Output::Unsave => self.saving.unsave().await?,
-                Output::Statements(order) => self.obey(order)?,
+                Output::Statements(order) | Output::StatementsOf(_, order) => self.obey(order)?,
+                Output::ReviewProofs(_) => self.inputs.push(Input::ProofsVoided(Vec::new())),
                 Output::Event(event) => self.note(event).await?,
             }
         }

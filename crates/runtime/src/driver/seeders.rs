@@ -39,7 +39,7 @@ mod tests {
         let ticket = |issuer, seeder| Some(Ticket::issue_as(&manifest, &peer.id(), issuer, seeder));
         let tickets = [ticket(&studio, true), ticket(&studio, false), ticket(&peer, true), None];
         let believed = tickets.map(|ticket| {
-            let hello = Hello { ticket, seeder: true, isolated: false, payload: 0, home: None };
+            let hello = Hello { ticket, seeder: true, ..Hello::default() };
             is_seeder(&manifest, &peer.id(), &hello)
         });
         assert_eq!(believed, [true, false, false, false]);

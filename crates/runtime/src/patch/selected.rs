@@ -82,7 +82,12 @@ impl Selected {
 
     pub(crate) fn selection(&self) -> Selection {
         let generations = self.generations.iter().copied().collect();
-        Selection { payload: self.payload, generations, held_max: self.held_max }
+        Selection {
+            payload: self.payload,
+            generations,
+            held_max: self.held_max,
+            kept: BTreeSet::new(),
+        }
     }
 
     /// Waits until the owner has freed some. Safe to cancel.

@@ -121,7 +121,7 @@ pub(crate) fn is_any_unlisted<'a>(
     memos: &[Memo],
 ) -> bool {
     let listed = memos.iter().flat_map(|memo| match memo {
-        Memo::Log(part) => part.culprits.as_slice(),
+        Memo::Log(part) | Memo::DatedLog(part) => part.culprits.as_slice(),
         _ => &[],
     });
     let listed = BTreeSet::from_iter(listed);

@@ -9,7 +9,7 @@ fn batch(patch: &Patch, count: usize, bad: &[usize]) -> Vec<(Block, SignedHeader
         let good = patch.mix(1, vector);
         (vector, if bad.contains(&at) { flipped(&good, 9) } else { good }.into())
     };
-    Block::sign_all(&patch.manifest, &identity(UPLOADER), 1, (0..count).map(mix))
+    Block::sign_all(&patch.manifest, (&identity(UPLOADER), None), 1, (0..count).map(mix))
 }
 
 fn ticket(patch: &Patch) -> std::sync::Arc<Ticket> {
@@ -58,7 +58,8 @@ fn a_good_block_whose_coefficients_are_a_forged_leaf_frames_nobody() {
         // Whichever of the two is the smaller, and so is hashed first.
         let vector = Coefficients::random(&mut rng(seed));
         let forgery = flipped(&patch.mix(1, vector), 9);
-        let bait = Coefficients(Leaf::new(1, &vector, Digest::of(&forgery)).0.0);
+        let bait =
+            Coefficients(Leaf::new(Subject::Generation(1), &vector, Digest::of(&forgery)).0.0);
         let (remix, header) = patch.sign(1, bait, &patch.mix(1, bait));
 
         let (_, forged) = patch.sign(1, vector, &forgery);
@@ -72,7 +73,8 @@ fn a_good_block_whose_coefficients_are_a_forged_leaf_frames_nobody() {
 fn a_path_deeper_than_any_batch_is_refused() {
     let (patch, uploader) = (Patch::typical(), identity(UPLOADER));
     let (mut block, header) = patch.good_block(1, 0);
-    let leaves = [Leaf::new(1, &block.coefficients, header.payload_hash()); 2 * BATCH_MAX];
-    block.signature = BatchSignature::sign(&patch.manifest, &uploader, &leaves).remove(0);
+    let leaves = [Leaf::new(Subject::Generation(1), &block.coefficients, header.payload_hash());
+        2 * BATCH_MAX];
+    block.signature = BatchSignature::sign(&patch.manifest, &uploader, None, &leaves).remove(0);
     assert_eq!(block.verify(&patch.manifest, &uploader.id()), Err(VerifyError::Signature));
 }

@@ -71,12 +71,12 @@ pub struct NamedStore {
     pub services: Vec<String>,
 }
 
-/// A span of Unix time, in milliseconds, whose expulsions the owner has voided.
+/// A span of [dates](crate::Date) whose expulsions the owner has voided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Amnesty {
-    /// The start of the span.
+    /// The date of the ledger that was in force when the span began, or an earlier one.
     pub from_ms: u64,
-    /// Its end.
+    /// The date of the ledger that brings the amnesty, which is not in the span.
     pub until_ms: u64,
 }
 

@@ -100,7 +100,9 @@ fn no_mask_is_used_twice() {
     for patch in [&patch, &patch.twin()] {
         for (seed, index) in [(0, 1), (0, 2), (1, 1), (1, 2)] {
             let key = patch.chain(2, seed).key(index).expand(&patch.manifest);
-            for mask in (0..3).flat_map(|generation| key.secrets.masks(generation)) {
+            for mask in
+                (0..3).flat_map(|generation| key.secrets.masks(Subject::Generation(generation)))
+            {
                 assert!(seen.insert(mask.0));
             }
         }
@@ -121,10 +123,16 @@ fn a_key_unmasks_only_its_own_pages() {
 fn rot_in_the_padding_does_not_reach_the_tags() {
     let patch = Patch::typical();
     let key = patch.chain(1, 0).key(1).expand(&patch.manifest);
+    let private = PrivateMac::new(&patch.manifest, &mut rng(1));
+    let tags = |bytes: &[u8]| {
+        (
+            crate::TagPage::issue(&patch.manifest, &crate::fixture::identity(3), &key, 2, bytes),
+            private.source_tags(2, bytes),
+        )
+    };
     let (clean, file_len) = (patch.generation(2), patch.manifest.layout().file_len(2));
-    let expected = key.masked_tags(2, &clean);
-    assert_eq!(key.masked_tags(2, &flipped(&clean, file_len)), expected);
-    assert_eq!(key.masked_tags(2, &clean[..file_len]), expected);
+    assert_eq!(tags(&flipped(&clean, file_len)), tags(&clean));
+    assert_eq!(tags(&clean[..file_len]), tags(&clean));
 }
 
 #[test]

@@ -112,7 +112,7 @@ impl Manifest {
 
     /// The same patch with the list that an `earlier` state of it has.
     pub fn with_seeders_of(&self, earlier: &Self) -> Self {
-        Self { seeders: earlier.seeders.clone(), ..self.clone() }
+        Self { seeders: earlier.seeders.clone().or(self.seeders.clone()), ..self.clone() }
     }
 
     /// That list, unless it is empty.

@@ -82,7 +82,13 @@ impl Manifest {
     }
 
     fn stands_if(&self, is_kept: bool) -> bool {
-        let Some(memory) = self.memory() else { return self.withdrawal().is_none() };
+        let is_the_owners = self.memory().is_none_or(|it| self.publisher() == it.game().owner());
+        !self.is_stopped() && (is_the_owners || is_kept)
+    }
+
+    /// Whether the release is withdrawn, is the way back to one that is, or names a revoked key.
+    pub fn is_stopped(&self) -> bool {
+        let Some(memory) = self.memory() else { return self.withdrawal().is_some() };
         let mut named = self.origin_keys().chain([self.publisher(), self.terms().admission]);
         // A way back falls with its release at once, though a withdrawal may reach the ledger only later.
         let entry = self.ledger().and_then(|it| it.release(self.id()));
@@ -90,10 +96,9 @@ impl Manifest {
             let reason = memory.withdrawal(*old).and_then(|it| it.reason_for(*old));
             reason.is_some_and(|it| it != Draft::REISSUE_REASON)
         };
-        self.withdrawal().is_none()
-            && !entry.is_some_and(|it| it.predecessors.iter().any(is_stopped))
-            && !named.any(|key| memory.is_revoked(key))
-            && (self.publisher() == memory.game().owner() || is_kept)
+        self.withdrawal().is_some()
+            || entry.is_some_and(|it| it.predecessors.iter().any(is_stopped))
+            || named.any(|key| memory.is_revoked(key))
     }
 
     /// Whether the pinned key or game speaks for this manifest. An install that has seen a handover

@@ -2,17 +2,9 @@
 
 use super::Proof;
 use crate::domain::{Kind, Message};
-use crate::{BatchSignature, Digest, Manifest};
+use crate::{Digest, Manifest};
 
 impl Proof {
-    /// The fields are today's, but no path follows the signature.
-    pub(super) fn from_first_release(wire: &[u8]) -> Option<Self> {
-        let (fields, []) = postcard::take_from_bytes(wire).ok()? else { return None };
-        let (signer, ticket, generation, coefficients, of_root, column, payload, file) = fields;
-        let signature = BatchSignature { of_root, path: Vec::new() };
-        Some(Self { signer, ticket, generation, coefficients, signature, column, payload, file })
-    }
-
     /// This message is longer than a batch's, so a signature on one is never one on the other.
     pub(super) fn is_signed_as_in_first_release(
         &self,

@@ -28,13 +28,8 @@ impl Quote {
 
     /// Whether the publisher hashed just this chunk in that place.
     pub fn is_true(&self, manifest: &Manifest) -> bool {
-        Place::new(manifest, self.generation, self.column).is_some_and(|place| {
-            match place.in_file {
-                Some(at) => (place.file.value_from(&self.file, at))
-                    .is_some_and(|value| manifest.generation_value(self.generation) == Ok(value)),
-                None => self.file == Opening::default(),
-            }
-        })
+        Place::new(manifest, self.generation, self.column)
+            .is_some_and(|place| place.is_quoted_by(&self.file))
     }
 
     /// Where the column lies in a payload.
@@ -65,6 +60,7 @@ impl Quote {
             signer: header.signer(),
             ticket,
             generation: header.generation(),
+            object: manifest.signed_object(header.generation()),
             coefficients: *header.coefficients(),
             signature: header.signature(),
             column: self.column,

@@ -1,17 +1,19 @@
 //! The release status in a stamp: whether the release stands, and under which ledger.
 
 use std::fmt;
+use std::marker::PhantomData;
 
 use serde::de::{DeserializeSeed, Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{ChangeId, Ledger, LedgerHead, LedgerId};
+use crate::{ChangeId, Ledger, LedgerHead, LedgerId, PatchId};
 
 /// Where the flags lie in the status's first number. They share it with `speaks_for`, so that the stamps
 /// of a patch that has no ledger, which every peer forwards, pay nothing for them.
 const REPLACED_BIT: u32 = 16;
 const LEDGER_BIT: u32 = 17;
+const RELEASES_BIT: u32 = 18;
 
 /// An origin's word on whether the release may be installed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,6 +25,40 @@ pub struct Word {
     pub is_replaced: bool,
     /// The ledger that the signer holds, if it has one.
     pub ledger: Option<LedgerMark>,
+    /// In a game's swarm, each release that the signer holds. These then replace the first two fields.
+    pub releases: Vec<ReleaseWord>,
+}
+
+/// The start of a release's id. It tells apart the releases of one swarm, all of which the studio has signed.
+pub type ReleaseTag = [u8; 8];
+
+/// An origin's word on one release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleaseWord {
+    /// Which release.
+    pub release: ReleaseTag,
+    /// See [`Word::speaks_for`].
+    pub speaks_for: u16,
+    /// See [`Word::is_replaced`].
+    pub is_replaced: bool,
+}
+
+impl PatchId {
+    /// How stamps and lists of releases name it.
+    pub fn tag(&self) -> ReleaseTag {
+        std::array::from_fn(|at| self.0[at])
+    }
+}
+
+impl Word {
+    /// What it says of this release. `None` if the signer does not hold that.
+    pub fn on(&self, release: PatchId) -> Option<ReleaseWord> {
+        let (release, &Self { speaks_for, is_replaced, .. }) = (release.tag(), self);
+        match self.releases.is_empty() {
+            true => Some(ReleaseWord { release, speaks_for, is_replaced }),
+            false => self.releases.iter().find(|it| it.release == release).copied(),
+        }
+    }
 }
 
 /// How a stamp names a ledger. A renewal leaves it as it is.
@@ -52,17 +88,22 @@ impl Serialize for Word {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let head = u32::from(self.speaks_for)
             | u32::from(self.is_replaced) << REPLACED_BIT
-            | u32::from(self.ledger.is_some()) << LEDGER_BIT;
-        let mut fields = serializer.serialize_tuple(1 + usize::from(self.ledger.is_some()))?;
+            | u32::from(self.ledger.is_some()) << LEDGER_BIT
+            | u32::from(!self.releases.is_empty()) << RELEASES_BIT;
+        let mut fields =
+            serializer.serialize_tuple(1 + (head >> LEDGER_BIT).count_ones() as usize)?;
         fields.serialize_element(&head)?;
         self.ledger.iter().try_for_each(|mark| fields.serialize_element(mark))?;
+        if !self.releases.is_empty() {
+            fields.serialize_element(&self.releases)?;
+        }
         fields.end()
     }
 }
 
 impl<'de> Deserialize<'de> for Word {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_struct("Word", &["head", "ledger"], WordVisitor)
+        deserializer.deserialize_struct("Word", &["head", "ledger", "releases"], WordVisitor)
     }
 }
 
@@ -77,35 +118,46 @@ impl<'de> Visitor<'de> for WordVisitor {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Word, A::Error> {
         let head: u32 = next(&mut fields)?;
-        if head >> LEDGER_BIT > 1 {
+        if head >> RELEASES_BIT > 1 {
             return Err(A::Error::custom("a release's status has unknown flags"));
         }
-        let [is_replaced, has_ledger] = [REPLACED_BIT, LEDGER_BIT].map(|bit| head >> bit & 1 == 1);
-        let ledger = fields.next_element_seed(MarkIf(has_ledger))?.flatten();
-        Ok(Word { speaks_for: head as u16, is_replaced, ledger })
+        let flags = [REPLACED_BIT, LEDGER_BIT, RELEASES_BIT];
+        let [is_replaced, has_ledger, has_releases] = flags.map(|bit| head >> bit & 1 == 1);
+        let ledger = fields.next_element_seed(FieldIf(has_ledger, PhantomData))?.flatten();
+        let releases: Option<Vec<_>> =
+            fields.next_element_seed(FieldIf(has_releases, PhantomData))?.flatten();
+        if releases.as_ref().is_some_and(Vec::is_empty) {
+            return Err(A::Error::custom("a status lists no release"));
+        }
+        Ok(Word {
+            speaks_for: head as u16,
+            is_replaced,
+            ledger,
+            releases: releases.unwrap_or_default(),
+        })
     }
 }
 
-/// Reads a mark that has no tag of its own, if the flag has announced one.
-struct MarkIf(bool);
+/// Reads a field that has no tag of its own, if the flag has announced one.
+struct FieldIf<T>(bool, PhantomData<T>);
 
-impl<'de> DeserializeSeed<'de> for MarkIf {
-    type Value = Option<LedgerMark>;
+impl<'de, T: Deserialize<'de>> DeserializeSeed<'de> for FieldIf<T> {
+    type Value = Option<T>;
 
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Self::Value, D::Error> {
         deserializer.deserialize_tuple(self.0.into(), self)
     }
 }
 
-impl<'de> Visitor<'de> for MarkIf {
-    type Value = Option<LedgerMark>;
+impl<'de, T: Deserialize<'de>> Visitor<'de> for FieldIf<T> {
+    type Value = Option<T>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("a ledger's mark")
+        f.write_str("a field of a status")
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut mark: A) -> Result<Self::Value, A::Error> {
-        self.0.then(|| next(&mut mark)).transpose()
+    fn visit_seq<A: SeqAccess<'de>>(self, mut field: A) -> Result<Self::Value, A::Error> {
+        self.0.then(|| next(&mut field)).transpose()
     }
 }
 
@@ -123,7 +175,7 @@ mod tests {
         for (is_replaced, ledger, len) in
             [(false, None, 1), (true, None, 3), (false, Some(mark), 35)]
         {
-            let word = Word { speaks_for: 0b111, is_replaced, ledger };
+            let word = Word { speaks_for: 0b111, is_replaced, ledger, releases: Vec::new() };
             let bytes = postcard::to_stdvec(&word).unwrap();
             assert_eq!((bytes.len(), postcard::from_bytes(&bytes)), (len, Ok(word)));
             assert!(postcard::from_bytes::<Word>(&bytes[..len - 1]).is_err());

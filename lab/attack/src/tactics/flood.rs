@@ -52,8 +52,12 @@ const CHATTER: [Make; 13] = [
     |stage, _| ("flood: culprits", Message::HaveProofs(strangers(stage))),
     |stage, _| ("flood: requests for proofs", Message::GetProofs(strangers(stage))),
     |stage, _| {
-        let log =
-            stage.coven.lore().log.as_ref().map_or(LogId { origin: 0, run: [0; 8] }, |it| it.log);
+        let log = stage
+            .coven
+            .lore()
+            .log
+            .as_ref()
+            .map_or(LogId { origin: 0, run: [0; 8], begun: stage.manifest.date() }, |it| it.log);
         ("flood: requests for culprits", Message::GetLog(log, 0))
     },
     |_, _| ("flood: requests for peers", Message::GetPeers),
@@ -94,7 +98,7 @@ impl Tactic for Flood {
         }
         match message {
             Message::Block(_) => leech(stage, id, 1),
-            Message::Shortfall { .. } | Message::GetVoucher(_) => None,
+            Message::Shortfall { .. } | Message::GetVoucher { .. } => None,
             Message::Status(_) => {
                 leech(stage, id, 8);
                 Some(message)

@@ -83,7 +83,7 @@ impl Tactic for Frame {
             let count = status.convicted.count + stage.rng.random_range(1..1000);
             status.convicted = Tally { count, sum: stage.rng.random() };
             stage.count("frame: false sum of culprits");
-            let log = LogId { origin: 0, run: stage.rng.random() };
+            let log = LogId { origin: 0, run: stage.rng.random(), begun: stage.manifest.date() };
             stage.send(id, Message::LogLengths(vec![(log, count)]));
         }
         Some(message)
@@ -136,7 +136,8 @@ fn log(stage: &mut Stage, accused: PeerId) -> (Deed, Message) {
             LogPart { from: part.end(), culprits: vec![accused], ..part },
         ),
         _ => {
-            let start = (LogId { origin: 0, run: stage.rng.random() }, 0);
+            let start =
+                (LogId { origin: 0, run: stage.rng.random(), begun: stage.manifest.date() }, 0);
             let part = LogPart::issue(&stage.manifest, &stage.identity, start, &[], vec![accused]);
             ("frame: invented log", part)
         }

@@ -116,6 +116,11 @@ impl Replay<'_> {
             Event::Corrected { by_ms } => self.correct(time, by_ms),
             // The plan says when an origin's time servers failed.
             Event::Abstaining { .. } => {}
+            // Only a game's swarm has these, and no launch of the lab is one.
+            Event::Hold { .. }
+            | Event::LetGo { .. }
+            | Event::ReleaseWithdrawn { .. }
+            | Event::Pardoned { .. } => {}
             Event::Withdrawn => self.withdraw(time),
             // Only what the harness saw it being handed counts as a yes.
             Event::Cleared { .. } => {}

@@ -66,7 +66,7 @@ impl Launch {
         let ticket = Ticket::issue(manifest, &player.id(), studio);
         let hello = Hello { ticket: Some(ticket.clone()), ..Hello::default() };
         let mixes = [3, 4].map(|weight| self.mix(weight)).map(|(row, bytes)| (row, bytes.into()));
-        let (good, _) = Block::sign_all(manifest, player, 1, mixes).remove(0);
+        let (good, _) = Block::sign_all(manifest, (player, None), 1, mixes).remove(0);
         let (coefficients, mut payload) = self.mix(3);
         payload[40] ^= 1;
         let (bad, header) = Block::sign(manifest, player, 1, coefficients, payload.into());

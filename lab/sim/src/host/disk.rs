@@ -63,12 +63,12 @@ impl State {
     /// The parts of a log are joined into pages, which peers share.
     pub(super) fn remember(&mut self, memo: Memo) {
         match memo {
-            Memo::Log(part) => self.logs.insert(&part),
+            Memo::Log(part) | Memo::DatedLog(part) => self.logs.insert(&part),
             other => self.memos.push(other),
         }
     }
 
     pub(super) fn memos(&self) -> Vec<Memo> {
-        self.logs.parts().map(Memo::Log).chain(self.memos.iter().cloned()).collect()
+        self.logs.parts().map(Memo::from).chain(self.memos.iter().cloned()).collect()
     }
 }

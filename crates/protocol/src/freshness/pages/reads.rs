@@ -44,19 +44,28 @@ struct Plan {
     is_running: bool,
 }
 
+fn cycle_max(generations: u32, rate: f64) -> u64 {
+    let affordable = CYCLE_PAGES_MAX / u64::from(generations.max(1));
+    affordable.min((rate / READ_RATE) as u64).clamp(CYCLE_MIN, CYCLE_MAX)
+}
+
 impl Reads {
     /// `rate` is the bytes a second that it would take to read the patch for every key.
     pub(super) fn new(generations: u32, rate: f64) -> Self {
-        let affordable = CYCLE_PAGES_MAX / u64::from(generations.max(1));
         Self {
             generations: vec![Plan::default(); generations as usize],
             queue: BTreeSet::new(),
             running: 0,
-            cycle_max: affordable.min((rate / READ_RATE) as u64).clamp(CYCLE_MIN, CYCLE_MAX),
+            cycle_max: cycle_max(generations, rate),
             now: 0,
             ended: 0,
             lap: None,
         }
+    }
+
+    pub(super) fn extend(&mut self, generations: u32, rate: f64) {
+        self.generations.resize(generations as usize, Plan::default());
+        self.cycle_max = cycle_max(generations, rate);
     }
 
     pub(super) fn advance_to(&mut self, now: u64) {

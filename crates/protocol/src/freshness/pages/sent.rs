@@ -20,8 +20,9 @@ pub(super) struct Sent(BTreeMap<(LinkId, ChainId, u32), (Time, Vec<u64>)>);
 impl Sent {
     /// Notes that this page goes, and says whether it is the first copy.
     pub(super) fn is_first(&mut self, cx: &Context, link: LinkId, page: PageId) -> bool {
-        let none = || (cx.now, vec![0; cx.generations().div_ceil(u64::BITS) as usize]);
-        let (_, bits) = self.0.entry((link, page.chain, page.index)).or_insert_with(none);
+        let (_, bits) =
+            self.0.entry((link, page.chain, page.index)).or_insert((cx.now, Vec::new()));
+        bits.resize(cx.generations().div_ceil(u64::BITS) as usize, 0);
         let word = &mut bits[(page.generation / u64::BITS) as usize];
         let with_page = *word | 1 << (page.generation % u64::BITS);
         std::mem::replace(word, with_page) != with_page

@@ -35,17 +35,32 @@ pub(super) struct Tagging {
     reads: Reads,
 }
 
+/// The bytes a second that it would take to read everything for every key.
+fn reading_rate(cx: &Context) -> f64 {
+    cx.manifest.layout().size() as f64 / cx.interval.as_secs_f64()
+}
+
 impl Tagging {
     pub(super) fn new(cx: &Context) -> Self {
         let generations = if cx.role == crate::Role::Origin { cx.generations() } else { 0 };
-        let rate = cx.manifest.layout().size() as f64 / cx.interval.as_secs_f64();
+
         Self {
             made: BTreeMap::new(),
             missed: BTreeMap::new(),
             running: BTreeMap::new(),
             in_demand: vec![false; generations as usize],
             swept: 0,
-            reads: Reads::new(generations, rate),
+            reads: Reads::new(generations, reading_rate(cx)),
+        }
+    }
+
+    /// Makes room for the objects that the catalogue has gained.
+    pub(super) fn extend(&mut self, cx: &Context) {
+        if cx.role == crate::Role::Origin {
+            let generations = cx.generations() as usize;
+            self.in_demand.resize(generations, false);
+            self.made.values_mut().for_each(|it| it.resize(generations, None));
+            self.reads.extend(cx.generations(), reading_rate(cx));
         }
     }
 

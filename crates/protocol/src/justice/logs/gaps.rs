@@ -32,8 +32,8 @@ impl Gaps {
 
 impl Logs {
     /// This neighbour has the pages that end at these positions, but not all before them.
-    pub(crate) fn heard_of_pages(&mut self, link: LinkId, ends: Vec<(LogId, u32)>) {
-        for (log, end) in ends {
+    pub(crate) fn heard_of_pages(&mut self, cx: &Context, link: LinkId, ends: Vec<(LogId, u32)>) {
+        for (log, end) in ends.into_iter().filter(|it| !cx.manifest.voids_log(it.0.begun)) {
             let Some(position) = self.position(link, log) else { continue };
             position.beyond_gap = end.max(position.beyond_gap);
             if !self.has(log, end) {

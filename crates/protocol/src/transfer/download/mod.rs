@@ -25,6 +25,7 @@ use super::warm::Hint;
 use super::{FULL, Inventory, lag};
 use crate::context::Context;
 use crate::mesh::Neighbour;
+use crate::reach::Reach;
 use crate::{Fault, LinkId, Role, Time};
 use outlook::Outlook;
 use relays::DirectSupply;
@@ -115,8 +116,12 @@ impl Download {
         let Some(supplier) = self.suppliers.get_mut(&link) else { return false };
         let was_whole = std::mem::take(&mut supplier.whole);
         if was_whole {
-            supplier.ranks = vec![FULL; self.supply.len()];
-            self.supply.iter_mut().for_each(|supply| *supply += u32::from(FULL));
+            let rank = |generation| FULL * u8::from(supplier.reach.contains(generation));
+            supplier.ranks = (0..self.supply.len() as u32).map(rank).collect();
+            self.supply
+                .iter_mut()
+                .zip(&supplier.ranks)
+                .for_each(|(sum, &rank)| *sum += u32::from(rank));
         }
         supplier.ranks.resize(self.supply.len(), 0);
         for &(generation, rank) in ranks {
@@ -132,6 +137,16 @@ impl Download {
         }
         supplier.dry = false;
         was_whole
+    }
+
+    pub(crate) fn set_reach(&mut self, link: LinkId, reach: Reach) {
+        self.update(link, |supplier| (supplier.reach, supplier.dry) = (reach, false));
+    }
+
+    /// The catalogue may have grown, and we may want other generations.
+    pub(crate) fn reselected(&mut self, cx: &Context) {
+        self.supply.resize(cx.generations() as usize, 0);
+        self.look_again();
     }
 
     pub(crate) fn set_serving(&mut self, link: LinkId, serving: bool) {
@@ -183,7 +198,7 @@ impl Download {
 
     /// How long the whole patch takes on our full downlink, or zero if we do not know.
     pub(crate) fn solo_wait(&self, cx: &Context) -> Duration {
-        let blocks = f64::from(cx.generations()) * f64::from(FULL);
+        let blocks = f64::from(cx.patch_generations) * f64::from(FULL);
         self.outlook
             .capacity(cx.now)
             .map_or(Duration::ZERO, |rate| Duration::from_secs_f64(blocks / rate))
@@ -204,7 +219,7 @@ impl Download {
         let players = self.suppliers.values().filter(|it| it.role == Role::Player && !it.relayed);
         let wait = wait * lag::allowance_for_links(players.count());
         // As if for the whole patch, or a small update would be held back for the new installs.
-        let wait = wait * (f64::from(cx.generations()) / f64::from(cx.wanted.max(1)));
+        let wait = wait * (f64::from(cx.patch_generations) / f64::from(cx.wanted.max(1)));
         Duration::try_from_secs_f64(wait).unwrap_or(Duration::MAX)
     }
 

@@ -13,7 +13,8 @@ impl Inventory {
         let coming = self.reserved.iter().filter(is_coming).count() + self.importing;
         // What has yet to be looked for may be there.
         let unread = self.unread.len() + self.inspecting;
-        let held = self.open.len() + coming + unread + (self.whole - self.freed) as usize;
+        let held =
+            self.open.len() + coming + unread + (self.whole - self.freed - self.kept.0) as usize;
         (held_max.get() as usize).saturating_sub(held)
     }
 
@@ -25,12 +26,21 @@ impl Inventory {
     /// and neighbours have been told for the last time what we hold.
     pub(crate) fn free(&mut self, cx: &mut Context, generation: u32) {
         if self.is_whole(generation) && !self.is_complete() {
+            self.deleted(cx, generation);
+            cx.outputs.push_back(Output::Free(generation));
+        }
+    }
+
+    pub(crate) fn deleted(&mut self, cx: &Context, generation: u32) {
+        if !self.lose_if_kept(cx, generation)
+            && self.is_whole(generation)
+            && !self.is_borrowed(generation)
+        {
             self.generations[generation as usize].state = State::Freed;
             self.generations[generation as usize].epoch += 1;
             self.freed += 1;
             self.changed.insert(generation);
             self.reopened.insert(generation);
-            cx.outputs.push_back(Output::Free(generation));
         }
     }
 }

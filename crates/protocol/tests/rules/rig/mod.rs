@@ -235,7 +235,7 @@ impl Rig {
         self.node.handle(self.now, input);
         while let Some(output) = self.node.poll() {
             match output {
-                Output::Send(link, Message::GetVoucher(_)) => vouchers.extend(self.vouch(link)),
+                Output::Send(link, Message::GetVoucher { .. }) => vouchers.extend(self.vouch(link)),
                 Output::Send(link, message) => self.post(link, message),
                 Output::SendProof(link, culprit) => {
                     self.post(link, Message::Proof(Box::new(self.proofs[&culprit].clone())));
@@ -266,7 +266,9 @@ impl Rig {
                     self.settings.convicted_late.retain(|&it| it != culprit);
                 }
                 Output::Remember(memo) => self.memos.push(memo),
-                Output::Statements(order) => self.orders.push(order),
+                Output::Statements(order) | Output::StatementsOf(_, order) => {
+                    self.orders.push(order)
+                }
                 Output::Save => self.saving = true,
                 Output::Unsave => self.saving = false,
                 Output::Free(it) => {
@@ -282,7 +284,7 @@ impl Rig {
                 }
                 Output::DialOrigin(index) => *self.dials.entry(id(index.into())).or_default() += 1,
                 Output::AskTime { query, .. } => self.time_queries.push(query),
-                Output::Shun(_) | Output::KeepTicket(_) => {}
+                Output::Shun(_) | Output::KeepTicket(_) | Output::ReviewProofs(_) => {}
             }
         }
         unsynced.into_iter().for_each(|culprit| self.handle(Input::ProofSynced(culprit)));

@@ -7,7 +7,7 @@ use patchswarm_trust::{Digest, LOG_PAGE_LEN, LogId, LogPart, MacKey, NoncePath, 
 use super::{Flaw, INTERVAL, Name, ORIGIN, Rig, id, identity};
 
 /// The scripted origin's log.
-pub(crate) const LOG: LogId = LogId { origin: 0, run: [1; 8] };
+pub(crate) const LOG: LogId = LogId { origin: 0, run: [1; 8], begun: None };
 
 impl Rig {
     /// Stamps, as of now, the seals that went to this neighbour. The answers are not delivered.

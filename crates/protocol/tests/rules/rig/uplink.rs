@@ -23,7 +23,13 @@ impl Rig {
         let name = *self.links.get(&link)?;
         let giver = Giver::new(&self.settings.identity.id(), self.settings.role != Role::Player);
         let blocks = (self.admits)(*self.blocks_left.get(&name)?);
-        let voucher = Voucher::sign(&self.launch.manifest, &identity(name), giver, blocks);
+        let voucher = Voucher::sign(
+            &self.launch.manifest,
+            &identity(name),
+            giver,
+            blocks,
+            self.node.manifest().billing_period(),
+        );
         Some(Input::Message(link, Message::Voucher(voucher)))
     }
 
