@@ -23,7 +23,7 @@ const KEEPERS_TIME: Duration = Duration::from_secs(5);
 /// What a peer knows of ledgers besides the one that its manifest is under.
 pub(super) struct Ledgers {
     /// Whether the server's keeper is sure, if the node has one.
-    keeper_is_sure: Option<bool>,
+    pub(super) keeper_is_sure: Option<bool>,
     /// When the keeper was offered a ledger that follows its own, if it has not answered since.
     offered_at: Option<Time>,
     /// Checked ledgers that we do not hold, newest first. A stamp may yet name one.

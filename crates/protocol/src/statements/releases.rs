@@ -7,7 +7,7 @@ use patchswarm_trust::{Manifest, PatchId, ReleaseWord, Stamp, Word};
 use rand::RngExt;
 
 use super::ledger::Candidate;
-use super::{Fate, Order, Place, Statements};
+use super::{Fate, Heard, Order, Place, Statements};
 use crate::reach::Reaches;
 use crate::{Event, Input, LinkId, Now, Output, Settings, Time};
 
@@ -58,7 +58,12 @@ impl Releases {
                 return fate.applied_to(input);
             }
         };
-        if let Some(machine) = self.machine(release) {
+        // A keeper is the whole game's.
+        if let Heard::Keeper { ref memory, is_sure } = heard {
+            self.machines
+                .iter_mut()
+                .for_each(|it| it.hear(now, Heard::Keeper { memory: memory.clone(), is_sure }));
+        } else if let Some(machine) = self.machine(release) {
             machine.hear(now, heard);
         }
         self.settle();
@@ -84,6 +89,11 @@ impl Releases {
             (new.cx.leads, new.cx.goes_on) = (false, true);
             (new.cx.uplink, new.cx.clock_policy, new.cx.better_time) =
                 (lead.cx.uplink, lead.cx.clock_policy, lead.cx.better_time);
+            if let Some((memory, is_sure)) =
+                lead.cx.manifest.memory().zip(lead.cx.ledgers.keeper_is_sure)
+            {
+                new.obey_keeper(memory, is_sure);
+            }
             new.inherit_links(lead, |link| reaches.is_held_back_by(link, release));
             lead.cx.checked.extend(trusted(&lead.cx.manifest));
             self.machines.push(new);
