@@ -22,7 +22,8 @@ pub(crate) fn pollute(launch: &Launch, contact: &str) -> PeerId {
     let admission = files::read_key(&launch.path("pub2/admission.key")).unwrap();
     let cheat = Identity::generate(&mut rand::rng());
     let ticket = Some(Ticket::issue(&manifest, &cheat.id(), &admission));
-    let hello = Hello { ticket, seeder: false, isolated: true, ..Hello::default() };
+    let releases = wire::Listed::only(&manifest);
+    let hello = Hello { ticket, releases, isolated: true, ..Hello::default() };
     let payload = vec![7; manifest.layout().block_len_of(0)].into();
     let (block, _) = Block::sign(&manifest, &cheat, 0, Coefficients::unit(0), payload);
     let (hello, mut block) = (Message::Hello(hello), Some(Message::Block(block)));

@@ -9,8 +9,8 @@ use std::net::SocketAddr;
 use patchswarm_coding::Coefficients;
 use patchswarm_trust::{
     Answer, Audit, AuditId, Block, ChainId, Digest, Excerpt, Grounds, KeyRelease, LedgerHead,
-    LogId, LogPart, NoncePath, PeerId, Proof, ReleaseTag, Review, Sketch, Stamp, Statement, Survey,
-    TagPage, Ticket, TripwireRelease, Voucher,
+    LogId, LogPart, Manifest, NoncePath, PeerId, Proof, ReleaseTag, Review, Sketch, Stamp,
+    Statement, Survey, TagPage, Ticket, TripwireRelease, Voucher,
 };
 use serde::{Deserialize, Serialize};
 
@@ -229,6 +229,14 @@ pub struct Listed {
     pub is_traded: bool,
     /// The sender's ticket for it, if the one in its hello is for other releases.
     pub ticket: Option<Ticket>,
+}
+
+impl Listed {
+    /// The list of a peer that has only ever held this release.
+    pub fn only(release: &Manifest) -> Vec<Self> {
+        let listed = Self { tag: release.id().tag(), slot: 0, is_traded: true, ticket: None };
+        Vec::from_iter(release.has_game_swarm().then_some(listed))
+    }
 }
 
 /// See [`Message::Bookkeepers`]. The lowest is the best.

@@ -98,7 +98,7 @@ fn a_restart_after_a_promotion_finds_the_unfinished_objects() {
     swarm.run(1);
     swarm.link(ANN, ORIGIN);
     assert!(swarm.run_until(9, |it| it.has_saved(ANN, &new)));
-    assert!(before % 32 > 0 && before + swarm.peers[&ANN].received().len() < 4 * 32 + 3);
+    assert!(before < 3 * 32 && before + swarm.peers[&ANN].received().len() < 4 * 32 + 3);
 }
 
 #[test]
