@@ -100,7 +100,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [The coding kernel](coding-kernel.md)
 - [One loop, a few workers, one heap](the-runtime-loop.md)
 - [CPU for each gigabyte](cpu-per-gigabyte.md)
-- [A packet loop without tasks](a-packet-loop-without-tasks.md): a measured skeleton, and a design that is not built yet
+- [A packet loop without tasks](a-packet-loop-without-tasks.md): a measured skeleton, and the loop that followed it
 - [Giving a peer less to do](less-to-do.md): arrival times and a longer period, fewer packets, and deadlines in place of ticks
 - [The cost of a payload](the-cost-of-a-payload.md)
 - [Packets beside QUIC](packets-beside-quic.md)

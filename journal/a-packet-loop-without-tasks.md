@@ -1,6 +1,6 @@
 # A packet loop without tasks
 
-**This design is not built yet.** A [skeleton](../bench/loop/README.md) of it is, and this page has what that showed.
+The loop is built. The skeleton that came first, and the trials named below, are in `bench/loop` of commit f5d789a9.
 
 **The problem.** A player costs about what libtorrent does, and its profile is flat, so [three rounds of tuning](cpu-per-gigabyte.md) found little. A seeder stops near 20 Gbit/s on any number of
 cores. We proposed to rewrite the loop with no tasks, its links in one array and no allocation, and expected it to fall to a third or a half. That would replace the pacer, with every mend in it.

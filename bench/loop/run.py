@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the product's players and the skeleton's in one launch, and prints what each kind costs.
+"""Runs the players of several builds in one launch, and prints what each kind costs.
 
 README.md, beside this file, explains the figures. It needs what `patchswarm-lab run --net kernel` needs.
 """
@@ -43,7 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("load", choices=LOADS, help="Mbit/s that a player receives, or how it is idle")
-    add("kinds", nargs="*", metavar="NAME=COMMAND", help="by default, the product and the skeleton")
+    add("kinds", nargs="*", metavar="NAME=COMMAND", help="by default, only the program in --built")
     add("--built", type=Path, default=BUILT, help="the folder of the lab, and of the servers' program")
     add("--seed", type=int, default=1)
     return parser.parse_args()
@@ -87,7 +87,7 @@ def counters(process: Path) -> dict[str, float]:
     totals = dict.fromkeys(["loop_percent", "all_percent", "loop_wakes", "all_wakes"], 0.0)
     for task in (process / "task").iterdir():
         status = dict(line.split(":", 1) for line in (task / "status").read_text().splitlines())
-        is_loop = status["Name"].strip() == "peer" or task.name == process.name
+        is_loop = status["Name"].strip() in ["peer", "loop"] or task.name == process.name
         for part in ["all", "loop"] if is_loop else ["all"]:
             totals[f"{part}_percent"] += int((task / "schedstat").read_text().split()[0]) / 1e7
             totals[f"{part}_wakes"] += int(status["voluntary_ctxt_switches"])
@@ -114,7 +114,7 @@ def measure(lab: int, load: Load, kinds: dict[str, str]) -> dict[str, dict[str, 
 
 def main() -> None:
     args = parse_arguments()
-    usual = [f"product={args.built}/patchswarm", f"skeleton={args.built}/skeleton"]
+    usual = [f"product={args.built}/patchswarm"]
     kinds = dict(kind.split("=", 1) for kind in args.kinds or usual)
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)

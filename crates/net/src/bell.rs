@@ -1,11 +1,16 @@
-//! Wakes a pacer's task, and brings it word of the frames that the owner has taken.
+//! Tells the packet loop that a pacer needs a pump, and brings it word of the frames that the owner has taken.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{
+    Arc, Mutex, MutexGuard, PoisonError,
+    atomic::{AtomicBool, Ordering::SeqCst},
+};
 
 use patchswarm_pacing::Lane;
-use tokio::sync::Notify;
 
-use crate::wire::{FIRST_CREDIT, frame_cost};
+use crate::{
+    sleeper::Sleeper,
+    wire::{FIRST_CREDIT, frame_cost},
+};
 
 /// Receipts wait for a pump that runs in any case, until they stand for this much credit.
 const WORTH_A_PUMP: usize = FIRST_CREDIT / 8;
@@ -15,7 +20,8 @@ type Taken = (u64, Lane, usize);
 
 #[derive(Debug, Default)]
 pub(crate) struct Bell {
-    wake: Notify,
+    is_rung: AtomicBool,
+    sleeper: Arc<Sleeper>,
     /// No more than the frames that the links have credit for; and their cost.
     receipts: Mutex<(Vec<Taken>, usize)>,
 }
@@ -25,12 +31,22 @@ pub(crate) struct Bell {
 pub(crate) struct Receipt(pub(crate) Arc<Bell>, pub(crate) Taken);
 
 impl Bell {
-    pub(crate) fn ring(&self) {
-        self.wake.notify_one();
+    pub(crate) fn of(sleeper: Arc<Sleeper>) -> Self {
+        Self { sleeper, ..Self::default() }
     }
 
-    pub(crate) async fn rung(&self) {
-        self.wake.notified().await;
+    pub(crate) fn ring(&self) {
+        self.is_rung.store(true, SeqCst);
+        self.sleeper.end_wait();
+    }
+
+    pub(crate) fn is_rung(&self) -> bool {
+        self.is_rung.load(SeqCst)
+    }
+
+    /// Returns whether it has been rung since the last call.
+    pub(crate) fn answer(&self) -> bool {
+        self.is_rung() && self.is_rung.swap(false, SeqCst)
     }
 
     pub(crate) fn take_receipts(&self) -> Vec<Taken> {

@@ -16,4 +16,7 @@ pub enum BindError {
         /// The system's reason.
         reason: String,
     },
+    /// The system has refused the packet loop a thread or a descriptor.
+    #[error(transparent)]
+    System(#[from] std::io::Error),
 }

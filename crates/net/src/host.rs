@@ -1,4 +1,4 @@
-//! The state that the handle, the pacer's task and the links' tasks share.
+//! The state that the handle and the links' tasks share.
 
 use std::{
     collections::HashMap,
@@ -36,6 +36,9 @@ const ANSWERS_KEPT: usize = 32;
 
 /// More than a manifest has origins.
 const OTHER_VERSIONS_MAX: NonZero<usize> = NonZero::new(256).unwrap();
+
+/// Bits a second, up and down.
+pub(crate) type Limits = (Option<u64>, Option<u64>);
 
 /// No code holds a lock across an `await`.
 pub(crate) struct Host {
@@ -111,6 +114,18 @@ impl Host {
 
     pub(crate) fn pacer_on(&self, line: Line) -> MutexGuard<'_, Pacer> {
         self.lines.pacer(line)
+    }
+
+    /// Returns the `new` ones. A new limit also replaces the estimate of the line, and forgives the queue.
+    pub(crate) fn set_limits(&self, old: Limits, new @ (up, down): Limits) -> Limits {
+        if up != old.0 {
+            Line::ALL.into_iter().for_each(|line| self.pacer_on(line).set_limit(up));
+            self.nat.shares().set_limit(up);
+        }
+        if down != old.1 {
+            self.lines.set_down_limit(down);
+        }
+        new
     }
 
     pub(crate) fn next_serial(&self, line: Line) -> u64 {

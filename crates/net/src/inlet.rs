@@ -33,10 +33,17 @@ impl Inlet {
         self.0.get_or_init(|| Box::new(take));
     }
 
+    /// For a connection. The side thread reads it soon enough to date its datagrams.
     pub(crate) fn take(&self, from: &Path, datagrams: &mut [u8], each_len: usize) {
         self.take_all(
-            [Run { from: from.clone(), datagrams, each_len, is_marked: false, arrived: None }]
-                .into_iter(),
+            [Run {
+                from: from.clone(),
+                datagrams,
+                each_len,
+                is_marked: false,
+                arrived: Some(Instant::now()),
+            }]
+            .into_iter(),
         );
     }
 

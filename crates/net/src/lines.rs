@@ -18,6 +18,7 @@ use crate::{
     pacer::{Pacer, Shared, Timing},
     path::Path,
     periods::Periods,
+    sleeper::Sleeper,
     throttle::Throttle,
     wire,
 };
@@ -46,14 +47,16 @@ impl Line {
 pub(crate) struct Lines {
     pacers: [(Mutex<Pacer>, Shared); 2],
     periods: Mutex<Periods>,
+    sleeper: Arc<Sleeper>,
 }
 
 impl Lines {
     pub(crate) fn new(reporter: &Reporter, config: &Config) -> Self {
         let is_server = config.fills_wide_links;
         let throttle = Arc::<Mutex<Throttle>>::default();
+        let sleeper = Arc::<Sleeper>::default();
         let pacers = Line::ALL.map(|_| {
-            let (meter, bell) = Default::default();
+            let (meter, bell) = (Arc::default(), Arc::new(Bell::of(sleeper.clone())));
             let shared =
                 Shared { meter, bell, throttle: throttle.clone(), reporter: reporter.clone() };
             let unacknowledged_max = UNACKNOWLEDGED_MAX[usize::from(is_server)];
@@ -70,7 +73,7 @@ impl Lines {
         for ((pacer, _), allowance) in pacers.iter().zip(Allowance::pair(Instant::now())) {
             lock(pacer).share_limit(allowance);
         }
-        Self { pacers, periods: Mutex::new(Periods::new(Instant::now())) }
+        Self { pacers, periods: Mutex::new(Periods::new(Instant::now())), sleeper }
     }
 
     pub(crate) fn pacer(&self, line: Line) -> MutexGuard<'_, Pacer> {
@@ -83,6 +86,10 @@ impl Lines {
 
     pub(crate) fn bell(&self, line: Line) -> &Bell {
         &self.pacers[line as usize].1.bell
+    }
+
+    pub(crate) fn sleeper(&self) -> &Arc<Sleeper> {
+        &self.sleeper
     }
 
     pub(crate) fn set_down_limit(&self, limit: Option<u64>) {

@@ -1,13 +1,38 @@
-//! Runtimes that a limit on threads cannot make panic.
+//! Runtimes for the tasks beside the packet loop, which a limit on threads cannot make panic.
 
-use std::{cell::Cell, io, panic, time::Duration};
+use std::{
+    cell::Cell,
+    io, panic, thread,
+    time::{Duration, Instant},
+};
 
 use tokio::runtime::{Builder, Runtime};
 
 const FOR_GOOD: Duration = Duration::from_secs(u32::MAX as u64);
+/// The shortest time between a side thread's wake-ups, at a player and at a server. Without it a tunnel would
+/// wake the thread for every segment. Readings of a queue can bear so much noise.
+const PERIODS: [Duration; 2] = [Duration::from_millis(3), Duration::from_millis(1)];
 
 thread_local! {
+    static NAPPED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
     static IS_ASKING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// The cheapest runtime to bind a [`Network`](crate::Network) on. It has one thread.
+pub fn runtime() -> io::Result<Runtime> {
+    build_runtime(Builder::new_current_thread().on_thread_park(|| nap(PERIODS[0])))
+}
+
+/// The same for a server, with so many `threads` for handshakes and the relay.
+pub fn server_runtime(threads: usize) -> io::Result<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(threads).thread_name("network");
+    build_runtime(builder.on_thread_park(|| nap(PERIODS[1])))
+}
+
+fn nap(period: Duration) {
+    NAPPED_AT.get().inspect(|at| thread::sleep(period.saturating_sub(at.elapsed())));
+    NAPPED_AT.set(Some(Instant::now()));
 }
 
 /// Builds a runtime that has a thread for work that blocks, such as looking up a name, and keeps it.

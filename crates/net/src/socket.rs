@@ -1,50 +1,36 @@
-//! The UDP sockets. Each is owned by the task that reads it, and closes when that ends.
+//! The UDP sockets. Any thread sends through them, and the packet loop reads them. Each is kept by a
+//! task that binds it again if it breaks, and closes when that ends.
 
 #[cfg(target_os = "linux")]
 mod dated;
-mod watched;
+mod reader;
 
 use std::{
-    io::{self, ErrorKind, IoSliceMut},
+    io::{self, ErrorKind},
     net::{IpAddr, SocketAddr},
     sync::{
-        Arc, Mutex, OnceLock, RwLock, Weak,
+        Arc, Mutex, OnceLock, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 
-use noq_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, Transmit, UdpSocketState};
+use mio::{Interest, Registry, Token};
+use noq_udp::{EcnCodepoint, Transmit, UdpSocketState};
 use rand::seq::IteratorRandom;
-use socket2::{Domain, Protocol, Type};
-use tokio::{
-    sync::Notify,
-    task::{JoinSet, yield_now},
-    time::sleep,
-};
+use socket2::{Domain, Protocol, SockRef, Type};
+use tokio::{sync::Notify, task::JoinSet, time::sleep};
 
-use self::watched::Watched;
-use crate::{
-    descriptors,
-    inlet::{Inlet, Run},
-    locks::lock,
-    path::Path,
-};
+pub(crate) use self::reader::Reader;
+use crate::{descriptors, locks::lock, path::Path};
 
 /// What a socket asks of the system, each way. It may be granted less.
-pub(crate) const BUFFER_WANTED: usize = 7 << 20;
+const BUFFER_WANTED: usize = 7 << 20;
 /// The extra sockets of a peer behind a symmetric NAT. Such a NAT gives a socket one outside port for
 /// each destination, and one probe in 336 finds one of this many, among the 64,512 that it chooses from.
 pub(crate) const PORTS: usize = 192;
-/// The system may join one sender's datagrams, up to this length.
-const READ_MAX: usize = 1 << 16;
-/// After so many reads of a datagram or a joined run, other tasks get their turn. With far fewer, a peer that is
-/// short of processor time never empties its socket, and acknowledgements and keys wait there for seconds.
-const READS_PER_TURN: usize = 1024;
-/// A socket whose reads have failed so often in a row is broken.
-const ERRORS_MAX: usize = 100;
-/// How Windows tells a reader that an earlier datagram has reached its hop limit.
-const WSAENETRESET: i32 = 10_052;
+/// The listening sockets are numbered first, and the extra ones from here.
+const FIRST_EXTRA: usize = 2;
 /// The pause before each try at binding a socket again.
 const REBIND_PAUSE: Duration = Duration::from_millis(250);
 
@@ -68,8 +54,8 @@ pub(crate) struct Sockets {
     listening: Vec<Arc<Slot>>,
     /// Opened when a meeting first needs them. A link stays on the socket that was found.
     scanning: OnceLock<Vec<Arc<Slot>>>,
-    readers: Mutex<JoinSet<()>>,
-    reading: Arc<Reading>,
+    keepers: Mutex<JoinSet<()>>,
+    registry: Arc<Registry>,
 }
 
 /// The system would not send a datagram of this length.
@@ -85,27 +71,23 @@ pub(crate) struct Spare {
 /// An address that we hold, whichever socket is bound to it.
 struct Slot {
     bound: SocketAddr,
-    socket: Mutex<Weak<Socket>>,
+    token: Token,
+    /// Also written while the socket's hop limit is lowered. Not every system takes one with a datagram.
+    socket: RwLock<Option<Socket>>,
     is_broken: Notify,
 }
 
+/// Closes the slot's socket when dropped.
+struct Keeper(Arc<Slot>);
+
 struct Socket {
-    bound: SocketAddr,
-    udp: Watched,
+    udp: mio::net::UdpSocket,
     state: UdpSocketState,
     /// The datagrams that one call may send. The library's own count falls to one for good after
     /// any `EINVAL`, which a stranger's choice of address can cause.
     batch_max: AtomicUsize,
-    /// Written while the socket's hop limit is lowered. Not every system takes one with a datagram.
-    hop_limit: RwLock<()>,
     /// When a read last left nothing behind.
     emptied_at: Mutex<Instant>,
-}
-
-/// What all readers share. The buffer is never held across an `await`.
-struct Reading {
-    buffer: Mutex<Vec<u8>>,
-    inlet: Inlet,
 }
 
 impl Sockets {
@@ -113,14 +95,13 @@ impl Sockets {
     pub(crate) fn bind(
         address: SocketAddr,
         beside: Option<SocketAddr>,
-        inlet: Inlet,
+        registry: &Registry,
     ) -> io::Result<Self> {
-        let reading =
-            Arc::new(Reading { buffer: Mutex::new(vec![0; BATCH_SIZE * READ_MAX]), inlet });
-        let (listening, scanning, readers) = Default::default();
-        let mut sockets = Self { listening, scanning, readers, reading };
-        let first = sockets.open(address, None)?;
-        let beside = beside.and_then(|address| sockets.open(address, None).ok());
+        let (listening, scanning, keepers) = Default::default();
+        let registry = Arc::new(registry.try_clone()?);
+        let mut sockets = Self { listening, scanning, keepers, registry };
+        let first = sockets.open(address, Token(0))?;
+        let beside = beside.and_then(|address| sockets.open(address, Token(1)).ok());
         sockets.listening = [first].into_iter().chain(beside).collect();
         Ok(sockets)
     }
@@ -132,8 +113,8 @@ impl Sockets {
 
     /// The smaller of the two that the system has granted.
     pub(crate) fn buffer_size(&self) -> Option<usize> {
-        let socket = lock(&self.listening[0].socket).upgrade()?;
-        let options = socket.udp.options();
+        let socket = self.listening[0].socket();
+        let options = SockRef::from(&socket.as_ref()?.udp);
         Some(options.recv_buffer_size().ok()?.min(options.send_buffer_size().ok()?))
     }
 
@@ -151,7 +132,7 @@ impl Sockets {
 
     fn extra(&self) -> &[Arc<Slot>] {
         let any_port = SocketAddr::new(self.listening[0].bound.ip(), 0);
-        let open = |number| self.open(any_port, Some(number as u16)).ok();
+        let open = |number| self.open(any_port, Token(FIRST_EXTRA + number)).ok();
         let open_all = || (0..PORTS.min(descriptors::spare() / 2)).map_while(open).collect();
         self.scanning.get_or_init(open_all)
     }
@@ -161,8 +142,8 @@ impl Sockets {
     pub(crate) fn send(&self, path: &Path, datagrams: &[u8], form: Form) -> Option<TooLarge> {
         let each_len = form.each_len;
         let (slot, remote, local) = self.ends_of(path)?;
-        let socket = lock(&slot.socket).upgrade()?;
-        let _usual = socket.hop_limit.read();
+        let socket = slot.socket();
+        let socket = socket.as_ref()?;
         for batch in datagrams.chunks(socket.batch_max.load(Relaxed).saturating_mul(each_len)) {
             let Err(error) = socket.send(remote, local, batch, form) else { continue };
             // Apple's systems say so of a socket that they took away during a suspend.
@@ -178,8 +159,9 @@ impl Sockets {
     /// Sends one datagram that no more than `hops` routers will see.
     pub(crate) fn send_within(&self, path: &Path, datagram: &[u8], hops: u8) -> Option<()> {
         let (slot, remote, local) = self.ends_of(path)?;
-        let socket = lock(&slot.socket).upgrade()?;
-        let (_alone, options) = (socket.hop_limit.write(), socket.udp.options());
+        let alone = slot.socket_alone();
+        let socket = alone.as_ref()?;
+        let options = SockRef::from(&socket.udp);
         let (usual, set): (_, fn(&socket2::Socket, u32) -> _) = match remote {
             SocketAddr::V4(_) => (options.ttl_v4().ok()?, socket2::Socket::set_ttl_v4),
             _ => (options.unicast_hops_v6().ok()?, socket2::Socket::set_unicast_hops_v6),
@@ -219,44 +201,75 @@ impl Sockets {
     /// The ports are free once the tasks that this returns have been shut down or dropped.
     pub(crate) fn close(&self) -> JoinSet<()> {
         self.scanning.get_or_init(Vec::new);
-        std::mem::take(&mut lock(&self.readers))
+        std::mem::take(&mut lock(&self.keepers))
     }
 
-    fn open(&self, address: SocketAddr, scanning: Option<u16>) -> io::Result<Arc<Slot>> {
-        let socket = Socket::bind(address)?;
-        let (bound, is_broken) = (socket.bound, Notify::new());
-        let slot = Arc::new(Slot { bound, socket: Mutex::new(Arc::downgrade(&socket)), is_broken });
-        lock(&self.readers).spawn(slot.clone().keep(socket, scanning, self.reading.clone()));
+    fn open(&self, address: SocketAddr, token: Token) -> io::Result<Arc<Slot>> {
+        let (socket, is_broken) = (Socket::bind(address)?, Notify::new());
+        let bound = socket.udp.local_addr()?;
+        let slot = Arc::new(Slot { bound, token, socket: RwLock::default(), is_broken });
+        slot.fill(socket, &self.registry)?;
+        lock(&self.keepers).spawn(Keeper(slot.clone()).keep(self.registry.clone()));
         Ok(slot)
+    }
+
+    fn slot(&self, Token(number): Token) -> Option<&Slot> {
+        let slot = match number.checked_sub(FIRST_EXTRA) {
+            // One may be ready while the rest are still being opened.
+            Some(extra) => self.scanning.wait().get(extra),
+            None => self.listening.get(number),
+        };
+        slot.map(Arc::as_ref)
     }
 }
 
 impl Slot {
-    async fn keep(
-        self: Arc<Self>,
-        mut socket: Arc<Socket>,
-        scanning: Option<u16>,
-        reading: Arc<Reading>,
-    ) {
-        loop {
-            tokio::select! {
-                () = socket.read_until_broken(scanning, &reading) => {}
-                () = self.is_broken.notified() => {}
-            }
-            drop(socket);
-            socket = loop {
-                sleep(REBIND_PAUSE).await;
-                if let Ok(socket) = Socket::bind(self.bound) {
-                    break socket;
-                }
-            };
-            *lock(&self.socket) = Arc::downgrade(&socket);
+    fn socket(&self) -> RwLockReadGuard<'_, Option<Socket>> {
+        self.socket.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn socket_alone(&self) -> RwLockWriteGuard<'_, Option<Socket>> {
+        self.socket.write().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Under the lock, so that the loop finds the socket that it is told of.
+    fn fill(&self, mut socket: Socket, registry: &Registry) -> io::Result<()> {
+        let mut place = self.socket_alone();
+        registry.register(&mut socket.udp, self.token, Interest::READABLE)?;
+        *place = Some(socket);
+        Ok(())
+    }
+
+    fn path_from(&self, remote: SocketAddr, local: Option<IpAddr>) -> Path {
+        match self.token.0.checked_sub(FIRST_EXTRA) {
+            Some(extra) => Path::Scanned { socket: extra as u16, remote },
+            None => Path::Udp { remote, local },
         }
     }
 }
 
+impl Keeper {
+    async fn keep(self, registry: Arc<Registry>) {
+        let Self(slot) = &self;
+        loop {
+            slot.is_broken.notified().await;
+            *slot.socket_alone() = None;
+            sleep(REBIND_PAUSE).await;
+            while Socket::bind(slot.bound).and_then(|it| slot.fill(it, &registry)).is_err() {
+                sleep(REBIND_PAUSE).await;
+            }
+        }
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        *self.0.socket_alone() = None;
+    }
+}
+
 impl Socket {
-    fn bind(address: SocketAddr) -> io::Result<Arc<Self>> {
+    fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket =
             socket2::Socket::new(Domain::for_address(address), Type::DGRAM, Some(Protocol::UDP))?;
         socket.set_recv_buffer_size(BUFFER_WANTED).ok();
@@ -269,16 +282,9 @@ impl Socket {
         let state = UdpSocketState::new((&socket).into())?;
         #[cfg(target_os = "linux")]
         dated::ask_for_times(&(&socket).into());
+        let emptied_at = Mutex::new(Instant::now());
         let batch_max = AtomicUsize::new(state.max_gso_segments().get());
-        let socket = std::net::UdpSocket::from(socket);
-        Ok(Arc::new(Self {
-            bound: socket.local_addr()?,
-            udp: Watched::new(socket)?,
-            state,
-            batch_max,
-            hop_limit: RwLock::default(),
-            emptied_at: Mutex::new(Instant::now()),
-        }))
+        Ok(Self { udp: mio::net::UdpSocket::from_std(socket.into()), state, batch_max, emptied_at })
     }
 
     fn send(
@@ -292,7 +298,7 @@ impl Socket {
         let send = |src_ip, contents: &[u8]| {
             let segment_size = (contents.len() > each_len).then_some(each_len);
             let transmit = Transmit { destination: remote, ecn, contents, segment_size, src_ip };
-            self.state.try_send(self.udp.as_socket(), &transmit)
+            self.state.try_send((&self.udp).into(), &transmit)
         };
         match send(local, batch) {
             Err(error)
@@ -315,78 +321,40 @@ impl Socket {
             outcome => outcome,
         }
     }
-
-    async fn read_until_broken(&self, scanning: Option<u16>, reading: &Reading) {
-        let (mut errors, mut reads) = (0, 0);
-        while errors < ERRORS_MAX {
-            match self.udp.read_with(|| self.read(scanning, reading)).await {
-                Ok(count) => (errors, reads) = (0, reads + count),
-                // Windows reports here that an earlier datagram found no listener.
-                Err(error) if error.kind() == ErrorKind::ConnectionReset => {}
-                Err(error) if cfg!(windows) && error.raw_os_error() == Some(WSAENETRESET) => {}
-                Err(_) => errors += 1,
-            }
-            if reads >= READS_PER_TURN {
-                reads = 0;
-                yield_now().await;
-            }
-        }
-    }
-
-    fn read(&self, scanning: Option<u16>, reading: &Reading) -> io::Result<usize> {
-        let (mut buffer, mut metas) = (lock(&reading.buffer), [RecvMeta::default(); BATCH_SIZE]);
-        let mut parts = buffer.chunks_mut(READ_MAX).map(IoSliceMut::new);
-        let mut parts: [_; BATCH_SIZE] =
-            std::array::from_fn(|_| parts.next().expect("it is that long"));
-        let began = Instant::now();
-        #[cfg(target_os = "linux")]
-        let count = dated::recv(&self.udp.options(), &mut parts, &mut metas)?;
-        #[cfg(not(target_os = "linux"))]
-        let count = self.state.recv(self.udp.as_socket(), &mut parts, &mut metas)?;
-        let earliest = *lock(&self.emptied_at);
-        if count < BATCH_SIZE {
-            *lock(&self.emptied_at) = began;
-        }
-        // The kernel's times are on the wall clock, which may be set at any moment, so only their ages count.
-        // In this order, a pause between the two readings makes no packet seem early.
-        let (wall, now) = (UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now());
-        let arrived = |stamp| now - wall.saturating_sub(stamp).min(now - earliest);
-        reading.inlet.take_all(metas.iter().zip(&mut parts).take(count).map(|(meta, part)| {
-            let from = match scanning {
-                Some(socket) => Path::Scanned { socket, remote: meta.addr },
-                None => Path::Udp { remote: meta.addr, local: meta.dst_ip },
-            };
-            let is_marked = meta.ecn == Some(EcnCodepoint::Ce);
-            let (datagrams, arrived) = (&mut part[..meta.len], meta.timestamp.map(arrived));
-            Run { from, datagrams, each_len: meta.stride, is_marked, arrived }
-        }));
-        Ok(count)
-    }
 }
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use std::io::IoSliceMut;
+
+    use noq_udp::RecvMeta;
+
     use super::*;
+    use crate::inlet::Inlet;
+
+    const ANY: ([u8; 4], u16) = ([127, 0, 0, 1], 0);
+    const LONG: Duration = Duration::from_secs(60);
 
     #[tokio::test]
     async fn marks_are_allowed_and_read() {
-        let (any, inlet) = (SocketAddr::from(([127, 0, 0, 1], 0)), Inlet::default());
-        let (tell, mut told) = tokio::sync::mpsc::unbounded_channel();
+        let (inlet, (tell, told)) = (Inlet::default(), std::sync::mpsc::channel());
         inlet.lead_to(move |runs| runs.for_each(|run| _ = tell.send(run.is_marked)));
-        let (ours, router) = (Sockets::bind(any, None, inlet).unwrap(), Socket::bind(any).unwrap());
+        let mut reader = Reader::new(inlet).unwrap();
+        let ours = Sockets::bind(ANY.into(), None, reader.registry()).unwrap();
+        let Socket { udp: router, state, .. } = Socket::bind(ANY.into()).unwrap();
+        SockRef::from(&router).set_nonblocking(false).unwrap();
         for (allows_marks, mark) in [(true, Some(EcnCodepoint::Ce)), (false, None)] {
-            ours.send(&Path::udp(router.bound), b"x", Form { each_len: 1, allows_marks });
-            let read = || {
-                let (mut bytes, mut meta) = ([0; 8], [RecvMeta::default()]);
-                let parts = &mut [IoSliceMut::new(&mut bytes)];
-                router.state.recv(router.udp.as_socket(), parts, &mut meta).map(|_| meta[0].ecn)
-            };
-            let ecn = router.udp.read_with(read).await.unwrap();
-            assert_eq!(ecn, allows_marks.then_some(EcnCodepoint::Ect0));
+            let path = Path::udp(router.local_addr().unwrap());
+            ours.send(&path, b"x", Form { each_len: 1, allows_marks });
+            let (mut bytes, mut meta) = ([0; 8], [RecvMeta::default()]);
+            state.recv((&router).into(), &mut [IoSliceMut::new(&mut bytes)], &mut meta).unwrap();
+            assert_eq!(meta[0].ecn, allows_marks.then_some(EcnCodepoint::Ect0));
             let (destination, contents, segment_size) = (ours.bound()[0], b"y", None);
             let back = Transmit { destination, ecn: mark, contents, segment_size, src_ip: None };
-            router.state.try_send(router.udp.as_socket(), &back).unwrap();
-            assert_eq!(told.recv().await, Some(allows_marks));
+            state.try_send((&router).into(), &back).unwrap();
+            reader.wait(LONG);
+            reader.read_all(&ours);
+            assert_eq!(told.try_recv(), Ok(allows_marks));
         }
     }
 
@@ -394,12 +362,13 @@ mod tests {
     async fn a_joined_run_keeps_its_mark_and_is_dated_by_its_arrival() {
         for ip in ["127.0.0.1", "::1"] {
             let (any, inlet) = (SocketAddr::new(ip.parse().unwrap(), 0), Inlet::default());
-            let (tell, mut told) = tokio::sync::mpsc::unbounded_channel();
+            let (tell, told) = std::sync::mpsc::channel();
             inlet.lead_to(move |runs| {
                 runs.for_each(|it| _ = tell.send((it.from, it.each_len, it.is_marked, it.arrived)));
             });
-            let (ours, router) =
-                (Sockets::bind(any, None, inlet).unwrap(), Socket::bind(any).unwrap());
+            let mut reader = Reader::new(inlet).unwrap();
+            let ours = Sockets::bind(any, None, reader.registry()).unwrap();
+            let Socket { udp: router, state, .. } = Socket::bind(any).unwrap();
             // The first socket on a machine to ask for times gets them only after a moment.
             std::thread::sleep(Duration::from_millis(100));
             let (destination, ecn, before) =
@@ -411,29 +380,33 @@ mod tests {
                 segment_size: Some(100),
                 src_ip: None,
             };
-            router.state.try_send(router.udp.as_socket(), &run).unwrap();
+            state.try_send((&router).into(), &run).unwrap();
             let (sent, nap) = (Instant::now(), Duration::from_millis(200));
             std::thread::sleep(nap);
-            let (from, each_len, is_marked, arrived) = told.recv().await.unwrap();
-            assert!(from == Path::Udp { remote: router.bound, local: Some(any.ip()) });
+            reader.wait(LONG);
+            reader.read_all(&ours);
+            let (from, each_len, is_marked, arrived) = told.try_recv().unwrap();
+            assert!(
+                from == Path::Udp { remote: router.local_addr().unwrap(), local: Some(any.ip()) }
+            );
             assert_eq!((each_len, is_marked), (100, true));
             assert!((before..sent + nap).contains(&arrived.unwrap()));
         }
     }
 
     #[tokio::test]
-    async fn what_has_gathered_is_all_read_before_other_tasks_have_a_turn() {
+    async fn what_has_gathered_is_all_read_before_the_rest_of_the_loop_has_a_turn() {
         let (inlet, read) = (Inlet::default(), Arc::new(AtomicUsize::new(0)));
         let counter = read.clone();
         inlet.lead_to(move |runs| _ = counter.fetch_add(runs.count(), Relaxed));
-        let sockets = Sockets::bind(([127, 0, 0, 1], 0).into(), None, inlet).unwrap();
-        let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let mut reader = Reader::new(inlet).unwrap();
+        let sockets = Sockets::bind(ANY.into(), None, reader.registry()).unwrap();
+        let sender = std::net::UdpSocket::bind(SocketAddr::from(ANY)).unwrap();
         for _ in 0..100 {
             sender.send_to(&[0], sockets.bound()[0]).unwrap();
         }
-        while read.load(Relaxed) == 0 {
-            yield_now().await;
-        }
+        reader.wait(LONG);
+        reader.read_all(&sockets);
         assert_eq!(read.load(Relaxed), 100);
     }
 }

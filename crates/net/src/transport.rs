@@ -3,6 +3,7 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use ed25519_dalek::SigningKey;
+use mio::Registry;
 use tokio::{net::TcpListener, task::JoinSet, time::sleep};
 
 use crate::{
@@ -33,9 +34,9 @@ impl Transport {
     pub(crate) async fn bind(
         config: &Config,
         beside: Option<SocketAddr>,
-        inlet: &Inlet,
+        (inlet, registry): (&Inlet, &Registry),
     ) -> Result<Self, BindError> {
-        let (sockets, listeners) = bind_ports(config, beside, inlet).await?;
+        let (sockets, listeners) = bind_ports(config, beside, registry).await?;
         let secret = Arc::new(SigningKey::from_bytes(&config.secret));
         let owner = secret.verifying_key().to_bytes();
         let service = config.serve_relay.clone().filter(|_| !listeners.is_empty());
@@ -95,11 +96,11 @@ impl Transport {
 async fn bind_ports(
     config: &Config,
     beside: Option<SocketAddr>,
-    inlet: &Inlet,
+    registry: &Registry,
 ) -> Result<(Sockets, Vec<TcpListener>), BindError> {
     let mut tries = 1..if config.listen.port() == 0 { PORT_TRIES } else { 1 };
     loop {
-        let sockets = Sockets::bind(config.listen, beside, inlet.clone()).map_err(|error| {
+        let sockets = Sockets::bind(config.listen, beside, registry).map_err(|error| {
             BindError::Listen { address: config.listen, reason: error.to_string() }
         })?;
         let bound = sockets.bound();

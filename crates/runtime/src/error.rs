@@ -244,6 +244,7 @@ impl Error {
             | Self::NoPlaceForObjects(_)
             | Self::OutputTaken(_) => Code::Conflict,
             Self::StateInUse(_) | Self::OutputInUse(_) | Self::OutputHeld(_) => Code::InUse,
+            Self::Network(BindError::System(_)) => Code::System,
             Self::Network(_) | Self::Fetch { .. } => Code::Network,
             Self::Statement { .. } | Self::NoAddress => Code::Manifest,
             Self::Stopped | Self::Cancelled | Self::CancelledButKept(_) => Code::Stopped,

@@ -230,6 +230,18 @@ impl Options {
         matches!(self.part, Part::Player { .. }) && self.asker.is_none()
     }
 
+    /// Whether the node runs in the packet loop. A source's has a thread of its own, so that neither a crowd nor
+    /// another patch holds up a stamp. But that costs a slow seeder twice the processor time.
+    pub(crate) fn runs_in_the_loop(&self) -> bool {
+        const FAST_SEEDER: u64 = 1_000_000_000;
+        self.host.is_none()
+            && match self.part {
+                Part::Player { .. } => true,
+                Part::Seeder { .. } => self.limits.up.is_some_and(|limit| limit < FAST_SEEDER),
+                Part::Origin { .. } => false,
+            }
+    }
+
     /// Where statements may lie, besides on the publisher's mirrors.
     pub(crate) fn places(&self) -> Vec<patchswarm_protocol::statements::Place> {
         let via = self.manifest.followed();

@@ -11,10 +11,7 @@ use tokio::sync::mpsc;
 use crate::opened::Build;
 use crate::report::Reports;
 use crate::start;
-use crate::{Code, Controls, Ending, Error, Options, Part, Report, host, report_failure};
-
-/// Bits a second. A seeder that is limited to less runs its network on the peer's own thread.
-const ONE_THREAD_BELOW: u64 = 1_000_000_000;
+use crate::{Code, Controls, Ending, Error, Options, Report, host, report_failure};
 
 /// A peer, running on threads of its own. Dropping it stops the peer and waits for that.
 #[derive(Debug)]
@@ -30,8 +27,8 @@ impl Peer {
         Self::start_with(options, |settings, now, _| Node::new(settings, now))
     }
 
-    /// Runs another state machine than the honest one. `build` is called on the peer's thread,
-    /// within its tokio runtime, unless the peer ends without needing the network.
+    /// Runs another state machine than the honest one. `build` is called on the thread that runs it,
+    /// within the peer's tokio runtime, unless the peer ends without needing the network.
     pub fn start_with<M: Machine + 'static>(
         options: Options,
         build: impl FnOnce(Settings, Now, &Network) -> M + Send + 'static,
@@ -106,13 +103,6 @@ impl Drop for Peer {
     }
 }
 
-/// A source's network has threads of its own, so that a crowd's handshakes hold up no stamp. But
-/// they cost a slow seeder twice the processor time of one thread that naps.
 fn runtime_for(options: &Options) -> std::io::Result<Runtime> {
-    let is_slow = options.limits.up.is_some_and(|limit| limit < ONE_THREAD_BELOW);
-    match options.part {
-        Part::Seeder { .. } if is_slow => patchswarm_net::runtime(),
-        Part::Origin { .. } | Part::Seeder { .. } => host::network_threads(),
-        Part::Player { .. } => patchswarm_net::runtime(),
-    }
+    if options.runs_in_the_loop() { patchswarm_net::runtime() } else { host::network_threads() }
 }

@@ -12,7 +12,7 @@ use patchswarm_protocol::{Event, Progress, Settings, Stored};
 use patchswarm_trust::{CHAIN_LEN_MAX, Identity, Manifest, PeerId, Ticket};
 
 use crate::clock::Clock;
-use crate::driver::{Driver, Links};
+use crate::driver::{Driver, Links, Timer};
 use crate::opened::{Build, Opened};
 use crate::patch::{
     Attempt, Clear, Custody, Download, Found, GiveUp, ObjectDownload, Selected, Source,
@@ -75,7 +75,17 @@ pub(crate) async fn run(
             tracing::warn!(%error, "a proof is left for the next run to hand over");
             end_offline(opened, &reports)
         }
-        links => Driver::start(&options, opened, links?, build, &controls, reports)?.run().await,
+        Err(error) => Err(error),
+        Ok(links) => {
+            let (network, is_in_loop) = (links.network().clone(), options.runs_in_the_loop());
+            let drive = async move |timer| {
+                Driver::start(&options, opened, links, build, &controls, reports)?.run(timer).await
+            };
+            match is_in_loop {
+                true => network.run_in_loop(|alarm| drive(Timer::Loop(alarm))).await,
+                false => drive(Timer::of_runtime()).await,
+            }
+        }
     }
 }
 

@@ -185,8 +185,12 @@ async fn calls_that_piled_up_in_a_pause_get_few_cookies_and_later_ones_are_answe
     let caller = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     caller.connect(paused.network.local_addr()).unwrap();
     let call = |call| Datagram { call, count: 0, body: Body::Call([0; 8], &[0; 200]) }.encode();
-    (1..=100).for_each(|number| _ = caller.send(&call(number)).unwrap());
-    std::thread::sleep(Duration::from_millis(1100));
+    let pause = async move |_| {
+        (1..=100).for_each(|number| _ = caller.send(&call(number)).unwrap());
+        std::thread::sleep(Duration::from_millis(1100));
+        caller
+    };
+    let caller = paused.network.run_in_loop(pause).await;
     caller.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
     let count_until_a_new_one_is_answered = move || {
         let (mut bytes, mut cookies) = ([0; 1500], 0);

@@ -1,9 +1,11 @@
-//! Counts each thread's memory. A victim runs on its test's thread, and its attackers on others.
+//! Counts each thread's memory. A victim runs on its test's thread and in its packet loop, which count as one.
+//! Its attackers run on others.
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
     cell::Cell,
+    sync::atomic::{AtomicIsize, Ordering::Relaxed},
 };
 
 struct Counting;
@@ -11,14 +13,34 @@ struct Counting;
 #[global_allocator]
 static ALLOCATOR: Counting = Counting;
 
+#[derive(Default)]
+struct Held {
+    now: AtomicIsize,
+    most: AtomicIsize,
+}
+
 thread_local! {
-    /// The bytes that this thread holds now, and the most that it has held.
-    static HELD: Cell<(isize, isize)> = const { Cell::new((0, 0)) };
+    static HELD: Cell<Option<&'static Held>> = const { Cell::new(None) };
 }
 
 fn count(change: isize) {
-    let (now, most) = HELD.get();
-    HELD.set((now + change, most.max(now + change)));
+    if let Some(Held { now, most }) = HELD.get() {
+        most.fetch_max(now.fetch_add(change, Relaxed) + change, Relaxed);
+    }
+}
+
+/// Starts counting this thread's bytes, if need be.
+fn held() -> &'static Held {
+    let held = HELD.get().unwrap_or_else(|| Box::leak(Box::default()));
+    HELD.set(Some(held));
+    held
+}
+
+/// Another thread that calls the result is counted as part of this one.
+#[allow(dead_code, reason = "the protocol's tests share this file, and have no second thread")]
+pub(crate) fn invitation() -> impl FnOnce() + Send {
+    let held = held();
+    move || HELD.set(Some(held))
 }
 
 // SAFETY: every call goes to the system's allocator unchanged.
@@ -47,16 +69,16 @@ pub(crate) struct Gauge(isize);
 
 impl Gauge {
     pub(crate) fn new() -> Self {
-        let (now, _) = HELD.get();
-        HELD.set((now, now));
+        let now = held().now.load(Relaxed);
+        held().most.store(now, Relaxed);
         Self(now)
     }
 
     pub(crate) fn kib(&self) -> isize {
-        (HELD.get().0 - self.0) >> 10
+        (held().now.load(Relaxed) - self.0) >> 10
     }
 
     pub(crate) fn peak_mib(&self) -> isize {
-        (HELD.get().1 - self.0) >> 20
+        (held().most.load(Relaxed) - self.0) >> 20
     }
 }

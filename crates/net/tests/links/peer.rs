@@ -1,7 +1,11 @@
 //! A network with helpers for waiting on its events.
 
 use std::{
-    cell::Cell,
+    cell::RefCell,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     sync::{Once, RwLock},
     time::Duration,
 };
@@ -39,19 +43,20 @@ pub(crate) fn pattern(len: usize) -> Bytes {
     (0..len).map(|index| (index % 251 + len) as u8).collect()
 }
 
-/// Panics on this thread since the first call. tokio swallows one in a task, so a test would not
-/// otherwise notice it.
+thread_local!(static PANICS: RefCell<Arc<AtomicU32>> = RefCell::default());
+
+/// Panics since the first call, on this thread and in its peers' packet loops. tokio swallows one in a task,
+/// so a test would not otherwise notice it.
 pub(crate) fn panics() -> u32 {
-    thread_local!(static COUNT: Cell<u32> = const { Cell::new(0) });
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let usual = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
-            COUNT.set(COUNT.get() + 1);
+            PANICS.with_borrow(|it| it.fetch_add(1, Relaxed));
             usual(panic);
         }));
     });
-    COUNT.get()
+    PANICS.with_borrow(|it| it.load(Relaxed))
 }
 
 pub(crate) struct Peer {
@@ -62,6 +67,13 @@ pub(crate) struct Peer {
 impl Peer {
     pub(crate) async fn start(config: Config) -> Self {
         let (network, events) = Network::bind(config).await.unwrap();
+        let (count_its_memory, panics) =
+            (crate::heap::invitation(), PANICS.with_borrow(Arc::clone));
+        let join_this_thread = async |_| {
+            count_its_memory();
+            PANICS.set(panics);
+        };
+        network.run_in_loop(join_this_thread).await;
         Self { network, events }
     }
 

@@ -11,7 +11,7 @@ use patchswarm_protocol::{Input, Now, Output, Time};
 use patchswarm_trust::{Manifest, Origin};
 
 use super::links::{Links, base_config};
-use super::turns::Turns;
+use super::turns::{Timer, Turns};
 use crate::clock::Clock;
 use crate::report::Tell;
 use crate::state::{amended_manifest, remembered_contacts};
@@ -89,7 +89,7 @@ fn call(
         let lookups = Lookups::new(LazyClient::default(), machine.manifest().clone());
         let mut caller =
             Caller { machine, links, lookups, clock, inputs: Vec::new(), owner, last: None };
-        caller.take_turns().await?;
+        caller.take_turns(Timer::of_runtime()).await?;
         caller.name_other_versions(called);
         caller.links.shutdown().await;
         Ok((caller.machine.manifest().clone(), caller.last))

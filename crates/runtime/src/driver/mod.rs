@@ -63,6 +63,7 @@ use mirrors::Mirrors;
 use saving::{Finished, Saving};
 use stalls::{Situation, Stalls};
 use statements::{Confirmation, Stage};
+pub(crate) use turns::Timer;
 use turns::Turns;
 
 /// How often progress is sampled and reported.
@@ -227,8 +228,8 @@ impl Driver {
         self.inputs.extend(own.map(Input::OwnAddress));
     }
 
-    pub(crate) async fn run(mut self) -> Result<Ending, Error> {
-        let served = self.take_turns().await;
+    pub(crate) async fn run(mut self, timer: Timer) -> Result<Ending, Error> {
+        let served = self.take_turns(timer).await;
         let withdrawal = self.links.manifest().withdrawal().map(String::from);
         self.saving.give_up();
         self.at = self.clock.read();

@@ -1,10 +1,10 @@
 //! The one event loop.
 
-use std::pin::pin;
-use std::time::Duration;
+use std::pin::Pin;
 
+use patchswarm_net::Alarm;
 use patchswarm_protocol::Time;
-use tokio::time::Instant;
+use tokio::time::{Instant, Sleep};
 
 use crate::Error;
 
@@ -18,19 +18,44 @@ pub(super) trait Turns {
 
     /// The timer runs on the system's clock and deadlines on the peer's, which a test may shift.
     /// If it fires early, the turn finds nothing due and it is set again.
-    async fn take_turns(&mut self) -> Result<(), Error> {
-        let (mut timer, mut set_for) = (pin!(tokio::time::sleep(Duration::ZERO)), None);
+    async fn take_turns(&mut self, mut timer: Timer) -> Result<(), Error> {
         while let Some((now, deadline)) = self.turn().await? {
-            // A timer that is too early costs one empty turn, which is less than moving it each time.
-            if set_for.is_none_or(|earlier| deadline < earlier) {
-                timer.as_mut().reset(Instant::now() + (deadline - now));
-                set_for = Some(deadline);
-            }
             tokio::select! {
+                biased;
+                () = timer.until(Instant::now() + (deadline - now)) => {}
                 result = self.wait() => result?,
-                () = &mut timer => set_for = None,
             }
         }
         Ok(())
+    }
+}
+
+pub(crate) enum Timer {
+    /// For a machine that runs in the packet loop.
+    Loop(Alarm),
+    /// For one with a thread of its own.
+    Runtime(Pin<Box<Sleep>>),
+}
+
+impl Timer {
+    pub(crate) fn of_runtime() -> Self {
+        Self::Runtime(Box::pin(tokio::time::sleep_until(Instant::now())))
+    }
+
+    /// Never ends when it is first polled, so that a machine that is always due starves nothing else.
+    async fn until(&mut self, time: Instant) {
+        match self {
+            Self::Loop(alarm) => alarm.at(time.into()).await,
+            Self::Runtime(sleep) => {
+                // A timer that is too early costs one empty turn, which is less than moving it each time.
+                if sleep.is_elapsed() || time < sleep.deadline() {
+                    sleep.as_mut().reset(time);
+                }
+                if sleep.is_elapsed() {
+                    tokio::task::yield_now().await;
+                }
+                sleep.await;
+            }
+        }
     }
 }
