@@ -35,6 +35,10 @@ impl Bell {
         Self { sleeper, ..Self::default() }
     }
 
+    pub(crate) fn sleeper(&self) -> &Arc<Sleeper> {
+        &self.sleeper
+    }
+
     pub(crate) fn ring(&self) {
         self.is_rung.store(true, SeqCst);
         self.sleeper.end_wait();

@@ -48,8 +48,14 @@ pub(crate) struct Budget {
     draining_until: Option<Instant>,
     /// How much longer than a short period the loop stays away, which is saved up as well.
     overtime: Duration,
-    epoch: Instant,
+    epoch: Epoch,
+    /// The estimator's time. A shard may bring one that is earlier than another's.
+    latest: Instant,
 }
+
+/// The start of the clocks that notes and controllers go by.
+#[derive(Clone, Copy)]
+pub(crate) struct Epoch(Instant);
 
 impl Budget {
     pub(crate) fn new(now: Instant) -> Self {
@@ -67,7 +73,8 @@ impl Budget {
             prepaid: 0,
             draining_until: None,
             overtime: Duration::ZERO,
-            epoch: now,
+            epoch: Epoch(now),
+            latest: now,
         }
     }
 
@@ -94,7 +101,8 @@ impl Budget {
     }
 
     pub(crate) fn set_playing(&mut self, is_playing: bool, now: Instant) {
-        self.estimator.set_playing(self.seconds(now), is_playing);
+        let seconds = self.seconds(now);
+        self.estimator.set_playing(seconds, is_playing);
     }
 
     pub(crate) fn assume(&mut self, speed: u64) {
@@ -112,9 +120,8 @@ impl Budget {
         self.estimator.is_at_limit()
     }
 
-    /// The time as notes give it.
-    pub(crate) fn wire_time(&self, now: Instant) -> u32 {
-        (now - self.epoch).as_micros() as u32
+    pub(crate) fn epoch(&self) -> Epoch {
+        self.epoch
     }
 
     /// The milliseconds that we expect the next packet to wait in our own uplink.
@@ -129,18 +136,21 @@ impl Budget {
         (self.prepaid, self.now) = (self.prepaid.saturating_sub(metered), self.now.max(now));
         let most = if self.is_at_limit() { UNPACED_DEBT_MAX_AT_LIMIT } else { UNPACED_DEBT_MAX };
         self.bucket.forgive_beyond(now, owed.max(most + self.handshake_time()));
-        self.estimator.on_sent(self.seconds(now), metered, lost, self.rate);
+        let seconds = self.seconds(now);
+        self.estimator.on_sent(seconds, metered, lost, self.rate);
         self.rate = self.estimator.rate();
     }
 
     /// Takes the bytes that neighbours have acknowledged since the last call.
     pub(crate) fn on_acknowledged(&mut self, bytes: usize, now: Instant) {
-        self.estimator.on_acknowledged(self.seconds(now), bytes);
+        let seconds = self.seconds(now);
+        self.estimator.on_acknowledged(seconds, bytes);
     }
 
     /// Starts a drain when one is due. Returns true as one ends, when the queue is empty.
     pub(crate) fn drain(&mut self, now: Instant) -> bool {
-        if let Some(pause) = self.estimator.drain(self.seconds(now)) {
+        let seconds = self.seconds(now);
+        if let Some(pause) = self.estimator.drain(seconds) {
             self.draining_until = Some(now + Duration::from_secs_f64(pause));
         }
         self.draining_until.take_if(|until| *until <= now).is_some()
@@ -198,16 +208,33 @@ impl Budget {
         self.bucket.forgive_beyond(self.now, owed.max(UNPACED_DEBT_MAX_AT_LIMIT));
     }
 
-    fn charge(&mut self, bytes: usize) {
+    /// The most unused time that is saved up.
+    fn depth(&self) -> Duration {
         // A rate above the uplink's speed is meant for a moment, and must not be saved up.
         let share = (self.estimator.speed() / self.rate).min(1.0);
-        let (limit_depth, link_depth) = (LIMIT_DEPTH + self.overtime, LINK_DEPTH + self.overtime);
-        let depth = if self.is_at_limit() { limit_depth } else { link_depth.mul_f64(share) };
+        if self.is_at_limit() {
+            LIMIT_DEPTH + self.overtime
+        } else {
+            (LINK_DEPTH + self.overtime).mul_f64(share)
+        }
+    }
+
+    /// Whether so much has been saved up that some will soon be lost.
+    pub(crate) fn is_left_unused(&self) -> bool {
+        self.bucket.debt(self.now - self.depth() / 2).is_zero()
+    }
+
+    fn charge(&mut self, bytes: usize) {
+        let depth = self.depth();
         self.bucket.charge(self.now - depth, Duration::from_secs_f64(bytes as f64 / self.rate));
         if let Some((limit, allowance)) =
             self.limit.zip(self.allowance.as_ref()).filter(|_| bytes > 0)
         {
-            allowance.charge(Duration::from_secs_f64(bytes as f64 / limit), limit_depth, self.now);
+            allowance.charge(
+                Duration::from_secs_f64(bytes as f64 / limit),
+                LIMIT_DEPTH + self.overtime,
+                self.now,
+            );
         }
     }
 
@@ -219,6 +246,25 @@ impl Budget {
     pub(crate) fn chunk_size(&self) -> usize {
         let bytes = (self.estimator.speed() * self.chunk_time().as_secs_f64()) as usize;
         PACKET_PAYLOAD * (bytes / (DATAGRAM_MAX + PACKET_HEADERS)).clamp(1, CHUNK_PACKETS_MAX)
+    }
+
+    /// Returns whether other links should be asked for their word.
+    pub(crate) fn on_sample(&mut self, sample: Sample, links: usize, now: Instant) -> bool {
+        let seconds = self.seconds(now);
+        self.estimator.on_sample(seconds, sample, links);
+        self.estimator.wants_witnesses()
+    }
+
+    fn seconds(&mut self, now: Instant) -> f64 {
+        self.latest = self.latest.max(now);
+        self.epoch.seconds(self.latest)
+    }
+}
+
+impl Epoch {
+    /// The time as notes give it.
+    pub(crate) fn wire_time(&self, now: Instant) -> u32 {
+        (now - self.0).as_micros() as u32
     }
 
     /// The echo on our own clock, unless it is impossible.
@@ -234,15 +280,9 @@ impl Budget {
         })
     }
 
-    /// Returns whether other links should be asked for their word.
-    pub(crate) fn on_sample(&mut self, sample: Sample, links: usize, now: Instant) -> bool {
-        self.estimator.on_sample(self.seconds(now), sample, links);
-        self.estimator.wants_witnesses()
-    }
-
     /// The time as the estimator counts it.
     pub(crate) fn seconds(&self, now: Instant) -> f64 {
-        (now - self.epoch).as_secs_f64()
+        (now - self.0).as_secs_f64()
     }
 }
 

@@ -46,6 +46,7 @@ const CREDIT_ALONE: usize = 4;
 /// One end of a link.
 #[derive(Debug)]
 pub struct Channel {
+    is_caller: bool,
     sealing: Arc<Key>,
     opening: Arc<Key>,
     next_number: u32,
@@ -125,6 +126,7 @@ impl Channel {
         now: Instant,
     ) -> Self {
         Self {
+            is_caller,
             sealing: Key::new(&secret[usize::from(!is_caller)]),
             opening: Key::new(&secret[usize::from(is_caller)]),
             next_number: 0,
@@ -147,6 +149,10 @@ impl Channel {
     /// What the packets for this end start with.
     pub fn id(&self) -> u32 {
         self.opening.id
+    }
+
+    pub(crate) fn is_caller(&self) -> bool {
+        self.is_caller
     }
 
     /// The totals so far.
@@ -205,7 +211,12 @@ impl Channel {
     /// The cost of all frames in memory, either way.
     pub fn held(&self) -> usize {
         let outgoing = self.outboxes.iter().map(|outbox| outbox.queued() + outbox.held());
-        outgoing.chain(self.inboxes.iter().map(Inbox::held)).sum()
+        outgoing.sum::<usize>() + self.held_incoming()
+    }
+
+    /// The cost of the frames that have begun to arrive, and that the owner has not taken.
+    pub(crate) fn held_incoming(&self) -> usize {
+        self.inboxes.iter().map(Inbox::held).sum()
     }
 
     /// Says whether Evidence and Bulk may add to what is unacknowledged.

@@ -109,7 +109,7 @@ impl Host {
     }
 
     pub(crate) fn pacer_of(&self, link: u64) -> MutexGuard<'_, Pacer> {
-        self.pacer_on(Line::of(link))
+        self.lines.pacer_of(link)
     }
 
     pub(crate) fn pacer_on(&self, line: Line) -> MutexGuard<'_, Pacer> {
@@ -120,6 +120,7 @@ impl Host {
     pub(crate) fn set_limits(&self, old: Limits, new @ (up, down): Limits) -> Limits {
         if up != old.0 {
             Line::ALL.into_iter().for_each(|line| self.pacer_on(line).set_limit(up));
+            self.lines.places().for_each(|it| it.bell().ring());
             self.nat.shares().set_limit(up);
         }
         if down != old.1 {
@@ -154,8 +155,9 @@ impl Host {
         let neighbours = self.neighbours();
         let by_udp =
             neighbours.iter().filter(|&(&link, it)| Line::of(link) == Line::Internet && it.by_udp);
-        let mut answers = by_udp
-            .filter_map(|(&link, _)| self.pacer().channel(link).map(|it| !it.is_unanswered()));
+        let mut answers = by_udp.filter_map(|(&link, _)| {
+            self.pacer_of(link).channel(link).map(|it| !it.is_unanswered())
+        });
         Some(answers.next()? || answers.any(|it| it))
     }
 

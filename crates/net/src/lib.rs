@@ -44,11 +44,13 @@ pub mod router;
 mod runtimes;
 mod seeders;
 mod sending;
+mod shards;
 mod shunned;
 mod sleeper;
 mod socket;
 mod throttle;
 mod transport;
+mod uplink;
 pub mod wire;
 
 pub use channel::Traffic;

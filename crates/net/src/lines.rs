@@ -1,11 +1,17 @@
-//! The two pacers, and the way from the socket to them.
+//! The pacers, and the way from a socket to them.
+//!
+//! Each line has one, and each further [shard](crate::shards) another for the internet's. Any thread can give any
+//! pacer a packet, so a link works wherever the system deals its packets. But it is then handed to the
+//! shard that reads them, so that shards seldom take each other's locks.
 
 use std::{
-    sync::{Arc, Mutex, MutexGuard},
+    collections::HashMap,
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::{Duration, Instant},
 };
 
 use patchswarm_pacing::Rhythm;
+use tokio::sync::Notify;
 
 use crate::{
     allowance::Allowance,
@@ -15,7 +21,7 @@ use crate::{
     inlet::Run,
     locks::lock,
     meter::Meter,
-    pacer::{Pacer, Shared, Timing},
+    pacer::{Pacer, Shared, Timing, Totals},
     path::Path,
     periods::Periods,
     sleeper::Sleeper,
@@ -23,6 +29,8 @@ use crate::{
     wire,
 };
 
+/// More than the one thread of a server's node can keep busy.
+pub(crate) const SHARDS_MAX: usize = 16;
 /// Unacknowledged bytes on all of a player's links, and of a server's.
 const UNACKNOWLEDGED_MAX: [usize; 2] = [16 << 20, 192 << 20];
 
@@ -45,55 +53,126 @@ impl Line {
 }
 
 pub(crate) struct Lines {
-    pacers: [(Mutex<Pacer>, Shared); 2],
+    /// The first shard's, by their lines.
+    first: [Arc<Place>; 2],
+    /// Those of the other shards that have started.
+    further: Box<[OnceLock<Arc<Place>>]>,
+    meters: [Arc<Meter>; 2],
+    totals: [Arc<Totals>; 2],
+    throttle: Arc<Mutex<Throttle>>,
     periods: Mutex<Periods>,
-    sleeper: Arc<Sleeper>,
+    /// Its lock is taken last. It changes only under the locks of both pacers.
+    handed_over: Mutex<HandedOver>,
+    /// Told by a loop that could use [another](crate::shards).
+    pub(crate) is_busy: Notify,
+}
+
+/// A pacer, and what wakes its loop.
+pub(crate) struct Place {
+    pacer: Mutex<Pacer>,
+    bell: Arc<Bell>,
+}
+
+/// The links that have left the first shard.
+#[derive(Default)]
+struct HandedOver {
+    /// Each one's shard, and the id in its packets.
+    links: HashMap<u64, (usize, u32)>,
+    ids: HashMap<u32, u64>,
+}
+
+impl Place {
+    pub(crate) fn pacer(&self) -> MutexGuard<'_, Pacer> {
+        lock(&self.pacer)
+    }
+
+    pub(crate) fn bell(&self) -> &Bell {
+        &self.bell
+    }
 }
 
 impl Lines {
     pub(crate) fn new(reporter: &Reporter, config: &Config) -> Self {
-        let is_server = config.fills_wide_links;
-        let throttle = Arc::<Mutex<Throttle>>::default();
-        let sleeper = Arc::<Sleeper>::default();
-        let pacers = Line::ALL.map(|_| {
-            let (meter, bell) = (Arc::default(), Arc::new(Bell::of(sleeper.clone())));
-            let shared =
-                Shared { meter, bell, throttle: throttle.clone(), reporter: reporter.clone() };
-            let unacknowledged_max = UNACKNOWLEDGED_MAX[usize::from(is_server)];
-            (
-                Mutex::new(Pacer::new(
-                    shared.clone(),
-                    config.links_max,
-                    unacknowledged_max,
-                    Instant::now(),
-                )),
-                shared,
-            )
+        let (throttle, meters): (Arc<Mutex<Throttle>>, [Arc<Meter>; 2]) = Default::default();
+        let (sleeper, now) = (Arc::<Sleeper>::default(), Instant::now());
+        let unacknowledged_max = UNACKNOWLEDGED_MAX[usize::from(config.fills_wide_links)];
+        let first = meters.clone().map(|meter| {
+            let (bell, throttle) = (Arc::new(Bell::of(sleeper.clone())), throttle.clone());
+            let shared = Shared { meter, bell: bell.clone(), throttle, reporter: reporter.clone() };
+            let pacer = Pacer::new(shared, config.links_max, unacknowledged_max, now);
+            Arc::new(Place { pacer: Mutex::new(pacer), bell })
         });
-        for ((pacer, _), allowance) in pacers.iter().zip(Allowance::pair(Instant::now())) {
-            lock(pacer).share_limit(allowance);
+        for (place, allowance) in first.iter().zip(Allowance::pair(now)) {
+            place.pacer().share_limit(allowance);
         }
-        Self { pacers, periods: Mutex::new(Periods::new(Instant::now())), sleeper }
+        Self {
+            totals: first.each_ref().map(|it| it.pacer().totals()),
+            first,
+            further: (1..if config.fills_wide_links { SHARDS_MAX } else { 1 })
+                .map(|_| OnceLock::new())
+                .collect(),
+            meters,
+            throttle,
+            periods: Mutex::new(Periods::new(now)),
+            handed_over: Mutex::default(),
+            is_busy: Notify::new(),
+        }
     }
 
+    pub(crate) fn shards_max(&self) -> usize {
+        1 + self.further.len()
+    }
+
+    /// What a shard's loop sends from. They have one sleeper.
+    pub(crate) fn places_for(&self, shard: usize) -> Vec<Arc<Place>> {
+        let Some(index) = shard.checked_sub(1) else { return self.first.to_vec() };
+        let make = || {
+            let bell = Arc::<Bell>::default();
+            let pacer = self.pacer(Line::Internet).for_shard(shard, bell.clone());
+            Arc::new(Place { pacer: Mutex::new(pacer), bell })
+        };
+        vec![self.further[index].get_or_init(make).clone()]
+    }
+
+    pub(crate) fn places(&self) -> impl Iterator<Item = &Arc<Place>> {
+        self.first.iter().chain(self.further.iter().map_while(OnceLock::get))
+    }
+
+    /// The first shard's, which opens all links, and answers for the line's budget.
     pub(crate) fn pacer(&self, line: Line) -> MutexGuard<'_, Pacer> {
-        lock(&self.pacers[line as usize].0)
+        self.first[line as usize].pacer()
     }
 
-    pub(crate) fn meter(&self, line: Line) -> &Arc<Meter> {
-        &self.pacers[line as usize].1.meter
+    /// The one that has the link, unless that has closed.
+    pub(crate) fn pacer_of(&self, link: u64) -> MutexGuard<'_, Pacer> {
+        loop {
+            let shard = self.shard_of(link);
+            let pacer = self.place(shard, Line::of(link)).pacer();
+            if pacer.has(link) || self.shard_of(link) == shard {
+                return pacer;
+            }
+        }
     }
 
-    pub(crate) fn bell(&self, line: Line) -> &Bell {
-        &self.pacers[line as usize].1.bell
+    pub(crate) fn shard_of(&self, link: u64) -> usize {
+        lock(&self.handed_over).links.get(&link).map_or(0, |it| it.0)
     }
 
-    pub(crate) fn sleeper(&self) -> &Arc<Sleeper> {
-        &self.sleeper
+    pub(crate) fn on_closed(&self, link: u64) {
+        let HandedOver { links, ids } = &mut *lock(&self.handed_over);
+        links.remove(&link).map(|(_, id)| ids.remove(&id));
+    }
+
+    pub(crate) fn meter(&self, line: Line) -> &Meter {
+        &self.meters[line as usize]
+    }
+
+    pub(crate) fn totals(&self, line: Line) -> &Totals {
+        &self.totals[line as usize]
     }
 
     pub(crate) fn set_down_limit(&self, limit: Option<u64>) {
-        lock(&self.pacers[0].1.throttle).set_limit(limit, Instant::now());
+        lock(&self.throttle).set_limit(limit, Instant::now());
     }
 
     pub(crate) fn change_rhythm(&self, change: impl FnOnce(&mut Rhythm)) {
@@ -109,18 +188,14 @@ impl Lines {
         period
     }
 
-    pub(crate) fn locked(&self) -> Locked<'_> {
-        Locked { lines: self, held: None }
-    }
-
-    /// Takes datagrams that came together, and gives `other` those that are no channel's packets.
+    /// Takes datagrams that a shard has read together, and gives `other` those that are no channel's packets.
     pub(crate) fn receive<'a>(
         &self,
+        shard: usize,
         runs: impl Iterator<Item = Run<'a>>,
-        mut other: impl FnMut(&Path, &[u8]),
+        other: impl Fn(&Path, &[u8]),
     ) {
         let id_of = |packet: &[u8]| wire::header(packet).map(|(id, _)| id);
-        let mut locked = self.locked();
         for Run { from, datagrams: bytes, each_len, is_marked, arrived } in runs {
             let now = Instant::now();
             let timing = match arrived {
@@ -130,40 +205,72 @@ impl Lines {
             let mut datagrams = bytes.chunks_mut(each_len).peekable();
             while let Some(first) = datagrams.next() {
                 let Some(id) = id_of(first) else {
-                    locked.held = None;
                     other(&from, first);
                     continue;
                 };
                 let rest = std::iter::from_fn(|| datagrams.next_if(|it| id_of(it) == Some(id)));
-                locked.receive(id, (&from, is_marked), [first].into_iter().chain(rest), timing);
+                let Some((mut pacer, link, is_own)) = self.find(shard, id) else {
+                    self.on_stray(shard, id);
+                    continue;
+                };
+                let may_follow = !is_own && pacer.can_hand_over(link, &from);
+                pacer.receive(link, (&from, is_marked), [first].into_iter().chain(rest), timing);
+                drop(pacer);
+                if may_follow && Line::of(link) == Line::Internet {
+                    self.hand_over((link, id), &from, shard);
+                }
             }
         }
     }
-}
 
-/// Keeps a pacer's lock from one call to the next. A busy server's senders hold it most of the time, so
-/// whoever took it anew for each acknowledgement or message would sleep for each.
-pub(crate) struct Locked<'a> {
-    lines: &'a Lines,
-    held: Option<(Line, MutexGuard<'a, Pacer>)>,
-}
-
-impl Locked<'_> {
-    pub(crate) fn pacer(&mut self, line: Line) -> &mut Pacer {
-        self.held.take_if(|(held, _)| *held != line);
-        &mut self.held.get_or_insert_with(|| (line, self.lines.pacer(line))).1
+    fn place(&self, shard: usize, line: Line) -> &Place {
+        let further = shard.checked_sub(1).and_then(|it| self.further[it].get());
+        further.unwrap_or(&self.first[line as usize])
     }
 
-    fn receive<'a>(
-        &mut self,
-        id: u32,
-        from: (&Path, bool),
-        packets: impl Iterator<Item = &'a mut [u8]>,
-        timing: Timing,
-    ) {
-        match Line::ALL.into_iter().find_map(|line| self.pacer(line).link_of(id)) {
-            Some(link) => self.pacer(Line::of(link)).receive(link, from, packets, timing),
-            None => Line::ALL.into_iter().for_each(|it| self.pacer(it).on_stray(id, timing.read)),
+    /// The link whose packets have this id, its pacer, and whether that is the `shard`'s own for the internet.
+    fn find(&self, shard: usize, id: u32) -> Option<(MutexGuard<'_, Pacer>, u64, bool)> {
+        fn among(
+            pacer: MutexGuard<'_, Pacer>,
+            id: u32,
+            is_own: bool,
+        ) -> Option<(MutexGuard<'_, Pacer>, u64, bool)> {
+            pacer.link_of(id).map(|link| (pacer, link, is_own))
+        }
+        // A link that is handed over meanwhile has left the first shard before it is looked for among the others.
+        among(self.place(shard, Line::Internet).pacer(), id, true)
+            .or_else(|| Line::ALL.into_iter().find_map(|line| among(self.pacer(line), id, false)))
+            .or_else(|| {
+                let link = *lock(&self.handed_over).ids.get(&id)?;
+                among(self.pacer_of(link), id, false)
+            })
+    }
+
+    /// Whoever closed the link was reading its packets, or had never handed it over.
+    fn on_stray(&self, shard: usize, id: u32) {
+        let own = (shard > 0).then(|| self.place(shard, Line::Internet));
+        for place in self.first.iter().map(Arc::as_ref).chain(own) {
+            place.pacer().on_stray(id, Instant::now());
+        }
+    }
+
+    fn hand_over(&self, (link, id): (u64, u32), from: &Path, to: usize) {
+        let at = self.shard_of(link);
+        if at == to {
+            return;
+        }
+        // The only place where two pacers' locks are held, so this is their order.
+        let [mut low, mut high] =
+            [at.min(to), at.max(to)].map(|it| self.place(it, Line::Internet).pacer());
+        let (old, new) = if at < to { (&mut low, &mut high) } else { (&mut high, &mut low) };
+        if !old.can_hand_over(link, from) || new.link_of(id).is_some() {
+            return;
+        }
+        let mut handed_over = lock(&self.handed_over);
+        if *handed_over.ids.entry(id).or_insert(link) == link {
+            handed_over.links.insert(link, (to, id));
+            drop(handed_over);
+            old.hand_over(link, new);
         }
     }
 }

@@ -124,6 +124,7 @@ impl Link {
             never = charge_if_silent(host, link, &mut extras) => match never {},
         };
         extras.filter(|_| hearing == Some(Hearing::Mute)).inspect(|it| it.on_silent_link());
+        host.lines.on_closed(link);
         host.neighbours().remove(&link).inspect(|it| it.closed.cancel());
         if uses_udp {
             host.nat.ask_if_no_link_works();

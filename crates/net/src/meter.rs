@@ -8,7 +8,10 @@ pub(crate) struct Meter(AtomicUsize);
 
 impl Meter {
     pub(crate) fn add(&self, bytes: usize) {
-        self.0.fetch_add(bytes, Relaxed);
+        // Shards would pass the counter between their caches for nothing.
+        if bytes > 0 {
+            self.0.fetch_add(bytes, Relaxed);
+        }
     }
 
     /// What was added since the last call.

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::sleep;
 
-use crate::{host::Host, lines::Line, nat};
+use crate::{host::Host, nat};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -20,7 +20,7 @@ pub(crate) async fn watch(host: Arc<Host>) {
         if std::mem::replace(&mut known, found) != known {
             tracing::debug!(?known, "this machine's addresses have changed");
             host.transport.clients.reopen_all();
-            Line::ALL.into_iter().for_each(|line| host.pacer_on(line).ping_all());
+            host.lines.places().for_each(|it| it.pacer().ping_all());
             host.nat.moves.doubt();
             host.nat.ask_origins_soon();
         }

@@ -1,11 +1,11 @@
-//! The one pacer that all links share. It holds their channels, and decides whose packets go next,
+//! The pacer that all links of a line and a shard have in common. It holds their channels, and decides whose packets go next,
 //! and when. It has no socket, and nothing in it looks at every link but a sweep once a second.
 
 mod copies;
 mod farewells;
 mod incoming;
-mod lending;
 mod memory;
+mod moving;
 mod pump;
 mod racing;
 mod tcp;
@@ -22,17 +22,12 @@ use tokio::sync::{Notify, oneshot, watch};
 
 use self::{
     farewells::Farewells,
-    lending::Loans,
     memory::{Holding, Memory},
 };
-pub(crate) use self::{
-    incoming::Timing,
-    pump::{Outgoing, Task},
-};
+pub(crate) use self::{incoming::Timing, memory::Totals, pump::Outgoing};
 use crate::{
     allowance::Allowance,
     bell::Bell,
-    budget::Budget,
     channel::{Channel, Hearing, Traffic},
     event::{Event, Reporter},
     feedback::Feedback,
@@ -41,11 +36,16 @@ use crate::{
     room::{Pools, Room},
     route::Route,
     throttle::Throttle,
+    uplink::Uplink,
     wire::Part,
 };
 
 /// How long a closing link waits for its last Control frames to be acknowledged.
 pub(crate) const FLUSH_MAX: Duration = Duration::from_millis(500);
+/// A packet with only a note in it, and its share of an acknowledgement.
+const PROBE_COST: usize = 160;
+/// Links asked for their word on a doubtful queue: with the one that reported it, a quorum.
+const WITNESSES: usize = 2;
 
 pub(crate) struct Pacer {
     links: BTreeMap<u64, Link>,
@@ -54,21 +54,19 @@ pub(crate) struct Pacer {
     /// Each link that waits for a time.
     timers: BTreeSet<(Instant, u64)>,
     sweep_at: Instant,
-    /// When the pacer's own task will pump if nobody rings. `None` once it has been rung.
+    /// When the loop will pump if nobody rings. `None` once it has been rung.
     pump_at: Option<Instant>,
     /// A pump is under way, and will itself see what its changes call for.
     is_pumping: bool,
     /// When the configured limit last turned packets away.
     dropped_at: Option<Instant>,
     scheduler: Scheduler,
-    budget: Budget,
+    budget: Uplink,
     downlink: Downlink,
     race: Race,
     wants_tcp: watch::Sender<bool>,
     pools: Pools,
     memory: Memory,
-    /// What all links have sent and not had acknowledged, and the limit on that.
-    unacknowledged: (usize, usize),
     /// Bytes that channels have found lost, and delivered, since the budget was last told.
     lost: usize,
     delivered: usize,
@@ -80,7 +78,6 @@ pub(crate) struct Pacer {
     late: VecDeque<(Instant, u64, Lane, Bytes)>,
     /// Packets that were written between pumps.
     written: Vec<Outgoing>,
-    loans: Loans,
     farewells: Farewells,
     /// Probes go round the links; this one was the last.
     probed: u64,
@@ -123,7 +120,6 @@ struct Told {
     /// Whether the scheduler takes its next turn of Bulk for a repair.
     is_repairing: bool,
     timer: Option<Instant>,
-    unacknowledged: usize,
     traffic: Traffic,
     /// Received bytes and missed packets, for the downlink's controller.
     received: (u64, u64),
@@ -145,6 +141,10 @@ impl Pacer {
         unacknowledged_max: usize,
         now: Instant,
     ) -> Self {
+        Self::sharing(shared, Uplink::new(now), Memory::new(links_max, unacknowledged_max), now)
+    }
+
+    fn sharing(shared: Shared, budget: Uplink, memory: Memory, now: Instant) -> Self {
         Self {
             links: BTreeMap::new(),
             ids: HashMap::new(),
@@ -154,20 +154,18 @@ impl Pacer {
             is_pumping: false,
             dropped_at: None,
             scheduler: Scheduler::default(),
-            budget: Budget::new(now),
+            budget,
             downlink: Downlink::default(),
             race: Race::default(),
             wants_tcp: watch::Sender::new(false),
             pools: Pools::default(),
-            memory: Memory::for_links(links_max),
-            unacknowledged: (0, unacknowledged_max),
+            memory,
             lost: 0,
             delivered: 0,
             moved: (0, 0),
             arrived_at: now,
             late: VecDeque::new(),
             written: Vec::new(),
-            loans: Loans::default(),
             farewells: Farewells::default(),
             probed: 0,
             shared,
@@ -175,16 +173,15 @@ impl Pacer {
     }
 
     pub(crate) fn share_limit(&mut self, allowance: Allowance) {
-        self.budget.share_limit(allowance);
+        self.budget.lock().share_limit(allowance);
     }
 
     pub(crate) fn set_limit(&mut self, limit: Option<u64>) {
-        self.budget.set_limit(limit, Instant::now());
-        self.shared.bell.ring();
+        self.budget.lock().set_limit(limit, Instant::now());
     }
 
     pub(crate) fn set_playing(&mut self, is_playing: bool, now: Instant) {
-        self.budget.set_playing(is_playing, now);
+        self.budget.lock().set_playing(is_playing, now);
         self.downlink.set_playing(self.budget.seconds(now), is_playing);
     }
 
@@ -196,7 +193,7 @@ impl Pacer {
     /// The next pump may be this far off.
     pub(crate) fn set_period(&mut self, period: Duration) {
         let overtime = period.saturating_sub(Duration::from_secs_f64(PERIOD_SHORT));
-        self.budget.set_overtime(overtime);
+        self.budget.lock().set_overtime(overtime);
         self.scheduler.set_overtime(overtime.as_secs_f64());
     }
 
@@ -213,15 +210,15 @@ impl Pacer {
     }
 
     pub(crate) fn uplink_speed(&self) -> u64 {
-        self.budget.speed()
+        self.budget.lock().speed()
     }
 
-    pub(crate) fn ready_links(&self) -> usize {
-        self.scheduler.ready_links()
+    pub(crate) fn totals(&self) -> Arc<Totals> {
+        self.memory.totals()
     }
 
     pub(crate) fn assume_uplink(&mut self, speed: u64) {
-        self.budget.assume(speed);
+        self.budget.lock().assume(speed);
     }
 
     /// Starts serving a link, and reports the `opening` events before any other. `None` in the rare
@@ -251,7 +248,7 @@ impl Pacer {
             in_trouble,
             close,
         };
-        self.links.insert(link, state);
+        self.put_in(link, state);
         opening.into_iter().for_each(|event| self.shared.reporter.report(event));
         self.report_round_trip(link, opened_at);
         // The neighbour should see a base delay before any bulk data queues.
@@ -293,21 +290,28 @@ impl Pacer {
 
     /// The same without a word, for a link that the other end has closed.
     fn forget(&mut self, link: u64) {
-        let Some(Link { channel, room, mut holding, told, close, .. }) = self.links.remove(&link)
-        else {
-            return;
-        };
+        let Some(Link { channel, room, close, .. }) = self.take_out(link) else { return };
         close.send(channel.hearing()).ok();
-        self.memory.update(&mut holding, 0);
-        self.ids.remove(&channel.id());
-        told.timer.map(|at| self.timers.remove(&(at, link)));
-        self.scheduler.remove(link);
-        self.unacknowledged.0 -= told.unacknowledged;
         room.close(&mut self.pools);
         for (_, _, lane, bytes) in self.late.iter().filter(|&&(_, other, ..)| other == link) {
             self.shared.reporter.report_frame(link, *lane, bytes.clone(), &self.shared.bell);
         }
         self.late.retain(|&(_, other, ..)| other != link);
+    }
+
+    fn put_in(&mut self, link: u64, state: Link) {
+        self.links.insert(link, state);
+        self.memory.count_links(self.links.len(), self.scheduler.ready_links());
+    }
+
+    fn take_out(&mut self, link: u64) -> Option<Link> {
+        let mut state = self.links.remove(&link)?;
+        self.memory.update(&mut state.holding, 0, 0);
+        self.ids.remove(&state.channel.id());
+        state.told.timer.map(|at| self.timers.remove(&(at, link)));
+        self.scheduler.remove(link);
+        self.memory.count_links(self.links.len(), self.scheduler.ready_links());
+        Some(state)
     }
 
     pub(crate) fn links(&self) -> Vec<u64> {
@@ -320,8 +324,7 @@ impl Pacer {
 
     pub(crate) fn send(&mut self, link: u64, lane: Lane, frame: [Bytes; 2]) {
         // Every block is mixed for its link.
-        let frame =
-            frame.map(|it| if lane == Lane::Bulk { it } else { self.memory.copies.note(it) });
+        let frame = frame.map(|it| if lane == Lane::Bulk { it } else { self.memory.note(it) });
         let is_full = self.change(link, |state| {
             state.closes_at.is_none() && state.channel.push(lane, frame).is_err()
         });
@@ -380,12 +383,12 @@ impl Pacer {
 
     /// See [`Budget::is_at_limit`].
     pub(crate) fn is_at_limit(&self) -> bool {
-        self.budget.is_at_limit()
+        self.budget.lock().is_at_limit()
     }
 
     /// How long the uplink takes over one handshake, as far as we know.
     pub(crate) fn handshake_time(&self) -> Duration {
-        self.budget.handshake_time()
+        self.budget.lock().handshake_time()
     }
 
     /// See [`Budget::begin_handshake`].
@@ -395,19 +398,19 @@ impl Pacer {
         now: Instant,
     ) -> Result<(), Duration> {
         self.advance_budget(now);
-        self.budget.begin_handshake(claim)
+        self.budget.lock().begin_handshake(claim)
     }
 
     /// Whether answering another caller would keep Control from the links that we have.
     pub(crate) fn is_swamped(&mut self, now: Instant) -> bool {
         self.advance_budget(now);
-        self.budget.is_swamped()
+        self.budget.lock().is_swamped()
     }
 
     /// At once, or an idle pacer would later pay for all of them together.
     pub(crate) fn count_sent_elsewhere(&mut self, bytes: usize, now: Instant) {
         self.advance_budget(now);
-        self.budget.count_sent_elsewhere(bytes);
+        self.budget.lock().count_sent_elsewhere(bytes);
     }
 
     /// Likewise, for bytes that share the links' socket and their queue.
@@ -417,7 +420,20 @@ impl Pacer {
     }
 
     fn advance_budget(&mut self, now: Instant) {
-        self.budget.advance(self.shared.meter.take(), std::mem::take(&mut self.lost), now);
+        self.budget.lock().advance(self.shared.meter.take(), std::mem::take(&mut self.lost), now);
+    }
+
+    /// Sends those that the estimator has wanted since the last call.
+    fn probe_for_estimator(&mut self) {
+        let (has_drained, wants_witnesses) = self.budget.take_probes();
+        if has_drained {
+            // One chunk's worth of neighbours get to see the path with no queue on it.
+            let count = self.budget.lock().chunk_size() / PROBE_COST / 2;
+            self.probe(count, false);
+        }
+        if wants_witnesses {
+            self.probe(WITNESSES, true);
+        }
     }
 
     /// Sends the time to the next `count` links.
@@ -442,18 +458,14 @@ impl Pacer {
     /// Follows every change to a link. Brings the scheduler, the timers and the totals up to date,
     /// and has the pump run if that is now needed sooner.
     fn settle(&mut self, link: u64) {
-        let (total, most) = &mut self.unacknowledged;
-        // Neighbours that pin the common part still leave each link something.
-        let own_part = (2 * *most / self.links.len().max(1)).min(1 << 20);
         let Some(state) = self.links.get_mut(&link) else { return };
         if state.closes_at.is_some() && state.channel.is_delivered(Lane::Control) {
             return self.remove(link);
         }
         let Link { channel, holding, told, .. } = state;
-        self.memory.update(holding, channel.held());
-        let (own, traffic) = (channel.unacknowledged(), channel.traffic());
-        *total = *total + own - std::mem::replace(&mut told.unacknowledged, own);
-        channel.set_has_memory(*total < *most || own < own_part);
+        self.memory.update(holding, channel.held(), channel.unacknowledged());
+        channel.set_has_memory(self.memory.may_send_more(holding));
+        let traffic = channel.traffic();
         let before = std::mem::replace(&mut told.traffic, traffic);
         let sent = (traffic.sent_bytes - before.sent_bytes) as usize;
         self.shared.meter.add(sent);
@@ -485,6 +497,7 @@ impl Pacer {
             before.map(|at| self.timers.remove(&(at, link)));
             self.timers.extend(timer.map(|at| (at, link)));
         }
+        self.memory.count_links(self.links.len(), self.scheduler.ready_links());
         if is_sooner || timer.is_some_and(|at| self.pump_at.is_some_and(|pump_at| at < pump_at)) {
             self.ring();
         }

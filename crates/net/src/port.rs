@@ -5,6 +5,7 @@
 //! Whatever happens seldom, such as a handshake or a scan, is a task on the side thread: that of the
 //! tokio runtime on which the port was bound.
 
+mod load;
 mod owner;
 
 use std::{
@@ -14,15 +15,20 @@ use std::{
     time::{Duration, Instant},
 };
 
+use mio::Registry;
 use tokio::runtime::Handle;
 
+pub(crate) use self::load::BUSY;
 pub use self::owner::Alarm;
-use self::owner::{Newcomer, Owner};
+use self::{
+    load::Load,
+    owner::{Newcomer, Owner},
+};
 use crate::{
-    lines::{Line, Lines},
+    lines::Lines,
     sending::Sender,
     sleeper::Sleeper,
-    socket::Reader,
+    socket::{Reader, Sockets},
     transport::Transport,
 };
 
@@ -41,8 +47,10 @@ pub(crate) struct Loop {
 struct Port {
     lines: Arc<Lines>,
     transport: Arc<Transport>,
+    sockets: Arc<Sockets>,
+    sleeper: Arc<Sleeper>,
     reader: Reader,
-    senders: [Sender; 2],
+    senders: Vec<Sender>,
     owners: Vec<Owner>,
     newcomers: mpsc::Receiver<Newcomer>,
     is_server: bool,
@@ -50,23 +58,38 @@ struct Port {
 }
 
 impl Loop {
-    /// Must be called on the side thread's runtime.
+    /// Must be called on the side thread's runtime. The `sockets` are opened last, for the `reader`.
     pub(crate) fn start(
-        lines: Arc<Lines>,
+        (lines, shard): (Arc<Lines>, usize),
         transport: Arc<Transport>,
+        sockets: impl FnOnce(&Registry) -> io::Result<Arc<Sockets>>,
         reader: Reader,
         is_server: bool,
     ) -> io::Result<Self> {
-        let (side, sleeper) = (Handle::current(), lines.sleeper().clone());
+        let (side, places) = (Handle::current(), lines.places_for(shard));
+        let sleeper = places[0].bell().sleeper().clone();
         sleeper.wake_by(reader.waker()?);
-        let (sender, newcomers) = mpsc::channel();
+        let ((sender, newcomers), (hand_in, handed)) = (mpsc::channel(), mpsc::channel());
+        let (registry, own_sleeper) = (reader.registry().try_clone()?, sleeper.clone());
         let thread = thread::Builder::new().name("loop".into()).spawn(move || {
-            let _side = side.enter();
-            let senders = Line::ALL.map(|it| Sender::new(lines.clone(), it, transport.clone()));
-            let (owners, period_ends) = (Vec::new(), Instant::now());
-            Port { lines, transport, reader, senders, owners, newcomers, is_server, period_ends }
-                .run();
+            let (_side, Ok(sockets)) = (side.enter(), handed.recv()) else { return };
+            let (senders, owners) = (places.into_iter().map(Sender::new).collect(), Vec::new());
+            let sleeper = own_sleeper;
+            Port {
+                lines,
+                transport,
+                sockets,
+                sleeper,
+                reader,
+                senders,
+                owners,
+                newcomers,
+                is_server,
+                period_ends: Instant::now(),
+            }
+            .run();
         })?;
+        hand_in.send(sockets(&registry)?).ok();
         sleeper.sleeps_on(thread.thread().clone());
         Ok(Self { newcomers: Some(sender), sleeper, thread: Some(thread) })
     }
@@ -95,12 +118,17 @@ impl Drop for Loop {
 
 impl Port {
     fn run(mut self) {
+        let mut load = Load::new();
         while self.admit_newcomers() {
             self.begin_period(Instant::now());
-            let has_read = self.reader.read_all(&self.transport.sockets);
+            let has_read = self.reader.read_all(&self.sockets);
             let now = Instant::now();
             self.owners.retain_mut(|owner| owner.take_turn(now).is_pending());
-            let has_sent = self.senders.iter_mut().fold(false, |any, it| it.send() | any);
+            let send = |any, it: &mut Sender| it.send(&self.transport, &self.sockets) | any;
+            let has_sent = self.senders.iter_mut().fold(false, send);
+            if load.is_busy(now) {
+                self.lines.is_busy.notify_waiters();
+            }
             if self.reader.has_more() || self.senders.iter().any(Sender::has_more) {
                 self.reader.wait(Duration::ZERO);
             } else {
@@ -120,7 +148,7 @@ impl Port {
 
     /// Returns whether the loop is still wanted.
     fn admit_newcomers(&mut self) -> bool {
-        let sleeper = self.lines.sleeper();
+        let sleeper = &self.sleeper;
         if !sleeper.take_summons() {
             return true;
         }
@@ -135,14 +163,14 @@ impl Port {
     /// No packet, job or timer ends the period early, unless the loop has nothing under way. So an idle
     /// peer answers at once, and sleeps once where a busy one may sleep twice.
     fn sleep(&mut self, has_traffic: bool) {
-        let Self { lines, reader, senders, owners, period_ends, .. } = self;
-        let (sleeper, period_ends) = (lines.sleeper(), *period_ends);
+        let Self { sleeper, reader, senders, owners, period_ends, .. } = self;
+        let period_ends = *period_ends;
         let has_news = || owners.iter().any(Owner::is_woken) || senders.iter().any(Sender::is_rung);
         if has_traffic || has_news() {
             sleeper.nap(period_ends, || owners.iter().any(Owner::is_in_a_hurry));
         }
         let alarms = owners.iter().filter_map(Owner::alarm);
-        let due = alarms.fold(senders[0].due().min(senders[1].due()), Instant::min);
+        let due = alarms.chain(senders.iter().map(Sender::due)).min().unwrap_or(period_ends);
         let time_left = due.max(period_ends).saturating_duration_since(Instant::now());
         sleeper.wait(has_news, |may_block| {
             reader.wait(if may_block { time_left } else { Duration::ZERO })

@@ -43,11 +43,16 @@ impl Room {
     }
 
     pub(crate) fn trust(&mut self) {
-        self.is_trusted |= self.extra == 0 && self.expected == 0;
+        self.is_trusted |= self.is_empty();
     }
 
     pub(crate) fn is_trusted(&self) -> bool {
         self.is_trusted
+    }
+
+    /// Whether it has no part in the pools.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.extra == 0 && self.expected == 0
     }
 
     /// Until its first frame a link is anybody's, as a handshake is. So it has no say in how full the

@@ -10,7 +10,7 @@ use std::{
     net::{IpAddr, SocketAddr},
     sync::{
         Arc, Mutex, OnceLock, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -54,7 +54,10 @@ pub(crate) struct Sockets {
     listening: Vec<Arc<Slot>>,
     /// Opened when a meeting first needs them. A link stays on the socket that was found.
     scanning: OnceLock<Vec<Arc<Slot>>>,
-    keepers: Mutex<JoinSet<()>>,
+    /// Other shards' sockets on the same addresses. `None` once we have closed.
+    twins: Mutex<Option<Vec<Arc<Slot>>>>,
+    /// The twins' too.
+    keepers: Arc<Mutex<JoinSet<()>>>,
     registry: Arc<Registry>,
 }
 
@@ -75,6 +78,8 @@ struct Slot {
     /// Also written while the socket's hop limit is lowered. Not every system takes one with a datagram.
     socket: RwLock<Option<Socket>>,
     is_broken: Notify,
+    /// Whether other sockets of ours have the same address.
+    is_shared: AtomicBool,
 }
 
 /// Closes the slot's socket when dropped.
@@ -99,11 +104,36 @@ impl Sockets {
     ) -> io::Result<Self> {
         let (listening, scanning, keepers) = Default::default();
         let registry = Arc::new(registry.try_clone()?);
-        let mut sockets = Self { listening, scanning, keepers, registry };
+        let twins = Mutex::new(Some(Vec::new()));
+        let mut sockets = Self { listening, scanning, twins, keepers, registry };
         let first = sockets.open(address, Token(0))?;
         let beside = beside.and_then(|address| sockets.open(address, Token(1)).ok());
         sockets.listening = [first].into_iter().chain(beside).collect();
         Ok(sockets)
+    }
+
+    /// Sockets on the same addresses for another shard, which has no extra ones.
+    ///
+    /// Ours were bound without leave to share, so they have failed if another program had the port. And such a
+    /// program, if it is one of ours, still fails in the same way.
+    pub(crate) fn share(&self, registry: &Registry) -> io::Result<Arc<Self>> {
+        let mut twins = lock(&self.twins);
+        let twins = twins.as_mut().ok_or(ErrorKind::NotConnected)?;
+        let (listening, scanning, keepers) = (Vec::new(), Vec::new().into(), self.keepers.clone());
+        let registry = Arc::new(registry.try_clone()?);
+        let mut other = Self { listening, scanning, twins: Mutex::default(), keepers, registry };
+        let bind = |slot: &Arc<Slot>| {
+            slot.is_shared.store(true, Relaxed);
+            slot.socket().iter().try_for_each(|it| allow_sharing(&SockRef::from(&it.udp)))?;
+            Socket::bind(slot.bound, true)
+        };
+        // All or none, since the system deals senders to a socket whether or not it is read.
+        let sockets = self.listening.iter().map(bind).collect::<io::Result<Vec<_>>>()?;
+        for (socket, slot) in sockets.into_iter().zip(&self.listening) {
+            other.listening.push(other.keep(socket, slot.token, true)?);
+        }
+        twins.extend(other.listening.iter().cloned());
+        Ok(Arc::new(other))
     }
 
     /// The addresses that we listen on, with the ports that were chosen.
@@ -194,20 +224,26 @@ impl Sockets {
         let is_lost = |error: io::Error| error.kind() == ErrorKind::AddrNotAvailable;
         if !ip.is_unspecified() && std::net::UdpSocket::bind((ip, 0)).is_err_and(is_lost) {
             let slots = self.listening.iter().chain(self.scanning.get().into_iter().flatten());
-            slots.for_each(|slot| slot.is_broken.notify_waiters());
+            let twins = lock(&self.twins);
+            slots.chain(twins.iter().flatten()).for_each(|slot| slot.is_broken.notify_waiters());
         }
     }
 
     /// The ports are free once the tasks that this returns have been shut down or dropped.
     pub(crate) fn close(&self) -> JoinSet<()> {
         self.scanning.get_or_init(Vec::new);
+        lock(&self.twins).take();
         std::mem::take(&mut lock(&self.keepers))
     }
 
     fn open(&self, address: SocketAddr, token: Token) -> io::Result<Arc<Slot>> {
-        let (socket, is_broken) = (Socket::bind(address)?, Notify::new());
-        let bound = socket.udp.local_addr()?;
-        let slot = Arc::new(Slot { bound, token, socket: RwLock::default(), is_broken });
+        self.keep(Socket::bind(address, false)?, token, false)
+    }
+
+    fn keep(&self, socket: Socket, token: Token, is_shared: bool) -> io::Result<Arc<Slot>> {
+        let (bound, is_broken, is_shared) =
+            (socket.udp.local_addr()?, Notify::new(), is_shared.into());
+        let slot = Arc::new(Slot { bound, token, socket: RwLock::default(), is_broken, is_shared });
         slot.fill(socket, &self.registry)?;
         lock(&self.keepers).spawn(Keeper(slot.clone()).keep(self.registry.clone()));
         Ok(slot)
@@ -255,7 +291,8 @@ impl Keeper {
             slot.is_broken.notified().await;
             *slot.socket_alone() = None;
             sleep(REBIND_PAUSE).await;
-            while Socket::bind(slot.bound).and_then(|it| slot.fill(it, &registry)).is_err() {
+            let bind = || Socket::bind(slot.bound, slot.is_shared.load(Relaxed));
+            while bind().and_then(|it| slot.fill(it, &registry)).is_err() {
                 sleep(REBIND_PAUSE).await;
             }
         }
@@ -269,7 +306,7 @@ impl Drop for Keeper {
 }
 
 impl Socket {
-    fn bind(address: SocketAddr) -> io::Result<Self> {
+    fn bind(address: SocketAddr, is_shared: bool) -> io::Result<Self> {
         let socket =
             socket2::Socket::new(Domain::for_address(address), Type::DGRAM, Some(Protocol::UDP))?;
         socket.set_recv_buffer_size(BUFFER_WANTED).ok();
@@ -277,6 +314,9 @@ impl Socket {
         if address.is_ipv6() {
             // Systems differ in their defaults.
             socket.set_only_v6(true)?;
+        }
+        if is_shared {
+            allow_sharing(&socket)?;
         }
         socket.bind(&address.into())?;
         let state = UdpSocketState::new((&socket).into())?;
@@ -323,6 +363,17 @@ impl Socket {
     }
 }
 
+#[cfg(target_os = "linux")]
+fn allow_sharing(socket: &socket2::Socket) -> io::Result<()> {
+    socket.set_reuse_port(true)
+}
+
+/// Other systems give all of a port's datagrams to one socket.
+#[cfg(not(target_os = "linux"))]
+fn allow_sharing(_: &socket2::Socket) -> io::Result<()> {
+    Err(ErrorKind::Unsupported.into())
+}
+
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use std::io::IoSliceMut;
@@ -341,7 +392,7 @@ mod tests {
         inlet.lead_to(move |runs| runs.for_each(|run| _ = tell.send(run.is_marked)));
         let mut reader = Reader::new(inlet).unwrap();
         let ours = Sockets::bind(ANY.into(), None, reader.registry()).unwrap();
-        let Socket { udp: router, state, .. } = Socket::bind(ANY.into()).unwrap();
+        let Socket { udp: router, state, .. } = Socket::bind(ANY.into(), false).unwrap();
         SockRef::from(&router).set_nonblocking(false).unwrap();
         for (allows_marks, mark) in [(true, Some(EcnCodepoint::Ce)), (false, None)] {
             let path = Path::udp(router.local_addr().unwrap());
@@ -368,7 +419,7 @@ mod tests {
             });
             let mut reader = Reader::new(inlet).unwrap();
             let ours = Sockets::bind(any, None, reader.registry()).unwrap();
-            let Socket { udp: router, state, .. } = Socket::bind(any).unwrap();
+            let Socket { udp: router, state, .. } = Socket::bind(any, false).unwrap();
             // The first socket on a machine to ask for times gets them only after a moment.
             std::thread::sleep(Duration::from_millis(100));
             let (destination, ecn, before) =

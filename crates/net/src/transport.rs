@@ -21,7 +21,7 @@ const PORT_TRIES: usize = 32;
 const FLUSH_CHECK: Duration = Duration::from_millis(2);
 
 pub(crate) struct Transport {
-    pub(crate) sockets: Sockets,
+    pub(crate) sockets: Arc<Sockets>,
     pub(crate) clients: Clients,
     /// Only sources have one.
     server: Option<Arc<Server>>,
@@ -41,7 +41,12 @@ impl Transport {
         let owner = secret.verifying_key().to_bytes();
         let service = config.serve_relay.clone().filter(|_| !listeners.is_empty());
         let server = service.map(|service| Server::start(service, owner, inlet.clone(), listeners));
-        Ok(Self { sockets, clients: Clients::new(secret.clone(), inlet.clone()), server, secret })
+        Ok(Self {
+            sockets: Arc::new(sockets),
+            clients: Clients::new(secret.clone(), inlet.clone()),
+            server,
+            secret,
+        })
     }
 
     pub(crate) fn id(&self) -> Key {

@@ -44,7 +44,7 @@ pub use piled_calls::PiledCalls;
 pub use race::{Brought, Race};
 pub use reordering::Reordering;
 pub use rhythm::{PERIOD_MAX, PERIOD_SHORT, Rhythm};
-pub use scheduler::{Lane, Scheduler, Sent};
+pub use scheduler::{CommonOrder, Lane, Scheduler, Sent};
 pub use slim_map::SlimMap;
 pub use uplink::{Loss, QUEUE_TARGET, Sample, Uplink};
 pub use window::Window;

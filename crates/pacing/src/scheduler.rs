@@ -1,6 +1,7 @@
 //! Whose chunk goes next. The transport asks whenever the uplink has room for one, so nothing that
 //! queues a frame needs to know the uplink's speed.
 
+mod common;
 mod fair;
 #[cfg(test)]
 mod tests;
@@ -8,6 +9,7 @@ mod turns;
 
 use std::collections::BTreeSet;
 
+pub use self::common::CommonOrder;
 use self::fair::FairQueue;
 use self::turns::Turns;
 use crate::{Cap, PACKET};
@@ -83,6 +85,13 @@ impl Scheduler {
         Lane::ALL.into_iter().for_each(|lane| self.sleep(link, lane));
         self.bulk.remove(link);
         self.favoured.remove(&link);
+    }
+
+    /// Forgets a link, and gives the `other` its share, its cap and its favour.
+    pub fn hand_over(&mut self, link: u64, other: &mut Self) {
+        self.bulk.copy_terms(link, &mut other.bulk);
+        other.favoured.extend(self.favoured.get(&link));
+        self.remove(link);
     }
 
     /// Such links have half of the turns in Control and Evidence between them, however many others wait.

@@ -16,9 +16,9 @@ use crate::time_servers::TimeServers;
 use crate::workers::cores;
 use crate::{Error, Keepers, desk};
 
-/// A source has a network thread for every two cores, within these bounds. Handshakes and tag pages
-/// at a full launch's rate keep between one and two busy, and sending is about half of a seeder's work.
-const NETWORK_THREADS: (usize, usize) = (2, 16);
+/// A source has a side thread for every two cores, within these bounds. Handshakes at a full launch's rate
+/// keep less than one busy, and the others are for links by TCP.
+const NETWORK_THREADS: (usize, usize) = (2, 4);
 
 /// A lasting port has the links of so many full swarms. Most of its releases are old, and have few players.
 const LASTING_PATCHES: usize = 4;

@@ -22,6 +22,7 @@ use crate::{
         self, Body, COOKIE_PERIOD, Callee, Cookies, Datagram, HANDSHAKE_MAX, PADDED_LEN, Refusal,
     },
     host::Host,
+    lines::Line,
     linked::{self, Opened},
     locks::lock,
     path::{Path, Source},
@@ -172,7 +173,10 @@ impl Door {
             let mut pacer = host.pacer();
             let price =
                 HandshakePrice::new(pacer.handshake_time(), host.config.serve_relay.is_some());
-            (pacer.is_swamped(now), (pacer.ready_links() > 0).then_some(price))
+            (
+                pacer.is_swamped(now),
+                (host.lines.totals(Line::Internet).ready_links() > 0).then_some(price),
+            )
         };
         let kept_for_dials = host.config.links_max / 8;
         let places = host.places.available_permits().saturating_sub(kept_for_dials);

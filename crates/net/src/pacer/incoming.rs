@@ -1,9 +1,6 @@
 //! Receiving: packets, and what the pacer learns from their notes.
 
-use std::{
-    sync::PoisonError,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use patchswarm_pacing::{Lane, Sample};
 
@@ -11,12 +8,11 @@ use super::{Link, Outgoing, Pacer};
 use crate::{
     channel::{Arrival, Traffic},
     event::Event,
+    locks::lock,
     path::Path,
     wire::{DATAGRAM_MAX, Note, PACKET_HEADERS, Part},
 };
 
-/// Links asked for their word on a doubtful queue: with the one that reported it, a quorum.
-const WITNESSES: usize = 2;
 /// How often a busy link's round trip is looked up.
 const ROUND_TRIP_EVERY: Duration = Duration::from_millis(200);
 /// A shorter round trip is news if it is shorter by this much.
@@ -71,8 +67,7 @@ impl Pacer {
         self.arrived_at = self.arrived_at.max(timing.arrived);
         let now = self.arrived_at;
         let Some(Link { channel, room, .. }) = self.links.get_mut(&link) else { return };
-        let mut throttle = self.shared.throttle.lock().unwrap_or_else(PoisonError::into_inner);
-        let lowest = throttle.lowest_lane(now);
+        let lowest = lock(&self.shared.throttle).lowest_lane(now);
         if lowest != Some(Lane::Bulk) {
             self.dropped_at = Some(now);
         }
@@ -89,6 +84,7 @@ impl Pacer {
         if is_marked && bytes > 0 {
             self.downlink.marked(link, (bytes as usize).div_ceil(DATAGRAM_MAX + PACKET_HEADERS));
         }
+        let mut throttle = lock(&self.shared.throttle);
         let wait = throttle.admit(bytes as usize, now);
         let limit = throttle.state(now);
         drop(throttle);
@@ -185,7 +181,7 @@ impl Pacer {
         let now = self.arrived_at;
         self.report_round_trip(link, now);
         let in_tunnel = self.wait_in_tunnel(link, now);
-        let (links, seconds) = (self.links.len(), self.budget.seconds(now));
+        let (links, seconds) = (self.memory.all_links(), self.budget.seconds(now));
         let Some(Link { channel, feedback, room, opened_at, told, .. }) = self.links.get_mut(&link)
         else {
             return;
@@ -212,8 +208,9 @@ impl Pacer {
             let lossy = feedback.is_lossy(seconds, traffic.sent_packets, traffic.lost_packets);
             let link_age = (now - *opened_at).as_secs_f64();
             let sample = Sample { asked: feedback.on_echo(), lossy, link_age, ..sample };
-            if self.budget.on_sample(sample, links, timing.read) {
-                self.probe(WITNESSES, true);
+            if self.budget.lock().on_sample(sample, links, timing.read) {
+                self.budget.lock().probes.for_witnesses += 1;
+                self.probe_for_estimator();
             }
         }
         if self.downlink.is_due(seconds) {

@@ -4,8 +4,18 @@
 //! thousands could pin tens of gigabytes within them. So the owner is asked to queue no more blocks well
 //! before the budget is reached. If it is reached all the same, or the pause frees too little, the
 //! links that hold the most beyond what they have lately moved are closed.
+//!
+//! Shards have the one budget in common. Each closes only its own links, and only while it holds more than an even part.
 
-use std::cmp::Reverse;
+use std::{
+    cmp::Reverse,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
 
 use super::{Pacer, copies::Copies};
 
@@ -19,12 +29,30 @@ const PAUSED_SWEEPS_MAX: u8 = 3;
 /// keeps some room for those that it is mixing.
 const ROOM_PARTS: usize = 64;
 
-pub(super) struct Memory {
-    /// The sum over the links, which counts a frame again for each that shares it.
-    held: usize,
-    pub(super) copies: Copies,
+/// The sums over a line's pacers, which any thread may read with no lock.
+#[derive(Default)]
+pub(crate) struct Totals {
+    /// It counts a frame again for each link that shares it.
+    held: AtomicUsize,
+    copies: Copies,
     budget: usize,
-    /// Whether the [room](Pacer::send_room) has run out since the last sweep, and before how many in a row it had.
+    /// What all links have sent and not had acknowledged, and the limit on that.
+    unacknowledged: AtomicUsize,
+    unacknowledged_max: usize,
+    links: AtomicUsize,
+    /// Those that could send Bulk now, and the pacers that have any link.
+    ready_links: AtomicUsize,
+    pacers: AtomicUsize,
+}
+
+/// One pacer's part.
+#[derive(Default)]
+pub(super) struct Memory {
+    totals: Arc<Totals>,
+    held: usize,
+    links: usize,
+    ready_links: usize,
+    /// Whether the [room](Totals::send_room) has run out since the last sweep, and before how many in a row it had.
     has_paused: bool,
     paused_sweeps: u8,
 }
@@ -33,14 +61,18 @@ pub(super) struct Memory {
 #[derive(Default)]
 pub(super) struct Holding {
     held: usize,
+    unacknowledged: usize,
     /// The bytes that it had delivered at the last two sweeps, the older first.
     delivered: [u64; 2],
 }
 
-impl Memory {
-    pub(super) fn for_links(links_max: usize) -> Self {
-        let budget = BUDGET_MIN.max(links_max * PER_LINK);
-        Self { held: 0, copies: Copies::default(), budget, has_paused: false, paused_sweeps: 0 }
+impl Totals {
+    pub(crate) fn send_room(&self) -> usize {
+        self.pause_at().saturating_sub(self.used())
+    }
+
+    pub(crate) fn ready_links(&self) -> usize {
+        self.ready_links.load(Relaxed)
     }
 
     /// The rest is for what cannot wait, such as tag pages and the frames that arrive.
@@ -53,12 +85,64 @@ impl Memory {
     }
 
     fn used(&self) -> usize {
-        self.held.saturating_sub(self.copies.counted_again())
+        self.held.load(Relaxed).saturating_sub(self.copies.counted_again())
+    }
+}
+
+impl Memory {
+    pub(super) fn new(links_max: usize, unacknowledged_max: usize) -> Self {
+        let budget = BUDGET_MIN.max(links_max * PER_LINK);
+        let totals = Arc::new(Totals { budget, unacknowledged_max, ..Totals::default() });
+        Self { totals, ..Self::default() }
     }
 
-    pub(super) fn update(&mut self, link: &mut Holding, held: usize) {
-        self.held = self.held + held - std::mem::replace(&mut link.held, held);
-        self.has_paused |= self.is_paused();
+    pub(super) fn for_shard(&self) -> Self {
+        Self { totals: self.totals(), ..Self::default() }
+    }
+
+    pub(super) fn totals(&self) -> Arc<Totals> {
+        self.totals.clone()
+    }
+
+    /// See [`Copies::note`].
+    pub(super) fn note(&self, part: Bytes) -> Bytes {
+        self.totals.copies.note(part)
+    }
+
+    pub(super) fn update(&mut self, link: &mut Holding, held: usize, unacknowledged: usize) {
+        self.held = self.held + held - link.held;
+        replace_part(&self.totals.held, &mut link.held, held);
+        replace_part(&self.totals.unacknowledged, &mut link.unacknowledged, unacknowledged);
+        self.has_paused |= self.totals.is_paused();
+    }
+
+    /// Takes this pacer's links, and how many of them could send Bulk now.
+    pub(super) fn count_links(&mut self, links: usize, ready: usize) {
+        replace_part(&self.totals.pacers, &mut self.links.min(1), links.min(1));
+        replace_part(&self.totals.links, &mut self.links, links);
+        replace_part(&self.totals.ready_links, &mut self.ready_links, ready);
+    }
+
+    pub(super) fn all_links(&self) -> usize {
+        self.totals.links.load(Relaxed)
+    }
+
+    /// Whether the link may add to what is unacknowledged. Neighbours that pin the common part still leave each link something.
+    pub(super) fn may_send_more(&self, link: &Holding) -> bool {
+        let most = self.totals.unacknowledged_max;
+        self.totals.unacknowledged.load(Relaxed) < most
+            || link.unacknowledged < (2 * most / self.all_links().max(1)).min(1 << 20)
+    }
+
+    fn is_beyond(&self, limit: usize) -> bool {
+        self.totals.used() > limit && self.held > limit / self.totals.pacers.load(Relaxed).max(1)
+    }
+}
+
+/// It writes nothing if nothing has changed, or shards would pass the `total` between their caches for each packet.
+fn replace_part(total: &AtomicUsize, part: &mut usize, new: usize) {
+    if new != *part {
+        total.fetch_add(new.wrapping_sub(std::mem::replace(part, new)), Relaxed);
     }
 }
 
@@ -69,22 +153,18 @@ impl Holding {
 }
 
 impl Pacer {
-    pub(crate) fn send_room(&self) -> usize {
-        self.memory.pause_at().saturating_sub(self.memory.used())
-    }
-
     pub(super) fn keep_within_memory(&mut self) {
-        self.keep_within(self.memory.budget, i64::MIN);
+        self.keep_within(self.memory.totals.budget, i64::MIN);
     }
 
     /// Neighbours that take little must not stop or slow the blocks of all others. One that has lately
     /// moved as much as it holds is not of those.
     pub(super) fn end_a_long_pause(&mut self) {
         let memory = &mut self.memory;
-        let has_paused = std::mem::take(&mut memory.has_paused) || memory.is_paused();
+        let has_paused = std::mem::take(&mut memory.has_paused) || memory.totals.is_paused();
         memory.paused_sweeps = if has_paused { memory.paused_sweeps + 1 } else { 0 };
         if memory.paused_sweeps >= PAUSED_SWEEPS_MAX {
-            self.keep_within(self.memory.pause_at() / 8 * 7, 0);
+            self.keep_within(self.memory.totals.pause_at() / 8 * 7, 0);
             (self.memory.has_paused, self.memory.paused_sweeps) = (false, 0);
         }
     }
@@ -92,19 +172,19 @@ impl Pacer {
     /// Frees a sixteenth of the `limit` besides the excess, so that the search is rare. It closes only links
     /// that hold more than `stuck_min` beyond what they have lately moved.
     fn keep_within(&mut self, limit: usize, stuck_min: i64) {
-        if self.memory.used() <= limit {
+        if !self.memory.is_beyond(limit) {
             return;
         }
         let untrusted = self.links.iter().filter(|(_, state)| !state.room.is_trusted());
         let stuck = untrusted.map(|(&link, state)| {
-            let Holding { held, delivered } = state.holding;
+            let Holding { held, delivered, .. } = state.holding;
             let moved = state.channel.traffic().delivered_bytes - delivered[0];
             (Reverse(held as i64 - moved as i64), link)
         });
         let mut stuck: Vec<_> = stuck.filter(|(Reverse(it), _)| *it > stuck_min).collect();
         stuck.sort_unstable();
         for (_, link) in stuck {
-            if self.memory.used() <= limit / 16 * 15 {
+            if !self.memory.is_beyond(limit / 16 * 15) {
                 return;
             }
             tracing::debug!(link, "closing the link that pins the most memory");
@@ -184,7 +264,7 @@ mod tests {
             }
             assert_eq!(pacer.links().len() == 800, is_shared);
             pacer.links().into_iter().for_each(|link| pacer.remove(link));
-            assert_eq!((pacer.memory.held, pacer.memory.copies.counted_again()), (0, 0));
+            assert_eq!((pacer.memory.held, pacer.totals().copies.counted_again()), (0, 0));
         }
     }
 
@@ -196,7 +276,7 @@ mod tests {
         let block = Bytes::from(vec![0; 256 << 10]);
         (0..800).for_each(|link| _ = add(&mut pacer, link));
         for link in (0..800).cycle().take(3200) {
-            if pacer.send_room() > 0 {
+            if pacer.totals().send_room() > 0 {
                 pacer.send(link, Lane::Bulk, [block.clone(), Bytes::new()]);
             }
         }
@@ -205,9 +285,35 @@ mod tests {
         }
         let after_a_sweep = |_| {
             pacer.end_a_long_pause();
-            (pacer.links().len() == 800, pacer.send_room() > 0)
+            (pacer.links().len() == 800, pacer.totals().send_room() > 0)
         };
         assert_eq!([1, 2, 3].map(after_a_sweep), [(true, false), (true, false), (false, true)]);
+    }
+
+    #[test]
+    fn shards_have_one_budget_and_only_the_one_that_hoards_closes_links() {
+        let (reporter, (meter, bell, throttle)) = (Reporter::new(), Default::default());
+        let (_events, now) = (reporter.join(Vec::new()), Instant::now());
+        let mut first = Pacer::new(Shared { meter, bell, throttle, reporter }, 896, 0, now);
+        let (mut second, totals) = (first.for_shard(1, Default::default()), first.totals());
+        let block = [Bytes::from(vec![0; 256 << 10]), Bytes::new()];
+        for link in 0..800 {
+            add(&mut first, link);
+            first.send(link, Lane::Bulk, block.clone());
+        }
+        let room = totals.send_room();
+        (100..800).for_each(|link| first.hand_over(link, &mut second));
+        assert_eq!((totals.send_room(), first.memory.all_links()), (room, 800));
+        for link in (100..800).cycle().take(1400) {
+            second.send(link, Lane::Bulk, block.clone());
+            first.keep_within_memory();
+            assert!(totals.used() <= totals.budget);
+        }
+        assert!(first.links().len() == 100 && second.links().len() < 700);
+        for pacer in [&mut first, &mut second] {
+            pacer.links().into_iter().for_each(|link| pacer.remove(link));
+        }
+        assert_eq!((totals.used(), totals.ready_links(), first.memory.all_links()), (0, 0, 0));
     }
 
     /// The owner limits the callers that wait for a hello, but not those that it has turned away.
@@ -239,11 +345,11 @@ mod tests {
             let mut pacer = Pacer::new(Shared { meter, bell, throttle, reporter }, 896, 0, now);
             let (block, mut links) = (Bytes::from(vec![0; 256 << 10]), (0..800).cycle());
             (0..800).for_each(|link| _ = add(&mut pacer, link));
-            while pacer.send_room() / block.len() > blocks_left {
+            while pacer.totals().send_room() / block.len() > blocks_left {
                 pacer.send(links.next().unwrap(), Lane::Bulk, [block.clone(), Bytes::new()]);
             }
             (0..3).for_each(|_| pacer.end_a_long_pause());
-            assert!(pacer.send_room() / block.len() >= 100, "{blocks_left}");
+            assert!(pacer.totals().send_room() / block.len() >= 100, "{blocks_left}");
             assert_eq!(pacer.links().len() == 800, blocks_left == 100);
         }
     }

@@ -17,14 +17,12 @@ use crate::{
 
 /// On a fast uplink, several chunks share a wake-up.
 const SLEEP_MIN: Duration = Duration::from_millis(3);
-/// A packet with only a note in it, and its share of an acknowledgement.
-const PROBE_COST: usize = 160;
 /// Blocks bring probes along, and so does any other chunk of this many bytes.
 const WORTH_PROBE: usize = 16 << 10;
 /// How often every link is inspected.
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// A pump stops after this many bytes. They are then sent while they are still in the cache and
-/// their notes' times are true, and other tasks get their turn.
+/// their notes' times are true, and the loop gets to read.
 const PUMP_MAX: usize = 512 << 10;
 
 /// Packets, and where they go.
@@ -35,24 +33,10 @@ pub(crate) struct Outgoing {
     pub(crate) batch: Batch,
 }
 
-/// Who pumps.
-#[derive(Clone, Copy)]
-pub(crate) enum Task {
-    /// The one that waits for the bell and the timers.
-    Own,
-    /// One that stays only while there is more to send at once.
-    Helper,
-}
-
 impl Pacer {
     /// Writes what may go now, and says when to call again if the bell does not ring: `None` if that is
-    /// at once. [`on_sent`](Self::on_sent) must follow.
-    pub(crate) fn pump(
-        &mut self,
-        by: Task,
-        now: Instant,
-        out: &mut Vec<Outgoing>,
-    ) -> Option<Instant> {
+    /// at once.
+    pub(crate) fn pump(&mut self, now: Instant, out: &mut Vec<Outgoing>) -> Option<Instant> {
         self.is_pumping = true;
         self.take_receipts(now);
         self.sweep(now);
@@ -61,19 +45,23 @@ impl Pacer {
         out.append(&mut self.written);
 
         self.advance_budget(now);
-        self.budget.on_acknowledged(std::mem::take(&mut self.delivered), now);
-        if self.scheduler.is_waiting(Lane::Bulk) && self.budget.drain(now) {
-            // One chunk's worth of neighbours get to see the path with no queue on it.
-            self.probe(self.budget.chunk_size() / PROBE_COST / 2, false);
+        let mut budget = self.budget.lock();
+        budget.on_acknowledged(std::mem::take(&mut self.delivered), now);
+        if self.scheduler.is_waiting(Lane::Bulk) && budget.drain(now) {
+            budget.probes.after_drains += 1;
         }
+        drop(budget);
+        self.probe_for_estimator();
         let mut bytes = 0;
-        while bytes < PUMP_MAX
-            && let Some((link, lane)) = self.next_turn(now)
-        {
-            bytes += self.send_chunk(link, lane, now, out);
-        }
+        let waits = loop {
+            let waits = self.budget.waits(&mut self.scheduler, SLEEP_MIN, now);
+            match (bytes < PUMP_MAX).then(|| self.next_turn(waits, now)).flatten() {
+                Some((link, lane)) => bytes += self.send_chunk(link, lane, now, out),
+                None => break waits,
+            }
+        };
         // After the chunks, which may have carried what was due.
-        let repaid_at = self.budget.limit_overrun().map(|debt| now + debt);
+        let repaid_at = self.budget.lock().limit_overrun().map(|debt| now + debt);
         for link in due {
             self.change(link, |Link { channel, route, .. }| {
                 repaid_at.inspect(|&it| channel.hold_ack(it));
@@ -84,21 +72,18 @@ impl Pacer {
         // Links that have closed meanwhile.
         out.append(&mut self.written);
         self.count_tcp_among(out);
-        self.loans.lend(out);
+        self.memory.count_links(self.links.len(), self.scheduler.ready_links());
         self.is_pumping = false;
-        let next = (bytes < PUMP_MAX).then(|| self.next_pump(now)).filter(|&next| next > now);
-        match by {
-            Task::Own => self.pump_at = next.or(Some(now)),
-            Task::Helper if next.is_some() && next < self.pump_at => self.ring(),
-            Task::Helper => {}
-        }
+        let next =
+            (bytes < PUMP_MAX).then(|| self.next_pump(waits, now)).filter(|&next| next > now);
+        self.pump_at = next.or(Some(now));
         next
     }
 
-    fn next_pump(&self, now: Instant) -> Instant {
+    fn next_pump(&self, waits: [Duration; 3], now: Instant) -> Instant {
         let seconds = self.budget.seconds(now);
         let is_waiting = |&lane: &Lane| self.scheduler.is_waiting(lane);
-        let budget = Lane::ALL.into_iter().filter(is_waiting).map(|it| self.budget.wait(it, now));
+        let budget = Lane::ALL.into_iter().filter(is_waiting).map(|it| waits[it as usize]);
         let cap =
             self.scheduler.next_release(seconds).map(|at| Duration::from_secs_f64(at - seconds));
         let turn = budget.filter(|wait| !wait.is_zero()).chain(cap).min();
@@ -122,6 +107,7 @@ impl Pacer {
             }
         }
         self.advance_race(self.budget.seconds(now));
+        self.keep_within_memory();
         self.end_a_long_pause();
     }
 
@@ -147,11 +133,10 @@ impl Pacer {
         self.settle(link);
     }
 
-    fn next_turn(&mut self, now: Instant) -> Option<(u64, Lane)> {
-        let has_room = |&lane: &Lane| self.budget.wait(lane, now).is_zero();
+    fn next_turn(&mut self, waits: [Duration; 3], now: Instant) -> Option<(u64, Lane)> {
+        let has_room = |&lane: &Lane| waits[lane as usize].is_zero();
         let lowest = Lane::ALL.into_iter().take_while(has_room).last()?;
-        let is_free = |link, lane| lane == Lane::Control || self.loans.is_free(link);
-        self.scheduler.next(self.budget.seconds(now), lowest, is_free)
+        self.scheduler.next(self.budget.seconds(now), lowest, |_, _| true)
     }
 
     /// Returns the bytes that it takes on the link.
@@ -165,12 +150,16 @@ impl Pacer {
         let cap = self.cap(link);
         let state = self.links.get_mut(&link).expect("the scheduler forgets a link with us");
         let Link { channel, feedback, route, .. } = state;
-        let note = feedback.note(self.budget.is_at_limit(), now).map(|note| {
-            let (sent, own_queue) = (self.budget.wire_time(now), self.budget.own_queue());
+        let budget = self.budget.lock();
+        let (is_at_limit, own_queue, size) =
+            (budget.is_at_limit(), budget.own_queue(), budget.chunk_size());
+        drop(budget);
+        let note = feedback.note(is_at_limit, now).map(|note| {
+            let sent = self.budget.wire_time(now);
             Note { sent, own_queue, cap, wants_marks: self.downlink.wants_marks(), ..note }
         });
         let burst = if lane == Lane::Bulk { self.scheduler.burst(link) } else { usize::MAX };
-        let packets = self.budget.chunk_size().min(burst) / PACKET_PAYLOAD;
+        let packets = size.min(burst) / PACKET_PAYLOAD;
         let path = route.path();
         // Chunks that follow each other on a link share a system call.
         let fresh = channel.batch();
@@ -190,7 +179,7 @@ impl Pacer {
         out.extend(batches.map(|batch| Outgoing { link, path: path.clone(), batch }));
 
         feedback.on_sent(bytes);
-        self.budget.pay(bytes);
+        self.budget.pay(lane, bytes);
         if ends_frame && lane == Lane::Bulk {
             self.shared.reporter.report(Event::Sent { link });
         }

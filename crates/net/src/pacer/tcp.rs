@@ -39,7 +39,7 @@ impl Pacer {
 
     /// Takes a number of packets that have come or gone by TCP.
     pub(super) fn count_tcp(&self, packets: usize) {
-        if self.budget.limit().is_some() {
+        if packets > 0 && self.budget.lock().limit().is_some() {
             self.shared.meter.add(packets * PER_PACKET);
         }
     }
@@ -56,7 +56,7 @@ impl Pacer {
         let cap = self.downlink.cap(link);
         let by_tcp = is_by_tcp(&link);
         let ceiling = match by_tcp {
-            true => self.budget.limit().map(|limit| limit * RECEIVED_PER_LIMIT),
+            true => self.budget.lock().limit().map(|limit| limit * RECEIVED_PER_LIMIT),
             false => self.race.udp_ceiling(),
         };
         let Some(ceiling) = ceiling else { return cap };

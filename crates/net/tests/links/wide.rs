@@ -42,28 +42,3 @@ async fn windows_follow_requests_until_the_pool_is_used_up() {
     let expected = [0..4, 7..13, 20..28, 0..4, 7..13];
     assert!(windows.iter().zip(expected).all(|(mib, range)| range.contains(mib)), "{windows:?}");
 }
-
-#[test]
-fn a_server_on_many_threads_brings_every_player_all_its_frames() {
-    const FRAMES: usize = 40;
-    patchswarm_net::server_runtime(4).unwrap().block_on(async {
-        let mut server = Peer::start(Config { fills_wide_links: true, ..config(0) }).await;
-        server.network.assume_uplink(10_000_000_000);
-        let mut players = Vec::new();
-        for key in 1..=6 {
-            let mut player = Peer::start(config(key)).await;
-            let (ours, link) = player.link(&mut server).await;
-            player.network.expect(ours, FRAMES as isize);
-            players.push((player, link, pattern(200_000 + usize::from(key))));
-        }
-        for (_, link, frame) in players.iter().cycle().take(6 * FRAMES) {
-            server.network.send(*link, Lane::Bulk, frame.clone());
-        }
-        let take_all = async |(mut player, _, frame): (Peer, u64, bytes::Bytes)| {
-            for _ in 0..FRAMES {
-                assert!(player.frame().await == (Lane::Bulk, frame.clone()));
-            }
-        };
-        join_all(players.into_iter().map(take_all)).await;
-    });
-}

@@ -10,7 +10,7 @@ use super::Sent;
 use crate::{Cap, SlimMap};
 
 /// Steps of virtual time in a frame at the usual share.
-const FRAME: f64 = 65_536.0;
+pub(super) const FRAME: f64 = 65_536.0;
 /// A link that had nothing to send may catch up this many usual frames, or one of its own. A far
 /// receiver's next requests are often still on their way when its turn comes.
 const CATCH_UP: u64 = 4 * FRAME as u64;
@@ -70,6 +70,30 @@ impl FairQueue {
     pub(super) fn remove(&mut self, id: u64) {
         self.take(id);
         self.links.remove(&id);
+    }
+
+    /// The link keeps its place in the order, by the `other`'s virtual time.
+    pub(super) fn copy_terms(&self, id: u64, other: &mut Self) {
+        if let Some(link) = self.links.get(&id) {
+            let start = (link.start + other.virtual_now).saturating_sub(self.virtual_now);
+            other.links.insert(id, Link { start, is_repairing: false, ..*link });
+        }
+    }
+
+    pub(super) fn virtual_now(&self) -> u64 {
+        self.virtual_now
+    }
+
+    /// Virtual time has run on, by another queue's frames.
+    pub(super) fn pass(&mut self, time: u64) {
+        self.virtual_now += time;
+    }
+
+    /// When the frame that is next ends. One that has begun, or a repair, is due now at the latest.
+    pub(super) fn next_end(&self) -> Option<u64> {
+        let &(end, id) = self.waiting.first()?;
+        let own_end = || self.links.get(&id).map_or(0, |it| it.start + it.cost);
+        Some(if end > 0 { end } else { own_end().min(self.virtual_now) })
     }
 
     /// The new share applies at once, so a link need not sit out a wait that it no longer owes.
