@@ -155,3 +155,6 @@ impl Numbering {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -163,6 +163,68 @@ fn block_and_proof() {
     assert!(Proof::from_bytes(&[file[0], &body].concat()).is_err());
 }
 
+/// A release of a game, whose second object is the patch's first 2 KiB.
+fn release_of_a_game() -> Manifest {
+    let terms = Terms {
+        game: Some(patchswarm_trust::Game::new(identity().id(), "kestrel")),
+        ..manifest().terms().clone()
+    };
+    let objects = [&patch()[..7], &patch()[..2048]].map(patchswarm_trust::Object::of);
+    Manifest::sign_objects(&objects, b"", [0; 16], 64, terms, &identity()).unwrap()
+}
+
+#[test]
+fn a_games_swarm() {
+    let (manifest, key, uploader) =
+        (release_of_a_game(), identity().id().0, Identity::from_bytes(&UPLOADER_SEED));
+    let game: [u8; 32] = derive("game id", &[&key, b"kestrel"]);
+    let times = wire(&(Duration::from_secs(5), Duration::from_millis(500)));
+    assert_eq!(
+        manifest.swarm().0,
+        derive("swarm id", &[&game, &[1], &key, &key, &[1], &times, &[64]])
+    );
+
+    let (vector, payload, hash) = ([3; 32], [9; 64], blake3::hash(&patch()[..2048]));
+    let subject = [&hash.as_bytes()[..], &2048_u32.to_le_bytes(), &64_u32.to_le_bytes()].concat();
+    let leaf: [u8; 32] =
+        derive("block leaf", &[&vector, blake3::hash(&payload).as_bytes(), &subject]);
+    let signed = [&b"patchswarm object block\n"[..], &game, &leaf, &5_u64.to_le_bytes()];
+    let signature = SigningKey::from_bytes(&UPLOADER_SEED).sign(&signed.concat()).to_bytes();
+    let (signer, mixes) = (
+        (&uploader, Some(patchswarm_trust::Date(5))),
+        [(Coefficients(vector), payload.to_vec().into())],
+    );
+    let (block, header) = Block::sign_all(&manifest, signer, 1, mixes).remove(0);
+    let batch = [&signature[..], &[0, 1, 5]].concat();
+    assert_eq!(wire(&block), [&[1][..], &vector, &batch, &[64], &payload].concat());
+
+    let plain = Ticket::issue(&manifest, &uploader.id(), &identity());
+    let ticket = plain.clone().naming(&manifest);
+    assert_eq!(
+        wire(&ticket),
+        [&key[..], &[4], &manifest.id().0, &[0], &plain.signature.0].concat()
+    );
+    assert_eq!(ticket.to_string().parse::<Ticket>().unwrap(), ticket);
+
+    let conviction =
+        Proof::build(&manifest, &header.with_ticket(Arc::new(ticket.clone())), &payload, &patch())
+            .unwrap();
+    let file = [
+        &b"patchswarm proof 4\n"[..],
+        &uploader.id().0,
+        &wire(&ticket),
+        &[1, 1, 0x80, 0x10],
+        hash.as_bytes(),
+        &vector,
+        &batch,
+        &[0],
+        &[&[64][..], &payload, &[0]].concat(),
+        &[&[0x80, 0x08][..], &patch()[..1024], &[1], &subtree_value(1024, 1024)].concat(),
+    ];
+    assert_eq!(conviction.proof().to_bytes(), file.concat());
+    assert_eq!(&Proof::from_bytes(&file.concat()).unwrap(), conviction.proof());
+}
+
 #[test]
 fn key_chain() {
     let (patch, chain) = (manifest().id().0, chain());

@@ -8,6 +8,7 @@ use patchswarm_trust::{PeerId, Ticket};
 
 use super::dialling::Want;
 use super::history::Outcome;
+use super::interest::Interest;
 use super::places::Priority;
 use super::{Link, Mesh, Neighbour, listed, turn_away};
 use crate::context::Context;
@@ -146,7 +147,8 @@ impl Mesh {
             link.choice = ticket.as_ref().and_then(|it| listed::our_place_for(cx, it));
             link.ticket = ticket.map(Arc::new);
             link.chosen &= !misnamed && !is_stranded;
-            (link.isolated, link.payload) = (hello.isolated, hello.payload);
+            link.isolated = hello.isolated;
+            link.interest = Interest::new(cx, hello.payload, &hello.releases);
             link.address.home = hello.home;
         });
         if !self.settle_duplicate(cx, id) {

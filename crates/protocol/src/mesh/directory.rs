@@ -11,6 +11,7 @@ use std::time::Duration;
 use patchswarm_trust::{PeerId, Ticket};
 use rand::seq::{IndexedRandom, index};
 
+use super::interest::Interest;
 use super::listed::{self, TOP_SEEDERS};
 use super::nearness;
 use super::places::Priority;
@@ -55,7 +56,7 @@ struct Entry {
     first_ip: Option<IpAddr>,
     /// What a seeder on our private network says. Boxed, since few entries have one.
     public_address: Option<Box<SocketAddr>>,
-    payload: u8,
+    interest: Interest,
     listed_at: Time,
     /// From us to it, or zero if it has not called since we started.
     round_trip: Duration,
@@ -64,7 +65,7 @@ struct Entry {
 }
 
 impl Directory {
-    pub(super) fn called(&mut self, cx: &Context, contact: Contact, payload: u8) {
+    pub(super) fn called(&mut self, cx: &Context, contact: Contact, interest: Interest) {
         let (list, max) = match contact.seeder {
             true => (&mut self.seeders, SEEDERS_MAX),
             false if cx.role == Role::Origin => (&mut self.players, PLAYERS_MAX),
@@ -72,7 +73,7 @@ impl Directory {
         };
         if let Some(entry) = list.get_mut(&contact.peer) {
             let direct = contact.address.direct.or(entry.contact.address.direct);
-            (entry.contact, entry.payload, entry.has_left) = (contact, payload, false);
+            (entry.contact, entry.interest, entry.has_left) = (contact, interest, false);
             entry.contact.address.direct = direct;
             return;
         }
@@ -91,7 +92,7 @@ impl Directory {
             contact,
             first_ip,
             public_address: None,
-            payload,
+            interest,
             listed_at: cx.now,
             round_trip: Duration::ZERO,
             has_left: false,
@@ -152,17 +153,17 @@ impl Directory {
         ranked.sample(&mut cx.rng.mesh, count).copied().collect()
     }
 
-    /// Up to so many recent players in a random order, each with the payload that it fetches.
-    pub(super) fn players(&self, cx: &mut Context, count: usize) -> Vec<(Contact, u8)> {
+    /// Up to so many recent players in a random order, each with what it fetches.
+    pub(super) fn players(&self, cx: &mut Context, count: usize) -> Vec<(Contact, Interest)> {
         let entries = &self.players.entries;
         let recent = entries.len().min(RECENT_MIN).max(entries.len() / 2);
         let drawn = index::sample(&mut cx.rng.mesh, recent, count.min(recent));
         let drawn = drawn.into_iter().map(|age| &entries[entries.len() - 1 - age]);
-        drawn.filter(|entry| !entry.has_left).map(|entry| (entry.contact, entry.payload)).collect()
+        drawn.filter(|entry| !entry.has_left).map(|entry| (entry.contact, entry.interest)).collect()
     }
 
     /// The players whose addresses are nearest to this one, and of those the newest, in that order.
-    pub(super) fn players_near(&self, address: SocketAddr) -> Vec<(Contact, u8)> {
+    pub(super) fn players_near(&self, address: SocketAddr) -> Vec<(Contact, Interest)> {
         let List { entries, by_address, dropped, .. } = &self.players;
         let middle = (address.ip(), usize::MAX);
         let below = by_address.range(..middle).rev().take(NEAR_SEARCHED);
@@ -175,7 +176,7 @@ impl Directory {
             })
             .collect();
         near.sort_by_key(|(distance, _)| *distance);
-        near.into_iter().map(|(_, entry)| (entry.contact, entry.payload)).collect()
+        near.into_iter().map(|(_, entry)| (entry.contact, entry.interest)).collect()
     }
 
     /// Those worth keeping across a restart: the seeders, and the newest players.

@@ -7,6 +7,7 @@ use patchswarm_trust::PeerId;
 use rand::seq::SliceRandom;
 
 use super::gossip::Scope;
+use super::interest::Interest;
 use super::near_contacts::{self, HOUSEMATES_MAX};
 use super::{Link, Mesh};
 use crate::context::Context;
@@ -88,7 +89,11 @@ impl Mesh {
                 let mut players = self.directory.players(cx, 8 * PLAYERS_NAMED);
                 let hoards = self.hoarders(cx);
                 players.sort_by_cached_key(|(contact, _)| hoards(&contact.peer));
-                seeders.into_iter().map(|seeder| (seeder, 0)).chain(players).collect()
+                seeders
+                    .into_iter()
+                    .map(|seeder| (seeder, Interest::default()))
+                    .chain(players)
+                    .collect()
             }
             _ if is_cut_off => [self.neighbours_worth_naming(cx), self.acquaintances(cx)].concat(),
             _ => self.neighbours_worth_naming(cx),
@@ -99,15 +104,16 @@ impl Mesh {
         }
         known.sort_by_key(|(contact, _)| !contact.address.can_meet(asker.address.home));
         let near = self.near_contacts(cx, asker, &known, self.hoarders(cx));
-        let Some(Link { peer, payload, named, .. }) = self.links.get_mut(&to) else { return };
+        let Some(Link { peer, interest, named, .. }) = self.links.get_mut(&to) else { return };
         named.retain(|&(_, at)| cx.now - at < cx.interval * NAMED_FOR);
         let (mut seeders, mut players, mut others) = (Vec::new(), Vec::new(), 0);
-        for (contact, its_payload) in known {
-            if contact.peer == *peer || named.iter().any(|(old, _)| *old == contact) {
+        for (contact, its) in known {
+            let is_foreign = !contact.seeder && its.is_foreign_to(*interest);
+            if contact.peer == *peer || is_foreign || named.iter().any(|(old, _)| *old == contact) {
                 continue;
             }
             // Players of other payloads carry keys and proofs for the asker, but have no blocks.
-            let is_other = *payload != 0 && ![0, *payload].contains(&its_payload);
+            let is_other = interest.payload != 0 && its.payload != 0 && its.differs_from(*interest);
             others += usize::from(is_other);
             if !is_other || others <= OTHER_PAYLOADS_MAX {
                 if contact.seeder { &mut seeders } else { &mut players }.push(contact);
@@ -134,19 +140,19 @@ impl Mesh {
     }
 
     /// Those that we know of and have no link to. One that we cannot reach may be the asker's only way out.
-    fn acquaintances(&self, cx: &mut Context) -> Vec<(Contact, u8)> {
+    fn acquaintances(&self, cx: &mut Context) -> Vec<(Contact, Interest)> {
         let unlinked =
             self.book.worth_naming().filter(|it| self.links_to(&it.peer).next().is_none());
-        let mut contacts: Vec<_> = unlinked.map(|contact| (contact, 0)).collect();
+        let mut contacts: Vec<_> = unlinked.map(|contact| (contact, Interest::default())).collect();
         contacts.shuffle(&mut cx.rng.mesh);
         contacts
     }
 
     /// In a random order, but with those that only hold their places last.
-    fn neighbours_worth_naming(&self, cx: &mut Context) -> Vec<(Contact, u8)> {
+    fn neighbours_worth_naming(&self, cx: &mut Context) -> Vec<(Contact, Interest)> {
         let mut links: Vec<&Link> = self.links.values().collect();
         links.shuffle(&mut cx.rng.mesh);
         links.sort_by_key(|link| link.only_holds_a_place(cx));
-        links.into_iter().filter_map(|link| Some((link.contact()?, link.payload))).collect()
+        links.into_iter().filter_map(|link| Some((link.contact()?, link.interest))).collect()
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use patchswarm_trust::{PeerId, Ticket};
 
 use super::gossip::Scope;
+use super::interest::Interest;
 use super::places::Priority;
 use crate::context::Context;
 use crate::time::Allowance;
@@ -40,7 +41,7 @@ pub(super) struct Link {
     pub(super) awaits_ledger: bool,
     /// Known once its ticket has been accepted.
     pub(super) role: Option<Role>,
-    pub(super) payload: u8,
+    pub(super) interest: Interest,
     /// The releases and the payload in our hello, until the neighbour is let in.
     pub(super) said: (Vec<Listed>, u8),
     pub(super) whole: bool,
@@ -98,7 +99,7 @@ impl Link {
             ticket: None,
             awaits_ledger: false,
             role: None,
-            payload: 0,
+            interest: Interest::default(),
             said: Default::default(),
             whole: false,
             takers: u8::MAX,

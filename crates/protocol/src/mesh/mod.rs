@@ -8,6 +8,7 @@ mod directory;
 mod full_seeders;
 mod gossip;
 mod history;
+mod interest;
 mod introductions;
 mod line;
 mod link;
@@ -32,6 +33,7 @@ use self::dialling::Dialler;
 pub(crate) use self::dialling::{Needs, SEEDERS_MAX, SEEDERS_WANTED};
 use self::directory::Directory;
 pub(crate) use self::full_seeders::Shortage;
+use self::interest::Interest;
 use self::line::Line;
 use self::link::Link;
 use self::listed::Listed;
@@ -111,7 +113,7 @@ impl Mesh {
         for (from_end, &contact) in settings.contacts.iter().rev().enumerate() {
             book.insert_given(cx, contact, from_end < settings.unproven_contacts);
             if cx.role == Role::Origin {
-                directory.called(cx, contact, 0);
+                directory.called(cx, contact, Interest::default());
             }
         }
         let spares_origins = listed::spares_origins(cx, settings.ticket.as_ref());
@@ -149,7 +151,7 @@ impl Mesh {
             relayed: link.relayed,
             is_local: link.is_local,
             round_trip: link.round_trip,
-            payload: link.payload,
+            payload: link.interest.payload,
             rank: Rank { among_tickets: link.priority.rank(), choice: link.choice },
         })
     }
@@ -275,8 +277,14 @@ impl Mesh {
         takers.get(takers.len() / 2).copied()
     }
 
-    pub(crate) fn set_payload(&mut self, id: LinkId, payload: u8) {
-        self.update(id, |link| link.payload = payload);
+    pub(crate) fn set_interest(
+        &mut self,
+        cx: &Context,
+        id: LinkId,
+        payload: u8,
+        releases: &[crate::wire::Listed],
+    ) {
+        self.update(id, |link| link.interest = Interest::new(cx, payload, releases));
     }
 
     pub(crate) fn set_takers(&mut self, id: LinkId, takers: u8) {
@@ -300,7 +308,7 @@ impl Mesh {
     fn met(&mut self, cx: &mut Context, id: LinkId, contact: Contact, dialled: bool) {
         self.book.met(cx, contact, dialled);
         if cx.keeps_directory() {
-            self.directory.called(cx, contact, self.links[&id].payload);
+            self.directory.called(cx, contact, self.links[&id].interest);
             self.directory.set_round_trip(&contact.peer, self.links[&id].shortest_trip);
         }
     }

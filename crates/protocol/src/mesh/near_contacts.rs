@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use patchswarm_trust::PeerId;
 
+use super::interest::Interest;
 use super::nearness::distance;
 use super::{Link, Mesh};
 use crate::Role;
@@ -44,15 +45,15 @@ impl Mesh {
         &self,
         cx: &Context,
         asker: &Link,
-        known: &[(Contact, u8)],
+        known: &[(Contact, Interest)],
         hoards: impl Fn(&PeerId) -> bool,
     ) -> Vec<Contact> {
         let own = Contact { peer: asker.peer, address: asker.address, seeder: false };
         let ip = |contact: &Contact| contact.address.direct.map(|it| it.ip());
-        let suitable = |(contact, payload): (Contact, u8)| {
+        let suitable = |(contact, its): (Contact, Interest)| {
             let is_housemate = asker.is_local || (ip(&own).is_some() && ip(&contact) == ip(&own));
             let suits = contact.peer != asker.peer
-                && (contact.seeder || payload == asker.payload)
+                && (contact.seeder || !its.differs_from(asker.interest))
                 && (asker.is_local || contact.seeder || !hoards(&contact.peer))
                 && (is_housemate || contact.address.can_meet(asker.address.home));
             suits.then_some(contact)
@@ -61,7 +62,7 @@ impl Mesh {
         if asker.is_local {
             let housemates = self.links.values().filter(|link| link.is_local);
             let housemates =
-                housemates.filter_map(|link| suitable((link.contact()?, link.payload)));
+                housemates.filter_map(|link| suitable((link.contact()?, link.interest)));
             near.extend(housemates.take(HOUSEMATES_MAX));
         } else {
             let by_address = asker.address.direct.map(|it| self.directory.players_near(it));

@@ -217,7 +217,10 @@ impl Node {
                 };
             }
         }
-        cx.wanted = wishes.iter().filter(|&&it| it == Wish::Fetch).count() as u32;
+        let wanted = || (0..).zip(&wishes).filter(|it| *it.1 == Wish::Fetch).map(|it| it.0);
+        cx.wanted = wanted().count() as u32;
+        self.surveys.wanted_bytes =
+            wanted().map(|it| cx.manifest.layout().file_len(it) as u64).sum();
         let was_complete = self.inventory.is_complete();
         self.inventory.wish(cx, &wishes, found, self.backup.is_unread());
         self.download.reselected(cx);
@@ -231,10 +234,11 @@ impl Node {
     pub(super) fn on_releases(&mut self, link: LinkId, releases: Vec<Listed>, payload: u8) {
         // Each ticket may cost a signature's check.
         self.cx.message_cost += 1024 * releases.iter().filter(|it| it.ticket.is_some()).count();
+        self.mesh.set_interest(&self.cx, link, payload, &releases);
         for release in self.cx.reaches.heard(link, releases) {
             self.statements.joined(link, release);
         }
-        self.mesh.set_payload(link, payload);
+
         self.review_reach(link, true);
     }
 

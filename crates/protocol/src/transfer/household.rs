@@ -8,10 +8,11 @@
 //! is slow or hostile thus costs a few intervals, and only one of the rest steps in for it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use patchswarm_pacing::SlimMap;
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{Manifest, PeerId};
 
 use super::FULL;
 use super::recent::Recent;
@@ -38,6 +39,8 @@ const MISSES_MAX: u32 = 8;
 #[derive(Default)]
 pub(super) struct Household {
     own: u64,
+    /// In a game's swarm, where housemates may number the objects differently.
+    catalogue: Option<Arc<Manifest>>,
     /// Those that we count on, and what each one's lots are drawn from.
     housemates: Vec<(LinkId, u64)>,
     /// Those that owed or refused us blocks while we were kept waiting.
@@ -107,6 +110,8 @@ impl Household {
             || housemates != self.housemates
             || (is_ending, is_fetching) != (self.is_ending, self.is_fetching);
         let was_shared = !self.housemates.is_empty();
+        self.catalogue =
+            (cx.manifest.has_game_swarm() && !housemates.is_empty()).then(|| cx.manifest.clone());
         (self.own, self.housemates) = (seed(&cx.id), housemates);
         (self.is_ending, self.is_fetching) = (is_ending, is_fetching);
         has_changed && was_shared
@@ -160,10 +165,14 @@ impl Part<'_> {
         generation: u32,
         begun: bool,
     ) -> bool {
-        let Self::Outside { household: Household { own, housemates, .. }, places } = self else {
+        let Self::Outside { household: Household { own, housemates, catalogue, .. }, places } =
+            self
+        else {
             return supplier.rank(generation) == FULL;
         };
-        let place = |seed: u64, begun: bool| (!begun, lots::mix(seed ^ u64::from(generation)));
+        let object = catalogue.as_ref().and_then(|it| it.object(generation));
+        let lot = object.map_or(generation.into(), |it| lots::first_word(&it.hash.0));
+        let place = |seed: u64, begun: bool| (!begun, lots::mix(seed ^ lot));
         let (own, mut ahead, mut is_begun) = (place(*own, begun), 0, begun);
         housemates.iter().all(|(link, seed)| {
             let rank = suppliers.get(link).map_or(0, |it| it.rank(generation));

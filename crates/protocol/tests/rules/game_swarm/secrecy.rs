@@ -62,6 +62,32 @@ fn a_beta_reaches_no_live_ticket_until_it_goes_live() {
 }
 
 #[test]
+fn an_origin_introduces_the_players_of_one_channel_whichever_release_they_came_for() {
+    let (old, new, beta) = (release(0..2), release([20, 0]), release([21, 0]));
+    let mut swarm = Swarm::new(&old, 3);
+    swarm.promote(BETA, &beta);
+    swarm.hold(ORIGIN, &beta);
+    let early = Vec::from_iter(20..26);
+    early.iter().for_each(|&it| swarm.player(it, &old, &[ORIGIN]));
+    swarm.player(EVE, &beta, &[ORIGIN]);
+    swarm.run(1);
+    swarm.promote(LIVE, &new);
+    swarm.hold(ORIGIN, &new);
+    swarm.start(ANN, Role::Player, &new, |it| {
+        it.selection.as_mut().unwrap().payload = 2.try_into().unwrap()
+    });
+    swarm.link(ANN, ORIGIN);
+    swarm.run(1);
+    let named = |name| {
+        swarm.peers[&ANN]
+            .heard
+            .iter()
+            .any(|it| matches!(it, Message::Peers(all) if all.iter().any(|it| it.peer == id(name))))
+    };
+    assert!(early.into_iter().all(named) && !named(EVE));
+}
+
+#[test]
 fn a_ticket_for_one_release_admits_to_that_alone_and_another_can_follow_on_the_same_link() {
     let (old, new) = (release(0..2), release([20, 0]));
     let for_one = |release| Some(Ticket::issue(release, &id(ANN), &identity(ADMISSION)));
