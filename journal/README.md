@@ -50,6 +50,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Whose word on the time counts](whose-word-on-the-time.md)
 - [Judging clocks by true time](clocks-by-true-time.md), which replaces [Judging clocks by round trips](clocks-by-round-trip.md) and [Noticing a wrong clock](noticing-a-wrong-clock.md)
 - [Proofs and blocks on a busy line](proofs-on-a-busy-line.md)
+- [Margins for the launches that held by luck](launches-that-held-by-luck.md)
 - [What a free key buys](what-a-free-key-buys.md)
 - [What a ticket buys](what-a-ticket-buys.md)
 - [Tickets for a game](tickets-for-a-game.md)
@@ -203,6 +204,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [A faster simulator](a-faster-simulator.md)
 - [A larger simulator](a-larger-simulator.md)
 - [Simulating the whole launch](simulating-the-whole-launch.md)
+- [The widest simulations](the-widest-simulations.md)
 - [Withdrawals in the simulator](simulating-withdrawals.md)
 - [NATs in the simulator and the flow model](simulating-nats.md)
 - [Charging simulated peers for processor time](charging-for-processor-time.md)

@@ -115,6 +115,8 @@ Both pinned launches hold with `T/4` and `T/8`, and seed 77002227 does not with 
 
 ## Seals after a rescue
 
+> **Replaced** by [`Hurry` and a promised route](launches-that-held-by-luck.md).
+
 Seed 96005408 with its list of seeders refused a wrong clock 0.22 s late under one salt of eight, which was a pinned one. The only way out came up at 7.5 s, and the bridge learnt its address at 10.0 and had linked at 11.1.
 The refusal took two more seconds, since the route spreads a hop at a time, and each hop's first seals waited out a gap of `T/16` at every forwarder above it.
 A player that has had no route for over two intervals now gathers for as little as `T/50`, for half an interval. With one interval, another pinned launch turned red, which we did not trace; two touch fewer launches. The four pinned salts hold. No fresh launches have been run with it, and the 2.5 s before the bridge knew the address remain.

@@ -369,9 +369,9 @@ impl Pacer {
         }
     }
 
-    pub(crate) fn favour(&mut self, link: u64) {
+    pub(crate) fn favour(&mut self, link: u64, is_favoured: bool) {
         if self.links.contains_key(&link) {
-            self.scheduler.favour(link);
+            self.scheduler.favour(link, is_favoured);
         }
     }
 

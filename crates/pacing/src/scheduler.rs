@@ -95,8 +95,12 @@ impl Scheduler {
     }
 
     /// Such links have half of the turns in Control and Evidence between them, however many others wait.
-    pub fn favour(&mut self, link: u64) {
-        self.favoured.insert(link);
+    pub fn favour(&mut self, link: u64, is_favoured: bool) {
+        if is_favoured {
+            self.favoured.insert(link);
+        } else {
+            self.favoured.remove(&link);
+        }
     }
 
     /// Sets the link's share of a full uplink's Bulk frames, where 1 is the usual.

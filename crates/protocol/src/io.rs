@@ -187,8 +187,8 @@ pub enum Output {
     SendUrgentProof(LinkId, PeerId),
     /// Give the link this share of the blocks that a full uplink sends. Until this comes it has 1.
     Share(LinkId, f64),
-    /// Many peers depend on this link. Give such links every other turn for all but blocks.
-    Favour(LinkId),
+    /// Whether many peers depend on this link. Give such links every other turn for all but blocks.
+    Favour(LinkId, bool),
     /// Drop the link's blocks that have not begun to leave, and answer with [`Input::Recalled`].
     Recall(LinkId),
     /// Close, after a brief try at delivering what was sent on the control lane.

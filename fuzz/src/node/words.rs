@@ -108,6 +108,7 @@ pub(super) enum Words {
     /// With or without the taker's ticket, from an outsider or not, and by this path.
     Filing(Count, bool, bool, Vec<u8>),
     Finding(Who, Vec<Count>, Vec<u8>),
+    Hurry,
 }
 
 /// A voucher. The node itself stands in for a signer or a giver that is left out.
@@ -218,6 +219,7 @@ impl Words {
                 Message::Shortfall { generation: small(generation), blocks }
             }
             Self::Block(mix) => Message::Block(mix.signed_by(who, rig)),
+            Self::Hurry => Message::Hurry,
             Self::Seal(seal) => Message::Seal(Digest([seal; 32])),
             Self::StampAt(times) => rig.stamp(newest_seal(rig)?, times),
             Self::GetPages { index, generations } => Message::GetPages {

@@ -109,7 +109,7 @@ fn a_new_link_with_a_small_share_waits_its_turn() {
 fn favoured_links_and_the_others_have_half_of_the_turns_each() {
     for lane in [Lane::Control, Lane::Evidence] {
         let mut scheduler = Scheduler::default();
-        scheduler.favour(0);
+        scheduler.favour(0, true);
         let lanes = Vec::from_iter((0..101).map(|link| (link, lane)));
         assert_eq!(run(&mut scheduler, &lanes)[..2], [5_000, 50]);
     }
@@ -120,7 +120,7 @@ fn favoured_links_and_the_others_have_half_of_the_turns_each() {
 fn favoured_links_leave_any_other_half_of_an_equal_part() {
     for favoured in [1, 10, 50, 99] {
         let mut scheduler = Scheduler::default();
-        (0..favoured).for_each(|link| scheduler.favour(link));
+        (0..favoured).for_each(|link| scheduler.favour(link, true));
         let lanes = Vec::from_iter((0..100).map(|link| (link, Lane::Control)));
         assert!(run(&mut scheduler, &lanes).iter().all(|&turns| turns >= 50), "{favoured}");
     }

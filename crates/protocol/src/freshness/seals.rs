@@ -32,6 +32,12 @@ const UNANSWERED_MAX: u32 = 2;
 /// A player that has passed on so many stamps in an interval answers each seal only once.
 const STAMPS_PER_INTERVAL: u32 = 48;
 
+/// A peer with no stamp asks for haste with so many of its seals. More would fill the lines that delay them.
+const OWN_HURRIED: usize = 2;
+
+/// Seals of its children that a peer hurries in an interval, whoever asks.
+const HURRIED_PER_INTERVAL: u32 = 4;
+
 /// Added to the lead, for timers and scheduling.
 const MARGIN: Duration = Duration::from_millis(15);
 
@@ -47,10 +53,9 @@ pub(crate) struct Seals {
     retry: bool,
     /// The last batch had nobody to go to.
     stranded: bool,
-    /// Since when no batch has had anybody to go to.
-    stranded_since: Option<Time>,
-    /// When a route ended over two intervals of that. The peers behind us have waited as long for a stamp.
-    rescued_at: Option<Time>,
+    /// The children that have asked for haste since the last batch.
+    hurried: Vec<LinkId>,
+    hurries: Allowance,
     /// Batches in a row that no parent has answered in time.
     unanswered: u32,
     /// A slowly falling maximum of the time that a stamp takes.
@@ -74,6 +79,8 @@ struct Batch {
     tree: NonceBatch,
     nonce: Nonce,
     members: Vec<(LinkId, Digest)>,
+    /// The members that asked for haste.
+    hurried: Vec<LinkId>,
     sent_at: Time,
     parents: Vec<LinkId>,
     answers: Vec<(LinkId, ChainId)>,
@@ -94,8 +101,8 @@ impl Seals {
             sent_at: None,
             retry: false,
             stranded: false,
-            stranded_since: None,
-            rescued_at: None,
+            hurried: Vec::new(),
+            hurries: Allowance::default(),
             unanswered: 0,
             round_trip,
             passed_down: Allowance::default(),
@@ -115,6 +122,26 @@ impl Seals {
     pub(crate) fn forward(&mut self, link: LinkId, seal: Digest) {
         let seals = self.waiting.entry(link).or_default();
         seals.extend((seals.len() < SEALS_PER_LINK).then_some(seal));
+    }
+
+    /// Somebody at or below this child can check no block, nor its own clock, until its next seal is answered.
+    pub(crate) fn hurry_for(&mut self, cx: &Context, link: LinkId) {
+        if !self.hurried.contains(&link)
+            && self.hurries.take(cx.now, HURRIED_PER_INTERVAL, cx.interval)
+        {
+            self.hurried.push(link);
+        }
+    }
+
+    /// The children whose hurried seals have no stamp yet.
+    pub(crate) fn hurried_children(&self) -> impl Iterator<Item = LinkId> {
+        let unanswered = self.batches.iter().filter(|it| it.answers.is_empty());
+        unanswered.flat_map(|it| &it.hurried).chain(&self.hurried).copied()
+    }
+
+    /// Whether no seal has had a parent to go to in the last few intervals.
+    pub(crate) fn has_sent_none(&self) -> bool {
+        self.batches.is_empty()
     }
 
     pub(crate) fn has_any_from(&self, link: LinkId) -> bool {
@@ -139,6 +166,7 @@ impl Seals {
     pub(crate) fn unlinked(&mut self, link: LinkId) {
         self.waiting.remove(&link);
         self.held.remove(&link);
+        self.hurried.retain(|it| *it != link);
         self.batches.iter_mut().for_each(|batch| batch.parents.retain(|parent| *parent != link));
     }
 
@@ -147,10 +175,7 @@ impl Seals {
         let gap = match cx.role {
             Role::Origin => Duration::from_millis(4),
             Role::Seeder => cx.interval / 50,
-            // A new route spreads a hop at a time, and each hop's first seals would wait for a whole gap.
-            Role::Player if self.rescued_at.is_some_and(|at| cx.now - at < cx.interval / 2) => {
-                (self.round_trip / 8).clamp(cx.interval / 50, cx.interval / 4)
-            }
+            Role::Player if !self.hurried.is_empty() => cx.interval / 50,
             // Slow stamps are waiting in a queue, which more seals would only lengthen.
             Role::Player => (self.round_trip / 2).clamp(cx.interval / 16, cx.interval / 4),
         };
@@ -193,19 +218,36 @@ impl Seals {
         clock: &Clock,
     ) {
         let parents = |nearer_than| routes.parents(cx, nearer_than, clock.wants_all_origins(cx));
-        let (anywhere, retry) = (parents(u8::MAX), self.retry);
+        let (mut anywhere, retry) = (parents(u8::MAX), self.retry);
+        // After a cut the best claims may all be from links that are dead, and each pair takes a wait to rule out.
+        anywhere
+            .extend(routes.key_bringer().filter(|it| self.is_failing() && !anywhere.contains(it)));
         let nearer = parents(routes.distance(cx).or(said).unwrap_or(0));
-        if nearer.is_empty() && !std::mem::take(&mut self.waiting).is_empty() && !retry {
-            return;
+        if nearer.is_empty() {
+            self.hurried.clear();
+            if !std::mem::take(&mut self.waiting).is_empty() && !retry {
+                return;
+            }
         }
         if !self.waiting.is_empty() {
             let is_enough = !retry || nearer == anywhere;
-            self.send_batch(cx, nearer);
+            self.send_up(cx, routes, nearer);
             if is_enough {
                 return;
             }
         }
-        self.send_batch(cx, anywhere);
+        self.send_up(cx, routes, anywhere);
+    }
+
+    /// The plea for haste goes first, since a parent may forward the seal the moment that it comes.
+    fn send_up(&mut self, cx: &mut Context, routes: &Routes, parents: Vec<LinkId>) {
+        let is_first =
+            self.batches.len() < OWN_HURRIED && self.batches.iter().all(|it| it.answers.is_empty());
+        if is_first || !self.hurried.is_empty() {
+            let forwarders = parents.iter().filter(|&&it| !routes.is_origin(it));
+            forwarders.for_each(|&link| cx.send(link, Message::Hurry));
+        }
+        self.send_batch(cx, parents);
     }
 
     pub(crate) fn send_batch(&mut self, cx: &mut Context, parents: Vec<LinkId>) {
@@ -213,11 +255,7 @@ impl Seals {
         let batch = Batch { parents, ..self.close_batch(cx, waiting) };
         if batch.parents.is_empty() {
             self.stranded = true;
-            self.stranded_since.get_or_insert(cx.now);
             return;
-        }
-        if self.stranded_since.take().is_some_and(|since| cx.now - since > cx.interval * 2) {
-            self.rescued_at = Some(cx.now);
         }
         for &parent in &batch.parents {
             cx.send(parent, Message::Seal(batch.tree.root()));
@@ -337,6 +375,7 @@ impl Seals {
             tree: NonceBatch::new(&leaves),
             nonce,
             members,
+            hurried: std::mem::take(&mut self.hurried),
             sent_at: cx.now,
             parents: Vec::new(),
             answers: Vec::new(),

@@ -17,6 +17,10 @@ use crate::{LinkId, Time};
 /// Cases of one neighbour's. All together are as many as a holder reads in vain for us.
 const CASES_MAX: usize = 4;
 
+/// If holders have had the wrong chunk for one part in so many of an interval and sent no proof, they may all be
+/// colluders. The sketch then goes to up to so many more neighbours.
+const WIDER: (u32, usize) = (16, 16);
+
 #[derive(Default)]
 pub(crate) struct SketchRelay {
     cases: BTreeMap<PeerId, Case>,
@@ -29,6 +33,11 @@ struct Case {
     /// Those who were sent the sketch, once for each chunk that they may still name.
     asked: Vec<LinkId>,
     chunks: BTreeMap<u32, Chunk>,
+    hops_left: u8,
+    /// Those who were sent it at first, until others have been too.
+    first_asked: Vec<LinkId>,
+    /// When a holder was first sent the chunk that it named.
+    shown_at: Option<Time>,
 }
 
 enum Chunk {
@@ -61,10 +70,37 @@ impl SketchRelay {
         for &link in &asked {
             cx.send(link, Message::Inquiry { signer, sketch: Box::new(sketch.clone()), hops_left });
         }
-        let asked = asked.repeat(RELAYED_CHUNKS);
-        let case = Case { sketch, at: cx.now, accuser, asked, chunks: BTreeMap::new() };
+        let case = Case {
+            sketch,
+            at: cx.now,
+            accuser,
+            asked: asked.repeat(RELAYED_CHUNKS),
+            chunks: BTreeMap::new(),
+            hops_left,
+            first_asked: asked,
+            shown_at: None,
+        };
         self.cases.insert(signer, case);
         true
+    }
+
+    /// `nearer` gives the neighbours that are nearer to an origin, but for this accuser and signer.
+    pub(crate) fn widen(
+        &mut self,
+        cx: &mut Context,
+        nearer: impl Fn(&Context, (LinkId, PeerId)) -> Vec<LinkId>,
+    ) {
+        for (&signer, case) in self.cases.iter_mut().filter(|(_, it)| it.may_widen()) {
+            if case.shown_at.is_some_and(|at| cx.now - at > cx.interval / WIDER.0) {
+                let first_asked = std::mem::take(&mut case.first_asked);
+                let others = nearer(cx, (case.accuser, signer)).into_iter();
+                for link in others.filter(|it| !first_asked.contains(it)).take(WIDER.1) {
+                    let sketch = Box::new(case.sketch.clone());
+                    cx.send(link, Message::Inquiry { signer, sketch, hops_left: case.hops_left });
+                    case.asked.push(link);
+                }
+            }
+        }
     }
 
     /// A neighbour names a wrong chunk of the block that was sketched with this salt.
@@ -100,10 +136,17 @@ impl SketchRelay {
             return;
         }
         links.iter().for_each(|&it| cx.send(it, Message::Excerpt(Box::new(excerpt.clone()))));
+        case.shown_at.get_or_insert(cx.now);
         case.chunks.insert(excerpt.chunk, Chunk::Held(Box::new(excerpt.clone())));
     }
 
     pub(crate) fn close(&mut self, culprit: &PeerId) {
         self.cases.remove(culprit);
+    }
+}
+
+impl Case {
+    fn may_widen(&self) -> bool {
+        self.shown_at.is_some() && !self.first_asked.is_empty()
     }
 }

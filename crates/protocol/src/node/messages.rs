@@ -102,6 +102,7 @@ impl Node {
             Message::Finding(it) => self.billing.heard_finding(cx, (link, neighbour), *it),
 
             Message::Seal(seal) => self.seals.forward(link, seal),
+            Message::Hurry => self.seals.hurry_for(cx, link),
             Message::Stamp(reply) => self.on_stamp(link, &reply),
             Message::Key(release) => self.on_key(link, &release),
             Message::Tripwire(release) => self.on_tripwire(link, &release),
@@ -158,7 +159,7 @@ impl Node {
         let Some(neighbour) = self.mesh.hello(&mut self.cx, link, hello, has_news) else { return };
         // Hundreds of players have their tag pages through one source, and evidence goes up through it.
         if neighbour.role != Role::Player {
-            self.cx.outputs.push_back(Output::Favour(link));
+            self.cx.outputs.push_back(Output::Favour(link, true));
         }
         self.download.linked(&self.cx, link, neighbour);
         self.review_reach(link, false);
@@ -313,6 +314,7 @@ impl Node {
 
     fn on_key(&mut self, link: LinkId, release: &KeyRelease) {
         if self.keyring.offer(&mut self.cx, link, release) {
+            self.routes.brought_key(link);
             self.gate.stirred = true;
             self.timers.pages = self.cx.now;
             self.clock.disclosed(&self.cx, release);

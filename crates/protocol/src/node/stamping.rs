@@ -4,6 +4,7 @@ use patchswarm_trust::PeerId;
 
 use super::Node;
 use crate::freshness::{Queue, StatedTime};
+use crate::wire::Status;
 use crate::{LinkId, Time};
 
 impl Node {
@@ -22,7 +23,10 @@ impl Node {
         let is_due = self.seals_due_at().is_some_and(|due| due <= self.cx.now);
         let Some(authority) = &self.authority else {
             if is_due {
-                self.seals.send(&mut self.cx, &self.routes, self.said_distance, &self.clock);
+                self.routes.favour(&mut self.cx, self.seals.hurried_children());
+                self.promise_route();
+                let said = self.said_distance.or(self.promised_distance);
+                self.seals.send(&mut self.cx, &self.routes, said, &self.clock);
                 self.timers.pages = self.cx.now;
             }
             return;
@@ -39,6 +43,23 @@ impl Node {
         let is_awaited = self.time_source.is_worth_waiting_for();
         if self.time_source.ask(&mut self.cx, self.seals.has_waiting()) && is_awaited {
             self.seals.hold();
+        }
+    }
+
+    /// With our first seal, neighbours that have no route are told of the one that we are trying. Their seals
+    /// then go up right behind ours. Otherwise each hop of a new route would cost a round trip to the origin.
+    /// The next status withdraws the claim if no stamp has come.
+    fn promise_route(&mut self) {
+        let is_first = self.said_distance.is_none() && self.seals.has_sent_none();
+        let Some(distance) = is_first.then(|| self.routes.claimed_distance(&self.cx)).flatten()
+        else {
+            return;
+        };
+        self.promised_distance = Some(distance);
+        let status = Status { distance: Some(distance), ..self.status() };
+        let routeless = self.mesh.neighbours().filter(|&it| !self.routes.claims_route(it));
+        for link in Vec::from_iter(routeless) {
+            self.send_status_on(link, status.clone());
         }
     }
 

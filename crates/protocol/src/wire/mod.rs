@@ -216,6 +216,8 @@ pub enum Message {
         /// See [`Hello::payload`].
         payload: u8,
     },
+    /// A peer that has no stamp waits for the answer to the sender's next seal.
+    Hurry,
 }
 
 /// A release that the sender holds.

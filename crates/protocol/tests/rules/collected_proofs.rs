@@ -345,3 +345,18 @@ fn nor_does_one_that_keeps_collecting() {
     let wish = Message::CollectProofs(CULPRITS.map(id).collect());
     assert_eq!(collected_beside(|holder| holder.say(ATTACKER, wish.clone())), CULPRITS.len());
 }
+
+#[test]
+fn a_neighbour_that_is_giving_proofs_keeps_its_turn_when_news_has_an_origin_asked() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    assert!(rig.link(HONEST));
+    rig.list(HONEST, CULPRITS);
+    let wish = |it: &_| if let Message::CollectProofs(it) = it { Some(it[0]) } else { None };
+    let [asked] = rig.take(HONEST, wish)[..] else { panic!("one proof is asked for") };
+    assert!(rig.link(ORIGIN));
+    rig.list(HONEST, [200]);
+    assert_eq!(wishes(&mut rig, ORIGIN), 1);
+    let proof = rig.proof_against(CULPRITS.into_iter().find(|&it| id(it) == asked).unwrap());
+    rig.say(HONEST, Message::Proof(Box::new(proof)));
+    assert_eq!(wishes(&mut rig, HONEST), 1);
+}

@@ -164,3 +164,56 @@ fn two_parents_that_hold_pages_back_cannot_keep_a_player_from_asking_the_rest() 
         assert!(asks > 0, "{other} was not asked");
     }
 }
+
+fn is_told_of_proofs(rig: &mut Rig, name: Name) -> bool {
+    count_sent(rig, name, |it| matches!(it, Message::HaveProofs(_) | Message::UrgentProof(_))) > 0
+}
+
+/// A player with no origin, whose stamps have come through `HONEST` for so many intervals. Six more claim routes.
+fn behind_a_forwarder(intervals: usize) -> Rig {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    (10..16).chain([HONEST, TAKER, ATTACKER]).for_each(|name| assert!(rig.link(name)));
+    tell_status(&mut rig, HONEST, Some(3));
+    rig.stamp_seals(HONEST).into_iter().for_each(|stamp| rig.say(HONEST, stamp));
+    (0..intervals).for_each(|_| rig.key_round(HONEST));
+    (10..16).for_each(|name| tell_status(&mut rig, name, Some(4)));
+    rig.sent.clear();
+    rig
+}
+
+#[test]
+fn a_proof_is_held_back_for_the_log_only_by_a_player_whose_route_has_lasted() {
+    for (intervals, is_told) in [(0, true), (2, false)] {
+        let mut rig = behind_a_forwarder(intervals);
+        let proof = rig.proof_against(50);
+        rig.say(ATTACKER, Message::UrgentProof(Box::new(proof)));
+        rig.wait(INTERVAL / 10);
+        assert_eq!(is_told_of_proofs(&mut rig, TAKER), is_told, "after {intervals} intervals");
+    }
+}
+
+#[test]
+fn a_proof_that_had_to_be_offered_is_named_at_once_to_all_who_are_nearer() {
+    let mut rig = behind_a_forwarder(2);
+    let proof = rig.proof_against(50);
+    rig.say(ATTACKER, Message::HaveProofs(vec![id(50)]));
+    rig.say(ATTACKER, Message::Proof(Box::new(proof)));
+    rig.wait(INTERVAL / 10);
+    assert!((10..16).all(|name| is_told_of_proofs(&mut rig, name)));
+    assert!(!is_told_of_proofs(&mut rig, TAKER));
+}
+
+/// The nearer claims are of links that a cut has silenced.
+#[test]
+fn seals_that_go_unanswered_are_soon_sent_to_whoever_still_brings_keys() {
+    let mut rig = behind_a_forwarder(2);
+    tell_status(&mut rig, TAKER, Some(9));
+    let key = rig.disclose();
+    rig.say(TAKER, key);
+    let is_tried = (0..100).any(|_| {
+        rig.wait(INTERVAL / 20);
+        seals(&mut rig, TAKER) > 0
+    });
+    assert!(is_tried);
+    assert!((10..16).any(|name| seals(&mut rig, name) == 0), "all others were tried first");
+}

@@ -5,7 +5,7 @@ use patchswarm_protocol::wire::{CloseReason, Message, Status};
 use patchswarm_trust::Digest;
 
 use crate::pairs::claim_route;
-use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, Rig, id};
+use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
 use crate::{HONEST, TAKER, keyed_player};
 
 /// It may be behind a NAT, and the only way to the origin for the peer that it calls.
@@ -121,4 +121,97 @@ fn the_way_out_for_a_stranded_neighbour_asks_for_no_blocks_in_its_first_interval
     assert_eq!(rig.offer(HONEST, 1), []);
     rig.wait(INTERVAL / 4);
     assert_eq!(rig.offer(HONEST, 1).len(), 1);
+}
+
+fn hurries(rig: &mut Rig, parent: Name) -> usize {
+    rig.take(parent, |it| matches!(it, Message::Hurry).then_some(())).len()
+}
+
+/// A player whose stamps come through `HONEST`, with `TAKER` beside it.
+fn forwarder() -> Rig {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(HONEST);
+    rig.link(TAKER);
+    claim_route(&mut rig, HONEST, 3);
+    (0..3).for_each(|_| rig.key_round(HONEST));
+    rig.sent.clear();
+    rig
+}
+
+#[test]
+fn a_newcomer_asks_a_forwarder_for_haste_with_its_first_two_seals_only() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(HONEST);
+    claim_route(&mut rig, HONEST, 3);
+    rig.wait(INTERVAL);
+    assert!(rig.stamp_seals(HONEST).len() > 2);
+    assert_eq!(hurries(&mut rig, HONEST), 2);
+}
+
+#[test]
+fn a_hurried_seal_goes_up_sooner_and_says_so() {
+    for is_hurried in [false, true] {
+        let mut rig = forwarder();
+        rig.say(TAKER, Message::Seal(Digest([1; 32])));
+        let has_gone = (0..100).any(|_| {
+            rig.wait(INTERVAL / 200);
+            !rig.stamp_seals(HONEST).is_empty()
+        });
+        assert!(has_gone);
+        if is_hurried {
+            rig.say(TAKER, Message::Hurry);
+        }
+        rig.say(TAKER, Message::Seal(Digest([2; 32])));
+        rig.wait(INTERVAL / 25);
+        let expected = usize::from(is_hurried);
+        assert_eq!(
+            (rig.stamp_seals(HONEST).len(), hurries(&mut rig, HONEST)),
+            (expected, expected)
+        );
+    }
+}
+
+#[test]
+fn a_child_that_always_asks_for_haste_is_seldom_heeded() {
+    let mut rig = forwarder();
+    let mut heeded = 0;
+    for seal in 0..50 {
+        rig.say(TAKER, Message::Hurry);
+        rig.say(TAKER, Message::Seal(Digest([seal; 32])));
+        rig.wait(INTERVAL / 50);
+        rig.stamp_seals(HONEST).into_iter().for_each(|stamp| rig.say(HONEST, stamp));
+        heeded += hurries(&mut rig, HONEST);
+    }
+    assert!((4..=8).contains(&heeded), "{heeded}");
+}
+
+#[test]
+fn a_forwarder_favours_its_parent_and_a_hurried_child_until_that_has_its_stamp() {
+    let mut rig = forwarder();
+    assert_eq!(rig.favoured, [HONEST]);
+    rig.say(TAKER, Message::Hurry);
+    rig.say(TAKER, Message::Seal(Digest([1; 32])));
+    rig.wait(INTERVAL / 25);
+    assert_eq!(rig.favoured, [HONEST, TAKER]);
+    rig.key_round(HONEST);
+    assert_eq!(rig.favoured, [HONEST]);
+}
+
+#[test]
+fn a_neighbour_with_no_route_may_seal_behind_our_first_seal_until_our_next_status() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(HONEST);
+    rig.link(TAKER);
+    rig.sent.clear();
+    claim_route(&mut rig, HONEST, 3);
+    let distances = |rig: &mut Rig| {
+        rig.take(TAKER, |it| if let Message::Status(it) = it { Some(it.distance) } else { None })
+    };
+    assert_eq!(distances(&mut rig), [Some(6)]);
+    rig.say(TAKER, Message::Seal(Digest([1; 32])));
+    rig.wait(INTERVAL / 10);
+    rig.stamp_seals(HONEST).into_iter().for_each(|stamp| rig.say(HONEST, stamp));
+    assert_eq!(rig.take(TAKER, |it| matches!(it, Message::Stamp(_)).then_some(())).len(), 1);
+    rig.wait(INTERVAL * 6);
+    assert_eq!(distances(&mut rig).last(), Some(&None));
 }

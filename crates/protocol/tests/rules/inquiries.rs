@@ -71,11 +71,22 @@ fn a_victim_sends_a_holder_one_chunk_and_that_convicts() {
 #[test]
 fn a_silent_holder_is_asked_again_and_one_that_will_not_read_is_sent_the_block() {
     let mut rig = victim();
+    rig.hang_up(ORIGIN);
+    rig.link_holder(HONEST);
     rig.wait(INTERVAL);
-    assert!(sketches(&mut rig, ORIGIN).len() > 1 && !has_sent_the_block(&rig));
-    rig.say(ORIGIN, Message::GetSuspect(id(ATTACKER)));
+    assert!(sketches(&mut rig, HONEST).len() > 1 && !has_sent_the_block(&rig));
+    rig.say(HONEST, Message::GetSuspect(id(ATTACKER)));
     rig.wait(INTERVAL / 5);
     assert!(has_sent_the_block(&rig));
+}
+
+/// Its answer is probably in a queue on its uplink.
+#[test]
+fn a_silent_origin_is_asked_again_and_sent_the_block_once() {
+    let mut rig = victim();
+    rig.wait(INTERVAL);
+    assert!(sketches(&mut rig, ORIGIN).len() > 1);
+    assert_eq!(rig.take(ORIGIN, |it| matches!(it, Message::Suspect(_)).then_some(())).len(), 1);
 }
 
 #[test]

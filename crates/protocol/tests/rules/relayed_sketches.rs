@@ -159,3 +159,31 @@ fn false_sketches_that_a_forwarder_relays_leave_a_holder_room_for_its_own() {
     holder.say(TAKER, Message::Inquiry { signer, sketch, hops_left: 16 });
     assert!(holder.sent.iter().any(|it| matches!(it.1, Message::WrongChunk { .. })));
 }
+
+/// Those who are asked first may all be colluders.
+#[test]
+fn a_sketch_goes_to_more_neighbours_once_a_holder_has_had_its_chunk_and_sent_no_proof() {
+    for is_shown in [false, true] {
+        let mut rig = keyed_player(1);
+        rig.hang_up(ORIGIN);
+        rig.link(TAKER);
+        for name in 10..20 {
+            rig.link(name);
+            claim_route(&mut rig, name, 3);
+        }
+        let block = rig.mix(SIGNER, 0, Flaw::Bit(0));
+        assert!(!is_asked_for_its_block(&mut rig, TAKER, SIGNER, &block));
+        let asked = |rig: &mut Rig| {
+            Vec::from_iter((10..20).filter_map(|it| Some((it, inquiries(rig, it).pop()?))))
+        };
+        let first = asked(&mut rig);
+        assert_eq!(first.len(), 3);
+        if is_shown {
+            let (holder, salt) = first[0];
+            rig.say(holder, Message::WrongChunk { signer: id(SIGNER), salt, chunk: 0 });
+            rig.say(TAKER, rig.launch.excerpt(SIGNER, &block, 0));
+        }
+        rig.wait(INTERVAL / 4);
+        assert_eq!(asked(&mut rig).len(), if is_shown { 7 } else { 0 });
+    }
+}

@@ -104,7 +104,7 @@ impl Session {
         let is_studio = keepers.all().iter().any(has_a_key);
         if is_studio {
             network.trust(link);
-            network.favour(link);
+            network.favour(link, true);
         }
         let (network, keepers) = (network.clone(), keepers.clone());
         Self { network, keepers, link, caller, is_studio, offered: None, shared: None }

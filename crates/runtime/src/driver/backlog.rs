@@ -40,6 +40,7 @@ impl Backlog {
             Input::Message(
                 link,
                 Message::Seal(_)
+                | Message::Hurry
                 | Message::Suspect(_)
                 | Message::Inquiry { .. }
                 | Message::Excerpt(_)

@@ -237,8 +237,8 @@ impl Links {
         self.actions.push(action);
     }
 
-    pub(super) fn favour(&self, link: LinkId) {
-        self.network.favour(link.0);
+    pub(super) fn favour(&self, link: LinkId, is_favoured: bool) {
+        self.network.favour(link.0, is_favoured);
     }
 
     pub(super) fn set_share(&self, link: LinkId, share: f64) {

@@ -22,7 +22,7 @@ impl Driver {
                 Output::SendUrgentProof(link, culprit) => {
                     self.deliver(Delivery { link, culprit, is_urgent: true });
                 }
-                Output::Favour(link) => self.links.favour(link),
+                Output::Favour(link, is_favoured) => self.links.favour(link, is_favoured),
                 Output::Share(link, share) => self.links.set_share(link, share),
                 Output::Recall(link) => self.links.recall(link),
                 Output::Close(link) => self.links.close(link),

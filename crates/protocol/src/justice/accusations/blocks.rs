@@ -71,6 +71,20 @@ impl Accusation {
         neighbours: &[LinkId],
         holders: &Holders,
     ) -> Option<((bool, usize), LinkId)> {
+        if cx.now < self.blocks_from(cx, holders) {
+            return None;
+        }
+        // An origin would have answered by now, so its answer is stuck on its uplink. Forwarders would wait
+        // for the same line, and the origin needs none to judge the whole block.
+        let is_stuck =
+            |it: &&Asked| it.answer == Answer::Awaited && neighbours.first() == Some(&it.link);
+        if holders.has_origin
+            && self.is_own
+            && self.blocks_sent == 0
+            && let Some(origin) = self.asked.iter().find(is_stuck)
+        {
+            return Some(((false, 0), origin.link));
+        }
         // One that claims the generation and wants the block all the same is likely to be a colluder.
         let is_late = cx.now - self.opened_at > cx.interval / 4;
         let wanting = self
@@ -80,7 +94,7 @@ impl Accusation {
         let rank = |it: &Asked| {
             Some(((it.is_holder, neighbours.iter().position(|&link| link == it.link)?), it.link))
         };
-        wanting.filter_map(rank).min().filter(|_| cx.now >= self.blocks_from(cx, holders))
+        wanting.filter_map(rank).min()
     }
 }
 

@@ -38,10 +38,10 @@ const MISSES_MAX: u8 = 2;
 pub(super) struct Collection {
     lacked: Lacked,
     ask_at: Time,
-    /// The neighbour that we last asked, and the proof that we named to it.
-    asked: Option<(LinkId, PeerId)>,
-    /// That proof has come.
-    is_answered: bool,
+    /// The last two neighbours that we asked, the latest first, and the proof that we named to each.
+    asked: [Option<(LinkId, PeerId)>; 2],
+    /// One of those that has sent it since. It is asked again, so the quicker of two keeps its turn.
+    giver: Option<LinkId>,
     /// Requests in a row that have not been answered, counted from the last to a nearer neighbour.
     misses: u8,
     /// The neighbour that brought the latest word of a culprit. Of the nearer ones it is asked first:
@@ -80,7 +80,10 @@ impl Collection {
         if is_collected && self.is_eager(cx) {
             self.eager.charge(cx.now, cx.interval);
         }
-        self.is_answered |= self.asked == Some((link, culprit));
+        let heeded = if self.is_eager(cx) { &self.asked[..] } else { &self.asked[..1] };
+        if heeded.contains(&Some((link, culprit))) {
+            self.giver = Some(link);
+        }
     }
 }
 
@@ -94,9 +97,9 @@ impl Proofs {
         is_idle: bool,
     ) {
         let is_eager = self.collection.is_eager(cx);
-        let Collection { lacked, ask_at, asked, is_answered, misses, informant, .. } =
+        let Collection { lacked, ask_at, asked, giver, misses, informant, .. } =
             &mut self.collection;
-        let is_due = cx.now >= *ask_at || (*is_answered && self.wanted.is_empty());
+        let is_due = cx.now >= *ask_at || (giver.is_some() && self.wanted.is_empty());
         if !(is_due && (is_eager || is_idle)) || culprits.count_proven() >= COLLECTED_MAX {
             return;
         }
@@ -110,8 +113,8 @@ impl Proofs {
                 }
             }
         };
-        let last_asked = asked.map(|(link, _)| link);
-        let giver = last_asked.filter(|_| std::mem::take(is_answered));
+        let last_asked = asked[0].map(|(link, _)| link);
+        let giver = giver.take();
         // Sources have every proof, but seeders may be colluders, and an origin may be busy.
         let others = self.links.iter().filter(|(link, _)| Some(**link) != last_asked);
         let origins = others.clone().filter(|(_, it)| it.is_origin && is_eager).map(|it| *it.0);
@@ -129,7 +132,7 @@ impl Proofs {
             .or_else(|| self.links.keys().copied().choose(&mut cx.rng.evidence));
         *misses = if giver.is_some() || looks_up { 1 } else { misses.saturating_add(1) };
         *ask_at = cx.now + jitter(&mut cx.rng.evidence, cx.interval / if is_eager { 4 } else { 2 });
-        *asked = link.map(|link| (link, name));
+        *asked = [link.map(|link| (link, name)), asked[usize::from(link == last_asked)]];
         link.into_iter().for_each(|link| cx.send(link, Message::CollectProofs(vec![name])));
     }
 }

@@ -67,7 +67,16 @@ impl Proofs {
             }
         }
         informed.extend(parents);
-        if routes.distance(cx).is_none() {
+        // Parents have let it down before us, so ours are not relied on either.
+        if was_offered {
+            for (&link, neighbour) in &mut self.links {
+                if routes.is_nearer(cx, link) && !informed.contains(&link) {
+                    neighbour.news.push(culprit);
+                    informed.push(link);
+                }
+            }
+        }
+        if !routes.is_settled(cx) {
             self.announce(cx, culprit, &informed);
         } else {
             self.held_back.push_back((cx.now, culprit, informed));

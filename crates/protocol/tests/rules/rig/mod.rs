@@ -243,7 +243,10 @@ impl Rig {
                 Output::SendUrgentProof(link, culprit) => {
                     self.post(link, Message::UrgentProof(Box::new(self.proofs[&culprit].clone())));
                 }
-                Output::Favour(link) => self.favoured.extend(self.links.get(&link)),
+                Output::Favour(link, true) => self.favoured.extend(self.links.get(&link)),
+                Output::Favour(link, false) => {
+                    self.favoured.retain(|it| Some(it) != self.links.get(&link))
+                }
                 Output::Share(link, share) => self.scheduler.set_share(link.0, share),
                 Output::Recall(link) => {
                     let is_block = |it: &Message| matches!(it, Message::Block(_)).then_some(());
