@@ -103,13 +103,13 @@ players whom the swarm cannot. Origins and seeders give [only what players fall 
 [Symmetric NATs](symmetric-nats.md), [Blocked UDP, port mapping and housemates](other-home-networks.md), [When to turn to a web
 mirror](web-mirrors.md)
 
-## 12. A release is one patch, of which each player fetches a part
+## 12. A game has one swarm, and each player fetches a part of one release
 
 A release holds the whole build and a delta from each older version. Making them one patch lets all their players share tickets,
 keys, expulsions and neighbours. The updater knows each piece of the game by its hash, so installing, updating, repairing and
-resuming are the same operation.
+resuming are the same operation. The swarm knows objects by their hashes too, so one node holds several releases, and a hotfix breaks no link.
 
-[Updating an installed game](updates.md)
+[Updating an installed game](updates.md), [The swarm outlives a release](the-swarm-outlives-a-release.md)
 
 ## 13. The protocol does no I/O, and an outside checker judges every run
 

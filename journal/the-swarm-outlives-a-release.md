@@ -22,67 +22,46 @@ We chose A. It needs a name for an object on the wire:
 
 ## The design
 
-**A swarm** is the releases of one game that have the same origins' keys, admission, openness, key interval, skew and block length. `Manifest::swarm` hashes those.
-Keys, tripwires, pages, stamps, logs, surveys and vouchers are signed for the swarm. A plain patch, or a release from before ledgers, is a swarm by itself, whose id is the patch's. Its formats do not change, so all that users have stored opens as before.
-A release with other terms begins another swarm, and its driver starts another node.
+[The specification](../docs/protocol/swarms.md) has the rules. These are the reasons for them.
 
-**A node holds releases.** It starts with one, and its driver adds and removes others. One of them **leads**: a player fetches, confirms and saves that one, and the node dials under its name.
-The node's **catalogue** gives each distinct object a number, for good. The first release's numbers are its generations, and later objects are appended. Inside the node and towards its driver, "generation" means that number.
+**A swarm** is the releases of one game whose terms agree. Keys, pages, stamps, logs and vouchers are signed for it. A plain patch, or a release from before ledgers, is a swarm by itself, so all that users have stored opens as before.
 
-**On a link** each end lists the releases that it holds, each with a slot of its own choosing. An object is named `slot << 20 | generation`, by the *receiver's* slot, so no lane can overtake the list that explains a name.
-One module translates at the node's edge. No signature covers such a name. The handshake still names one release, the caller's lead, and a node answers under all that it holds. So the desk still answers for a release that is not served.
+**A node's catalogue** gives each distinct object a number, for good. Inside the node and towards its driver, "generation" means that number, so trade, checking and justice hardly changed.
+One module, `reach`, translates at the node's edge, and holds back whatever a link may not hear of. Secrecy and withdrawal are that one rule.
 
-**A link's reach** is the objects of the releases that both ends hold, that are not withdrawn, and that the neighbour's ticket has covered at some time on this link. Ranks, hints, blocks, pages, reviews and suspects go only to a link that reaches their object. A link that reaches nothing for four intervals is closed.
+**Statements** keep one machine for each release, since places, withdrawals and questions belong to a release. Only the lead's trades ledgers.
 
-| the issue asks | the answer |
+| what must hold | why it does |
 | --- | --- |
-| Links, tickets, checked blocks and expulsions outlast a promotion, a rollback and a rollout | The node does. A game's ticket covers each new release. A ticket for one release still works, and travels beside that release in the list. Unfinished generations that the new lead does not want are closed, and their unchecked blocks still get a verdict. |
-| A player serves every object that it has | What was whole stays whole when the lead changes. At a start, `Selection::kept` names what is on the disk and not wanted. It is hashed when first served. In a rollout, a player holds both releases. |
-| A proof needs only the publisher's signed data, and cannot be replayed or redefined | A block's signature covers the game, a date, and its object's hash, length and block length. That claim is true or false whatever any manifest says. The proof carries the object, so any release of the game verifies it, even one that does not list the object. |
-| Tags and masks stay unique | Masks are drawn from the key and the object's hash and length, and a page's signature covers those. The same object has the same page in every release, and no two objects share a mask. |
-| A withdrawn release's own objects stop being served | It leaves every reach at once, blocks that wait to leave are recalled, and no stamp confirms it. The node stops altogether only when all that it holds is withdrawn and its driver's patience has run out. |
-| Sealed releases and other channels do not leak | The reach. A sealed release's own objects are ciphertext, and the link never carries a manifest. A proof shows 1 KiB of an object to the whole swarm, but only a peer that was admitted to that object can cause one, and it could publish the object anyway. |
-| An expelled key stays out | Proofs are for the game, and are kept in the game's folder. Logs are for the swarm. In a new swarm the origins list their proofs again. |
-| What is stored about culprits is bounded | A proof or a log lapses 90 days after its date, by the date of the ledger. That is eleven times a usual ticket's life. |
-| The owner can void expulsions since a date | The date has the signer's time, and how many amnesties it knew. An amnesty voids a proof whose signer did not know of it, and whose time is not before its start. It voids every earlier log, and origins list again what still stands. `revoke` of an origin adds an amnesty. |
-| Allowances | One account for each key and swarm. The allowance is 1.2 times the largest release, and begins anew at each promotion, as it did when each release had its own. |
+| Links, tickets, checked blocks and expulsions outlast a release | The node does. A game's ticket covers each new release. |
+| A player serves every object that it has | What was whole stays whole when the lead changes. At a start, `Selection::kept` names what is on the disk and not wanted. |
+| A proof needs only the publisher's data, and cannot be replayed or redefined | A block's signature covers the game and the object, which is true or false whatever any manifest says. |
+| Tags and masks stay unique | Masks are drawn from the key and the object. The same object has the same page in every release, and no two share a mask. |
+| What is stored about culprits is bounded | A proof or a log lapses after 90 days, which is eleven times a usual ticket's life. |
+| The owner can void expulsions | An amnesty in the ledger names a span of dates. |
+| An allowance is for a release | It is 1.2 times the largest release, and begins anew at each promotion, as it did when each release had its own swarm. |
 
-A polluter chooses its blocks' dates. So a receiver drops, without blame, a block whose proof would be void or over 30 days old by its ledger, or that is over an hour ahead of a clock that a stamp has checked.
+## What two reviews found
 
-**Statements** keep one machine for each release, since places, withdrawals and questions belong to a release. Only the lead's trades ledgers. A stamp has a word for each release that its origin holds.
+Two reviewers attacked the first design independently, before it was built. It dated a block by its signer's clock and by how many amnesties it knew.
 
-## The interface
+| finding | answer |
+| --- | --- |
+| A ledger that is signed far in the future makes every honest block too old. The thief of an origin's key can put its victims' clocks back, out of an amnesty's span. A count of amnesties is ambiguous after a fork. | A block's date is the time of its signer's ledger, and no clock. Revoking an origin's key pardons from the beginning. |
+| A culprit can make proofs against its own keys with dates that never lapse. | Dates far ahead of both the ledger and the clock are ignored. |
+| A ticket for one release cannot be checked under another, so its holder could not be convicted there. | Such a ticket now names its release. |
+| Old vouchers would count against a new allowance. | A voucher has a period. |
+| A granted key's thief, or a handover, needs an amnesty too. A push that changes the block length begins another swarm unawares. | Left to the studio's commands. |
+| A player stays linked to an origin's node for the old release, and cannot call the same key twice. | It leaves an origin that lacks its lead. |
+| At a rollback, links share nothing until both ends have the older manifest. | Links are kept while a peer waits for a successor. |
+| An update deletes objects that the node believes whole, and labels lie with a release. | `Input::Deleted`, and the store moves the labels when the lead changes. |
+| A reused slot would have a block in flight fail its signature. The same hash with another length would share a file. | Slots are never reused, and the catalogue refuses such a release. |
+| A newcomer that holds only the hotfix shares nothing with those who have yet to hear of it. | Not met. Naming objects without a common release would cost the secrecy of channels, and the ledger spreads in a few round trips. |
 
-```rust
-// patchswarm_trust
-Manifest::swarm(&self) -> PatchId            // equal for releases that one node can hold
-Catalogue::new(&Manifest), .with(&Manifest) -> Option<Catalogue>   // None: another swarm, or full
-Catalogue::number(release, generation) -> Option<u32>, .generation(release, number) -> Option<u32>
-Catalogue::manifest() -> &Arc<Manifest>      // its layout() and object(number) are the catalogue's
-Proof::verify(&Manifest)                     // any release of the game; ProofError::Void if lapsed or pardoned
+## Limits
 
-// patchswarm_protocol
-pub struct Holding { manifest: Arc<Manifest>, leads: bool, ticket: Option<Ticket>,
-                     selection: Option<Selection>, stored: Stored, places: Vec<Place> }
-pub struct Selection { payload, generations, held_max, kept: BTreeSet<u32> }  // by the release's own generations
-Input::Hold(Box<Holding>)        // again for a held release: makes it lead, or replaces its selection
-Input::LetGo(PatchId)            // never the last one
-Input::AwaitSuccessor(Duration)  // how long links are kept once everything is withdrawn; zero until told
-Input::StatementsOf(PatchId, Heard), Output::StatementsOf(PatchId, Order)  // the untagged ones are the first release's
-Output::ReviewProofs(Arc<Manifest>)  // delete the kept proofs that no longer verify, and answer
-Input::ProofsReviewed(Vec<PeerId>)   // with the culprits of the rest
-Event::Hold { release, leads }, Event::LetGo { release }, Event::ReleaseWithdrawn { release }, Event::Pardoned { culprits }
-Node::catalogue() -> &Catalogue, .lead() -> PatchId, .holds(PatchId) -> bool, .can_hold(&Manifest) -> bool
-Node::is_whole(number) -> bool, .progress_of(PatchId) -> Progress
-Node::number_of(name) -> Option<u32>, .number_sent(link, name) -> Option<u32>, .name_on(link, number) -> Option<u32>  // for attackers
-
-// patchswarm_protocol::store
-pub struct Home { release: PatchId, disk: Arc<dyn Disk>, labels: Option<Arc<dyn Disk>> }  // by that release's own offsets
-Store::holding(&self, &Catalogue, &[Home]) -> Store
-```
-
-- After `Input::Hold`, and before it runs any further job, the driver makes the next store with `Store::holding`. An object lives in the first home that lists it, or else where it did. Jobs on the older store may still finish, so an object that changes its home must be the same bytes in both.
-- A source wants all of every release. A player wants its lead's selection alone, and of other releases it only keeps. `Output::Save` is for the lead, and comes again after each `Hold` that leads.
-- `Stored` speaks only of objects that the node does not have yet.
-- `Event::Withdrawn` and `is_withdrawn` still mean that the node has stopped for good. It then holds nothing further.
-- The driver answers handshakes under the `alpn` of every held release, withdrawn or not, and dials under the lead's.
+- A proof shows 1 KiB of its object to the whole swarm, also if that is a private beta's.
+- Blocks that the transport already has still leave after a withdrawal.
+- An expulsion under a ledger that is over 90 days old lapses at the next promotion. Its culprit is expelled again at its next bad block.
+- A catalogue never shrinks while its node runs. At 4,096 releases or 2^20 objects the driver starts another node.
+- An origin draws introductions from all its players, so those of a small beta get few.

@@ -9,13 +9,13 @@ use ed25519_dalek::{Signer, SigningKey};
 use patchswarm_coding::Coefficients;
 use patchswarm_net::wire::Note;
 use patchswarm_protocol::Role;
-use patchswarm_protocol::wire::{Filing, Finding, Lane, Message, SHARDS, Way};
+use patchswarm_protocol::wire::{Filing, Finding, Lane, Listed, Message, SHARDS, Way};
 use patchswarm_trust::{
-    Change, Digest, Entry, EntryKind, Giver, Identity, Layout, Listing, Manifest, PatchKind,
-    PeerId, Proof, Standing, Statement, Survey, Ticket, Voucher,
+    Block, Change, Digest, Entry, EntryKind, Game, Giver, Identity, Layout, Listing, Manifest,
+    Object, PatchKind, PeerId, Proof, Standing, Statement, Survey, Terms, Ticket, Voucher,
 };
 
-use crate::rig::{Flaw, Launch, ORIGIN, PUBLISHER, Rig, id, identity};
+use crate::rig::{ADMISSION, Flaw, Launch, ORIGIN, PUBLISHER, Rig, id, identity};
 use crate::tagged;
 
 const MANIFEST: u8 = 0;
@@ -28,11 +28,22 @@ const STATEMENT: u8 = 6;
 
 static LAUNCH: LazyLock<Launch> = LazyLock::new(|| Launch::of_generations(3));
 
+/// A release in a game's swarm, whose proofs carry an object and a date.
+static RELEASE: LazyLock<Manifest> = LazyLock::new(|| {
+    let game = Some(Game::new(id(PUBLISHER), "kestrel"));
+    let terms = Terms { game, ..LAUNCH.manifest.terms().clone() };
+    Manifest::sign_objects(&[Object::of(OBJECT)], b"", [0; 16], 64, terms, &identity(PUBLISHER))
+        .unwrap()
+});
+const OBJECT: &[u8] = &[7; 2000];
+
 pub fn run(input: &[u8]) {
     match input {
         [MANIFEST, bytes @ ..] => manifest(bytes),
         [SIGNED_MANIFEST, values, bytes @ ..] => signed_manifest(*values, bytes),
-        [MESSAGE, frame @ ..] => message(frame),
+        [MESSAGE, frame @ ..] => {
+            [&LAUNCH.manifest, &RELEASE].into_iter().for_each(|it| message(it, frame))
+        }
         [NOTE, bytes @ ..] => note(bytes),
         [EVIDENCE, bytes @ ..] => evidence(bytes),
         [STATEMENT, bytes @ ..] => statement(bytes),
@@ -94,13 +105,26 @@ pub fn seeds() -> Vec<Vec<u8>> {
         messages.push(Message::Statement(Box::new(statement)));
     }
     messages.extend(billing_messages());
+    let ticket = Ticket::issue(&RELEASE, &id(2), &identity(ADMISSION)).naming(&RELEASE);
+    let (block, header) =
+        Block::sign(&RELEASE, &identity(2), 0, Coefficients::unit(0), vec![1; 64].into());
+    let header = header.with_ticket(ticket.clone().into());
+    let proof = Proof::build(&RELEASE, &header, &block.payload, OBJECT).unwrap().proof().clone();
+    seeds.extend([tagged(EVIDENCE, proof.to_bytes()), tagged(KEY_TEXT, ticket.to_string())]);
+    let releases = vec![Listed { ticket: Some(ticket), ..Listed::only(&RELEASE).remove(0) }];
+    messages.extend([
+        Message::Block(block),
+        Message::Proof(Box::new(proof)),
+        Message::Releases { releases, payload: 1 },
+    ]);
     messages.extend(rig.sent.into_iter().map(|(_, message)| message));
     seeds.extend(messages.iter().map(|message| tagged(MESSAGE, message.encode())));
     seeds
 }
 
 fn billing_messages() -> [Message; 5] {
-    let voucher = Voucher::sign(&LAUNCH.manifest, &identity(2), Giver::new(&id(ORIGIN), true), 9, 0);
+    let voucher =
+        Voucher::sign(&LAUNCH.manifest, &identity(2), Giver::new(&id(ORIGIN), true), 9, 0);
     let (taker, ticket) = (id(2), Some(LAUNCH.ticket(2)));
     let filing = Filing { taker, voucher, ticket, sharers: 1, wants_clearing: true, path: vec![1] };
     [
@@ -149,8 +173,7 @@ fn signed_manifest(values: u8, bytes: &[u8]) {
     manifest(&[body, &signature.to_bytes(), values].concat());
 }
 
-fn message(frame: &[u8]) {
-    let manifest = &LAUNCH.manifest;
+fn message(manifest: &Manifest, frame: &[u8]) {
     for lane in [Lane::Control, Lane::Evidence, Lane::Bulk] {
         let Ok(message) = Message::decode(lane, frame) else { continue };
         assert_eq!(message.lane(), lane);
@@ -184,7 +207,10 @@ fn note(bytes: &[u8]) {
 fn evidence(bytes: &[u8]) {
     let Ok(proof) = Proof::from_bytes(bytes) else { return };
     assert_eq!(Proof::from_bytes(&proof.to_bytes()).as_ref(), Ok(&proof));
-    _ = proof.verify(&LAUNCH.manifest);
+    _ = proof.clone().verify(&LAUNCH.manifest);
+    if let Ok(proof) = proof.verify(&RELEASE) {
+        assert_eq!(proof.culprit(), id(2));
+    }
 }
 
 /// Signed again as well, so that the fuzzer reaches what lies behind the signature.

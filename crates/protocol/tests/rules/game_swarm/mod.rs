@@ -1,6 +1,7 @@
 //! A game's swarm outlives its releases.
 
 mod expulsions;
+mod lies;
 mod random;
 mod rig;
 mod secrecy;

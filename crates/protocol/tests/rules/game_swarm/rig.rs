@@ -38,12 +38,16 @@ pub(super) type Content = u8;
 
 type Objects = Arc<Mutex<BTreeMap<Digest, Vec<u8>>>>;
 
+pub(super) type Lie = Box<dyn FnMut(Message) -> Vec<Message>>;
+
 pub(super) struct Swarm {
     pub(super) peers: BTreeMap<Name, Peer>,
     pub(super) ledger: Ledger,
     /// Those who spoil every block that they send, and all who ever have.
     pub(super) polluters: BTreeSet<Name>,
     pub(super) guilty: BTreeSet<PeerId>,
+    /// Whose messages are replaced, and how.
+    pub(super) liar: Option<(Name, Lie)>,
     pub(super) rng: ChaCha8Rng,
     now: Now,
     /// Each end of each link, and what it has yet to be given.
@@ -111,11 +115,11 @@ impl Swarm {
     pub(super) fn new(first: &Manifest, seed: u64) -> Self {
         let mut draft = Draft::new(game(), ChangeId([0; 16]));
         draft.set_channel(LIVE, ChannelState { live: Some(first.id()), ..Default::default() });
-        let (peers, polluters, guilty, ends) = Default::default();
+        let (peers, polluters, guilty, liar, ends, links_made) = Default::default();
         let ledger = draft.sign(&identity(PUBLISHER), START_MS).unwrap();
         let now = Now { monotonic: Time::ZERO, wall_ms: START_MS, record_us: 0 };
         let mut swarm =
-            Self { peers, ledger, polluters, guilty, rng: rng(seed), now, ends, links_made: 0 };
+            Self { peers, ledger, polluters, guilty, liar, rng: rng(seed), now, ends, links_made };
         swarm.start(ORIGIN, Role::Origin, first, |_| {});
         swarm
     }
@@ -369,6 +373,7 @@ impl Swarm {
                         .for_each(|it| self.post(name, link, Message::UrgentProof(it.into())));
                 }
                 Output::Close(link) => closed.push(link),
+                Output::Event(_) if self.liar.as_ref().is_some_and(|it| it.0 == name) => {}
                 Output::Event(event) => peer.note(event, &self.guilty),
                 other => answers.extend(peer.answer(other)),
             }
@@ -398,7 +403,11 @@ impl Swarm {
         }
         let message = Message::decode(message.lane(), &message.encode()).unwrap();
         if let Some(&(to, _)) = self.ends.get(&(from, link)) {
-            self.ends.get_mut(&(to, link)).unwrap().1.push_back(message);
+            let queue = &mut self.ends.get_mut(&(to, link)).unwrap().1;
+            match self.liar.as_mut().filter(|it| it.0 == from) {
+                Some((_, lie)) => queue.extend(lie(message)),
+                None => queue.push_back(message),
+            }
         }
     }
 }
