@@ -6,17 +6,15 @@ The studio has only the shipped commands and a static web server. The servers ar
 import contextlib
 import itertools
 import json
-import os
 import random
 import shutil
 import signal
 import sys
-import tempfile
 import time
 from pathlib import Path
 
 from players import Player, attacker
-from processes import Event, Process, check, run, until
+from processes import Event, Process, check, run, until, workplace
 from studio import CHANNELS, MIB, Studio, write
 
 LIVE = Path("www/live.channel")
@@ -234,16 +232,7 @@ class Month:
         until(lambda: json.loads(self.studio.dashboard("api/overview"))["verdict"] == "fine", "a dashboard with no problem")
 
 
-def main() -> None:
-    os.environ["PATH"] = f"{Path(sys.argv[1]).resolve()}:{os.environ['PATH']}"
-    for name in [name for name in os.environ if name.lower().endswith("_proxy") or name.startswith("PATCHSWARM_")]:
-        del os.environ[name]
-    # So that the processes are killed then too.
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    folder = tempfile.mkdtemp(prefix="patchswarm-month-")
-    os.chdir(folder)
-    os.mkdir("logs")
-    print(f"A studio's month, in {folder}, which is left there if it fails.")
+def play() -> None:
     month, began = Month(), time.monotonic()
     for step in [
         month.the_day_before,
@@ -259,8 +248,8 @@ def main() -> None:
     ]:
         step()
         print(f"{time.monotonic() - began:5.0f} s  ok  {step.__name__.replace('_', ' ')}", flush=True)
-    shutil.rmtree(folder)
 
 
 if __name__ == "__main__":
-    main()
+    with workplace(sys.argv[1], "month"):
+        play()

@@ -44,8 +44,9 @@ def free_port() -> int:
 def write(path: Path, content: bytes) -> None:
     """In one step, since a process may be reading it."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    Path("draft").write_bytes(content)
-    Path("draft").replace(path)
+    draft = Path(f"draft-{threading.get_ident()}")
+    draft.write_bytes(content)
+    draft.replace(path)
 
 
 class Studio:

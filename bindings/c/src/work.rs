@@ -105,6 +105,7 @@ fn update_options(
     owner: &Owner,
 ) -> Result<update::Options, Failure> {
     let Request { manifest, trust, path, .. } = &request;
+    let began_at = std::time::Instant::now();
     let (early, tell) = (owner.controls(), |report| owner.tell_if_room(Told::of_peer(&report)));
     let loaded = match update::load_manifest_unless_stopped(manifest, *trust, path, &early, &tell) {
         Err(update::Error::Stopped | update::Error::CancelledButKept) => {
@@ -124,6 +125,7 @@ fn update_options(
         replace,
         quick,
         disk_max,
+        began_at,
         peer,
         parts: request.parts,
         product: request.product,

@@ -24,14 +24,21 @@ pub(crate) struct OriginArgs {
     pub(crate) source: SeedArgs,
     /// The origin-N.key that `release` or `publish` wrote for this origin
     #[arg(long, value_name = "FILE")]
-    key: PathBuf,
-    /// The most that one peer may send through this origin's relay, in Mbit/s [default: 2]
-    #[arg(long, value_name = "N", value_parser = parse_mbit)]
-    relay_mbit: Option<u64>,
+    pub(crate) key: PathBuf,
     /// A game's patchswarm.toml, to read its ledger in the store itself with that store's credentials
     /// [default: the URLs that the ledger names, or the channels that are followed]
     #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
+    pub(crate) config: Option<PathBuf>,
+    #[command(flatten)]
+    pub(crate) own: OriginOnlyArgs,
+}
+
+/// What `origin` and `serve` both take.
+#[derive(Debug, Args)]
+pub(crate) struct OriginOnlyArgs {
+    /// The most that one peer may send through this origin's relay, in Mbit/s [default: 2]
+    #[arg(long, value_name = "N", value_parser = parse_mbit)]
+    relay_mbit: Option<u64>,
     // Off by default: see `OriginConfig::trusts_disk`.
     /// Confirm updates after a reboot with no source and no `vouch`; never restore this disk from a backup then
     #[arg(long)]
@@ -39,7 +46,7 @@ pub(crate) struct OriginArgs {
     /// A time server for the stamps to quote, as nts://HOST[:PORT] or ntp://HOST[:PORT]; best given three
     /// times [default: those in --config, or this machine's clock]
     #[arg(long = "time-server", value_name = "URL")]
-    pub(crate) time_servers: Vec<String>,
+    time_servers: Vec<String>,
 }
 
 #[derive(Debug, Args)]
@@ -132,7 +139,7 @@ pub(crate) struct PeerArgs {
     trust_source: bool,
     /// The folder for this peer's identity, proofs and progress [default: OUTPUT.state for get,
     /// DIR/.patchswarm/state for update, PATH.seed-state for seed, KEY.state for origin, and
-    /// STORE/state with --follow]
+    /// STORE/state with --follow; serve needs it, and keeps its releases there too]
     #[arg(long, value_name = "DIR")]
     pub(crate) state: Option<PathBuf>,
     /// The address to listen on [default: any free port, or an origin's port in the manifest]
@@ -225,32 +232,30 @@ fn parse_public_address(text: &str) -> Result<SocketAddrV4, &'static str> {
     )
 }
 
-impl OriginArgs {
-    pub(crate) fn config(&self, peer: &PeerArgs) -> OriginConfig {
-        let (key, settings) = (self.key.clone(), self.config.clone());
-        OriginConfig {
-            key,
-            trusts_disk: self.trust_disk,
-            settings,
-            listen: peer.listen,
-            limits: peer.limits(),
-        }
+impl OriginOnlyArgs {
+    pub(crate) fn config(
+        &self,
+        key: &Path,
+        settings: Option<PathBuf>,
+        peer: &PeerArgs,
+    ) -> OriginConfig {
+        let (listen, limits) = (peer.listen, peer.limits());
+        OriginConfig { key: key.into(), trusts_disk: self.trust_disk, settings, listen, limits }
     }
 
-    /// Adds what only an origin's peer has.
-    pub(crate) fn complete(&self, options: Options) -> Options {
-        let relay_limit = self.relay_mbit.unwrap_or(Options::RELAY_LIMIT);
-        Options { relay_limit, ..options }
-    }
-
-    /// Those on the command line, or else those in the game's settings.
-    pub(crate) fn time_servers(&self) -> Result<Vec<String>, patchswarm_studio::Error> {
-        let servers = match self.config.as_ref().filter(|_| self.time_servers.is_empty()) {
+    /// Returns what adds to a peer's options all that only an origin has. Time servers on the command line win over
+    /// those in the game's `settings`.
+    pub(crate) fn completion(
+        &self,
+        settings: Option<&Path>,
+    ) -> Result<impl Fn(Options) -> Options + Sync + use<>, patchswarm_studio::Error> {
+        let servers = match settings.filter(|_| self.time_servers.is_empty()) {
             Some(path) => patchswarm_store::Settings::read(path)?.time_servers,
             None => self.time_servers.clone(),
         };
         patchswarm_runtime::check_time_servers(&servers)?;
-        Ok(servers)
+        let relay_limit = self.relay_mbit.unwrap_or(Options::RELAY_LIMIT);
+        Ok(move |options| Options { relay_limit, time_servers: servers.clone(), ..options })
     }
 }
 

@@ -8,8 +8,10 @@ use clap_complete::Shell;
 use crate::args::{GetArgs, OriginArgs, PeerArgs, SeedArgs};
 use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
+use crate::service::ServeArgs;
 use crate::studio::keys::{GrantArgs, RevokeArgs};
 use crate::studio::named::{InitArgs, ListArgs, PushArgs, RepairArgs, RollbackArgs};
+use crate::studio::service::{AccountArgs, LaunchArgs, SeedersArgs};
 use crate::studio::{
     AmendArgs, ListSeedersArgs, PromoteArgs, RenewArgs, UnlockArgs, VouchArgs, WithdrawArgs,
 };
@@ -33,6 +35,16 @@ pub(crate) enum Command {
     Rollback(RollbackArgs),
     /// Show the channels and releases in the game's store
     List(ListArgs),
+    /// Run a game's server: an origin with the service that gives tickets, or with --join a seeder
+    Serve(ServeArgs),
+    /// Show a launch's waits, seeders and bill, or change its least speed
+    Launch(LaunchArgs),
+    /// Show the seeders that have enrolled, or revoke one
+    Seeders(SeedersArgs),
+    /// Keep an account and all its machines out of the swarm
+    Ban(AccountArgs),
+    /// Lift an account's ban, and free its machines' places
+    Unban(AccountArgs),
     /// Compress a game's build, make deltas from older ones, and sign it all with new keys
     Release(ReleaseArgs),
     /// Make a release the live one of a channel, which players and servers follow
@@ -107,6 +119,7 @@ impl Command {
     pub(crate) fn peer(&self) -> Option<&PeerArgs> {
         match self {
             Self::Origin(OriginArgs { source: args, .. }) | Self::Seed(args) => Some(&args.peer),
+            Self::Serve(args) => Some(&args.peer),
             Self::Get(args) => Some(&args.peer),
             Self::Update(args) => Some(&args.peer),
             _ => None,

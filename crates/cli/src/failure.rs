@@ -32,6 +32,10 @@ pub(crate) enum Failure {
     Http(#[from] patchswarm_monitor::ListenError),
     #[error(transparent)]
     Server(#[from] patchswarm_server::Error),
+    #[error(transparent)]
+    Service(#[from] patchswarm_service::Error),
+    #[error("no URL can be made of the origin {0}; give its service's with --service")]
+    NoServiceUrl(String),
     #[error("stopped before the patch was saved; run the same command again to resume")]
     Unfinished,
     #[error("stopped before the patch was saved, and deleted the unfinished download as asked")]
@@ -55,6 +59,8 @@ impl Failure {
             Self::Runtime(error) => error.code(),
             Self::Http(error) => error.code(),
             Self::Server(error) => error.code(),
+            Self::Service(error) => error.code(),
+            Self::NoServiceUrl(_) => Code::Usage,
             Self::Update(error) => error.code(),
             Self::Studio(error) => error.code(),
             Self::Differs { .. } | Self::NotReady { .. } => Code::Conflict,

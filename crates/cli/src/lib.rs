@@ -18,6 +18,7 @@ mod publish;
 mod release;
 mod screen;
 mod serve;
+mod service;
 mod studio;
 mod ticket;
 mod update;
@@ -34,7 +35,7 @@ pub use command::Cli;
 use command::{Command, EvidenceCommand};
 pub use environment::trim_variables;
 use screen::Voice;
-use studio::named;
+use studio::{named, service as operator};
 
 impl Cli {
     /// Reads the command line and the environment, or says what is wrong with them and exits.
@@ -78,29 +79,7 @@ impl Cli {
 
     /// Runs the command, and says why if it fails.
     pub fn run(self) -> ExitCode {
-        let voice = match &self.command {
-            Command::Origin(OriginArgs { source: args, .. }) | Command::Seed(args) => {
-                Voice::of_server(&args.peer)
-            }
-            Command::Get(args) => Voice::of_player(&args.peer),
-            Command::Update(args) => Voice::of_player(&args.peer),
-            Command::Verify(args) => Voice::with_json(args.json),
-            Command::Status(args) => Voice::with_json(args.common.json),
-            Command::Release(args) => Voice::with_json(args.json),
-            Command::Installed(args) => Voice::with_json(args.json),
-            Command::Init(args) => Voice::with_json(args.common.json),
-            Command::Push(args) => Voice::with_json(args.common.json),
-            Command::Rollback(args) => Voice::with_json(args.common.json),
-            Command::Withdraw(args) => Voice::with_json(args.common.json),
-            Command::Amend(args) => Voice::with_json(args.common.json),
-            Command::Unlock(args) => Voice::with_json(args.common.json),
-            Command::List(args) => Voice::with_json(args.common.json),
-            Command::Grant(args) => Voice::with_json(args.common.json),
-            Command::Revoke(args) => Voice::with_json(args.json),
-            Command::Repair(args) => Voice::with_json(args.json),
-            Command::Promote(args) => Voice::with_json(args.json),
-            _ => Voice::default(),
-        };
+        let voice = self.voice();
         // Packing a build goes through buffers of many megabytes, which the allocator's own rule suits.
         if !matches!(self.command, Command::Release(_) | Command::Push(_) | Command::Publish(_)) {
             patchswarm_runtime::reuse_freed_blocks();
@@ -119,6 +98,11 @@ impl Cli {
             Command::Amend(args) => studio::amend(args),
             Command::Origin(args) => serve::serve(&args.source, Some(&args), voice),
             Command::Seed(args) => serve::serve(&args, None, voice),
+            Command::Serve(args) => service::serve(&args, voice),
+            Command::Launch(args) => operator::launch(&args),
+            Command::Seeders(args) => operator::seeders(&args),
+            Command::Ban(args) => operator::ban(&args),
+            Command::Unban(args) => operator::unban(&args),
             Command::Get(args) => get::get(&args, voice),
             Command::Release(args) => release::release(args),
             Command::Promote(args) => studio::promote(args),
@@ -141,6 +125,36 @@ impl Cli {
         }
         outlet::drain();
         result.map_or_else(|failure| failure.exit_code().into(), |()| ExitCode::SUCCESS)
+    }
+
+    fn voice(&self) -> Voice {
+        match &self.command {
+            Command::Origin(OriginArgs { source: args, .. }) | Command::Seed(args) => {
+                Voice::of_server(&args.peer)
+            }
+            Command::Serve(args) => Voice::of_server(&args.peer),
+            Command::Launch(args) => Voice::with_json(args.common.json),
+            Command::Seeders(args) => Voice::with_json(args.common.json),
+            Command::Ban(args) | Command::Unban(args) => Voice::with_json(args.common.json),
+            Command::Get(args) => Voice::of_player(&args.peer),
+            Command::Update(args) => Voice::of_player(&args.peer),
+            Command::Verify(args) => Voice::with_json(args.json),
+            Command::Status(args) => Voice::with_json(args.common.json),
+            Command::Release(args) => Voice::with_json(args.json),
+            Command::Installed(args) => Voice::with_json(args.json),
+            Command::Init(args) => Voice::with_json(args.common.json),
+            Command::Push(args) => Voice::with_json(args.common.json),
+            Command::Rollback(args) => Voice::with_json(args.common.json),
+            Command::Withdraw(args) => Voice::with_json(args.common.json),
+            Command::Amend(args) => Voice::with_json(args.common.json),
+            Command::Unlock(args) => Voice::with_json(args.common.json),
+            Command::List(args) => Voice::with_json(args.common.json),
+            Command::Grant(args) => Voice::with_json(args.common.json),
+            Command::Revoke(args) => Voice::with_json(args.json),
+            Command::Repair(args) => Voice::with_json(args.json),
+            Command::Promote(args) => Voice::with_json(args.json),
+            _ => Voice::default(),
+        }
     }
 
     fn definition() -> clap::Command {

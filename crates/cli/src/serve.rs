@@ -1,11 +1,11 @@
-//! `patchswarm origin` and `patchswarm seed`.
+//! `patchswarm origin` and `patchswarm seed`, and the server that `serve` runs too.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use patchswarm_monitor::Monitor;
 use patchswarm_protocol::Role;
-use patchswarm_runtime::{Options, files};
-use patchswarm_server::{Config, Event};
+use patchswarm_runtime::{Controls, Options, Trust, files};
+use patchswarm_server::{Config, Event, OriginConfig, Releases};
 use serde_json::json;
 
 use crate::args::{OriginArgs, PeerArgs, SeedArgs};
@@ -13,47 +13,71 @@ use crate::failure::Failure;
 use crate::orders::Steering;
 use crate::screen::{Screen, Voice};
 
+/// What differs between the commands that run a server.
+pub(crate) struct Server<'a> {
+    pub(crate) releases: Releases,
+    pub(crate) origin: Option<OriginConfig>,
+    pub(crate) trust: Trust,
+    pub(crate) state: Option<PathBuf>,
+    pub(crate) monitor: Monitor,
+    /// Adds to the options of each peer that starts.
+    pub(crate) complete: &'a (dyn Fn(Options) -> Options + Sync),
+}
+
 pub(crate) fn serve(
     args: &SeedArgs,
     origin: Option<&OriginArgs>,
     voice: Voice,
 ) -> Result<(), Failure> {
-    let peer = &args.peer;
+    let (peer, role) = (&args.peer, if origin.is_some() { Role::Origin } else { Role::Seeder });
     peer.log.install();
-    if origin.is_some() && peer.public_address.is_some() {
-        tracing::warn!(
-            "an origin ignores --public-address, since players call the one in the release"
-        );
-    }
-    let time_servers = origin.map(OriginArgs::time_servers).transpose()?.unwrap_or_default();
-    let options = |location: &Path, loaded, part, state| {
-        let options = peer.options_for(location, loaded, part, state)?;
-        Ok(match origin {
-            Some(origin) => {
-                origin.complete(Options { time_servers: time_servers.clone(), ..options })
-            }
-            None => options,
-        })
-    };
-    let config = Config {
+    let completion = origin.map(|it| it.own.completion(it.config.as_deref())).transpose()?;
+    let server = Server {
         releases: args.releases(),
-        origin: origin.map(|it| it.config(peer)),
+        origin: origin.map(|it| it.own.config(&it.key, it.config.clone(), peer)),
         trust: peer.trust(),
         state: peer.state.clone(),
-        http: peer.http.endpoint(),
-        monitor: Monitor::new(if origin.is_some() { Role::Origin } else { Role::Seeder }),
-        options: &options,
+        monitor: Monitor::new(role),
+        complete: &|options| completion.iter().fold(options, |options, complete| complete(options)),
     };
-    tune_process(config.role());
+    tune_process(role);
     if args.store.is_some() {
         patchswarm_runtime::share_a_few_heaps();
         // Each release reads it afresh, but a wrong path should end the command now.
         peer.ticket.as_deref().map(files::read_ticket).transpose()?;
     }
-    let controls = Steering::start(peer)?.controls();
-    patchswarm_server::run(&config, &controls, &|event| show(event, peer, voice))?;
+    server.run(peer, &Steering::start(peer)?.controls(), voice)?;
     Screen::of_process(voice).show_end();
     Ok(())
+}
+
+impl Server<'_> {
+    pub(crate) fn run(
+        self,
+        peer: &PeerArgs,
+        controls: &Controls,
+        voice: Voice,
+    ) -> Result<(), Failure> {
+        let Self { releases, origin, trust, state, monitor, complete } = self;
+        if origin.is_some() && peer.public_address.is_some() {
+            tracing::warn!(
+                "an origin ignores --public-address, since players call the one in the release"
+            );
+        }
+        let options = |location: &Path, loaded, part, state| {
+            peer.options_for(location, loaded, part, state).map(complete)
+        };
+        let config = Config {
+            releases,
+            origin,
+            trust,
+            state,
+            http: peer.http.endpoint(),
+            monitor,
+            options: &options,
+        };
+        Ok(patchswarm_server::run(&config, controls, &|event| show(event, peer, voice))?)
+    }
 }
 
 fn show(event: Event, args: &PeerArgs, voice: Voice) {

@@ -1,7 +1,7 @@
 //! `patchswarm update`, `status`, `verify` and `installed`.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clap::Args;
 use indicatif::HumanBytes;
@@ -154,6 +154,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let &UpdateArgs {
         ref install, linger, allow_older, replace, quick, max_disk: disk_max, ..
     } = args;
+    let began_at = Instant::now();
     args.peer.log.install();
     crate::serve::tune_process(patchswarm_protocol::Role::Player);
     let steering = Steering::start(&args.peer)?;
@@ -190,6 +191,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
         parts: args.parts.clone(),
         fetch_only,
         disk_max,
+        began_at,
         peer,
     };
     let mut updater = Updater::start(options)?;
@@ -197,19 +199,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     site.iter().for_each(|site| screen.show_http(site.address()));
     let mut ticket_file = args.peer.ticket.clone();
     while let Some(report) = updater.next_report() {
-        let for_monitor = match &report {
-            Report::Peer(report) => Some((**report).clone()),
-            &Report::Saved { swarm_bytes, mirror_bytes, .. }
-            | &Report::Fetched { swarm_bytes, mirror_bytes, .. } => {
-                Some(runtime::Report::Saved { swarm_bytes, mirror_bytes, confirmed: true })
-            }
-            Report::Phase { phase, .. } if *phase != Phase::Downloading => {
-                monitor.note_other_work(patch);
-                None
-            }
-            _ => None,
-        };
-        for_monitor.iter().for_each(|report| monitor.observe(patch, report));
+        tell_the_monitor(&monitor, patch, &report);
         show(&mut screen, &report, &args.install);
         if let Report::NeedsTicket { .. } = report
             && let Some(path) = ticket_file.take()
@@ -220,6 +210,22 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     updater.wait().map_err(told)?;
     screen.show_end();
     Ok(())
+}
+
+fn tell_the_monitor(monitor: &Monitor, patch: patchswarm_trust::PatchId, report: &Report) {
+    let for_monitor = match report {
+        Report::Peer(report) => Some((**report).clone()),
+        &Report::Saved { swarm_bytes, mirror_bytes, .. }
+        | &Report::Fetched { swarm_bytes, mirror_bytes, .. } => {
+            Some(runtime::Report::Saved { swarm_bytes, mirror_bytes, confirmed: true })
+        }
+        Report::Phase { phase, .. } if *phase != Phase::Downloading => {
+            monitor.note_other_work(patch);
+            None
+        }
+        _ => None,
+    };
+    for_monitor.iter().for_each(|report| monitor.observe(patch, report));
 }
 
 fn load(

@@ -1,6 +1,7 @@
 // Polls the origin and fills in the page.
 
 import { bars, lines } from "./charts.js";
+import { showDelivery } from "./delivery.js";
 import { bitRate, bytes, count as countOf, duration, percent, rough, timeLeft, whole } from "./format.js";
 import { showFailures, showReleases, showServers, showVerdict } from "./overview.js";
 import { element, fillTable, hasChanged, show } from "./page.js";
@@ -134,6 +135,7 @@ function showRelease(launch) {
   element("details").hidden = !launch;
   if (!launch) return;
   showOrigin(launch);
+  showDelivery(launch);
   showServers(launch);
   showFailures(launch);
   if (launch.swarm) showSwarm(launch);

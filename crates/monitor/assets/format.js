@@ -30,6 +30,12 @@ export function count(swarm, { value, margin }) {
   return value ? `≈ ${rough(value)}` : `< ${rough(margin)}`;
 }
 
+export function wait(seconds) {
+  if (seconds === null) return "–";
+  if (seconds < 100) return `${rough(seconds)} s`;
+  return seconds < 6000 ? `${rough(seconds / 60)} min` : `${rough(seconds / 3600)} h`;
+}
+
 export function timeLeft(swarm, which) {
   if (!swarm?.time_left) return "–";
   const seconds = swarm.time_left[which];

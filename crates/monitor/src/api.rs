@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use crate::board::Board;
 use crate::health::Health;
 use crate::launch::Launch;
-use crate::problems;
+use crate::{delivery, problems};
 
 /// A full launch expels thousands, who are listed this many at a time.
 const EXPULSIONS_PER_PAGE: usize = 25;
@@ -83,6 +83,7 @@ pub(crate) fn launch(launch: &Launch, board: &Board, now: Instant) -> Value {
         "studio_share": board.history.studio_share(),
         "mirror_share": board.history.mirror_share(),
         "history": board.history.points,
+        "delivery": delivery::figures(launch, Some(manifest.id())),
     })
 }
 

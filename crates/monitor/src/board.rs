@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use patchswarm_protocol::{Census, Role};
+use patchswarm_runtime::files::read_own;
 use patchswarm_runtime::{Options, Report, Status, Totals};
-use patchswarm_trust::{Manifest, PeerId, Terms};
+use patchswarm_trust::{Manifest, PeerId, Proof, Terms};
 use patchswarm_update::Release;
 
 use crate::estimate::Estimate;
@@ -63,6 +64,10 @@ pub(crate) struct Board {
     pub(crate) turned_away: bool,
     pub(crate) withdrawn: bool,
     pub(crate) swarm: Option<Estimate>,
+    /// What the survey before that found.
+    pub(crate) swarm_before: Option<Estimate>,
+    /// Whether any survey has found a seeder.
+    pub(crate) has_had_seeders: bool,
     pub(crate) history: History,
     /// Origins only. One for each proof on disk, so not much longer than the peer's own list.
     pub(crate) expulsions: BTreeMap<PeerId, Expulsion>,
@@ -71,6 +76,12 @@ pub(crate) struct Board {
 pub(crate) struct Expulsion {
     pub(crate) at_ms: u64,
     pub(crate) proof: PathBuf,
+}
+
+/// The proof in this file, unless it has rotted.
+pub(crate) fn read_proof(path: &Path, manifest: &Manifest) -> Option<Proof> {
+    let proof = Proof::from_bytes(&read_own(path).ok()??).ok()?;
+    proof.clone().verify(manifest).ok().map(|_| proof)
 }
 
 impl Board {
@@ -104,6 +115,8 @@ impl Board {
             turned_away: false,
             withdrawn: false,
             swarm: None,
+            swarm_before: None,
+            has_had_seeders: false,
             history: History::default(),
             expulsions: BTreeMap::new(),
         };
@@ -219,6 +232,11 @@ impl Board {
         self.status.is_some_and(|(it, _)| it.detail.verified_bytes >= self.manifest.layout().size())
     }
 
+    /// The port of a server that serves the whole release.
+    pub(crate) fn serves_at(&self) -> Option<u16> {
+        self.port.1.filter(|_| self.is_whole() && !self.withdrawn && !self.is_at_other_work)
+    }
+
     pub(crate) fn failed(&self) -> u64 {
         self.failures.values().copied().map(u64::from).sum()
     }
@@ -248,7 +266,8 @@ impl Board {
             Estimate::of(census, self.release.as_ref().map_or(0, |it| it.index().payloads.len()));
         let sent_bytes = self.status.map_or(0, |(status, _)| status.totals.sent_bytes);
         self.history.add(now - self.started_at, &swarm, sent_bytes);
-        self.swarm = Some(swarm);
+        self.has_had_seeders |= swarm.seeders.value > 0;
+        self.swarm_before = self.swarm.replace(swarm);
     }
 
     /// Those of earlier runs. The peer has verified their proofs by the time it has started.

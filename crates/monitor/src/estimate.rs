@@ -18,6 +18,12 @@ pub(crate) struct Estimate {
     pub(crate) refused: Count,
     pub(crate) keyless: Count,
     pub(crate) stalled: Count,
+    /// The players that are unfinished.
+    #[serde(skip)]
+    pub(crate) downloading: u64,
+    /// The rates of the sampled players that would take more, the slowest first.
+    #[serde(skip)]
+    pub(crate) short_rates: Vec<u64>,
     /// `None` if no player is unfinished.
     pub(crate) time_left: Option<TimeLeft>,
     pub(crate) sources: Sources,
@@ -77,7 +83,12 @@ impl Estimate {
             }
         };
         let players = Vec::from_iter(answers.iter().copied().filter(|it| !it.seeder));
+        let short = players.iter().filter(|it| it.is_short && !it.finished);
+        let mut short_rates = Vec::from_iter(short.map(|it| u64::from(it.bytes_per_s)));
+        short_rates.sort_unstable();
         Self {
+            downloading: count(&|it| !it.seeder && !it.finished).value,
+            short_rates,
             stalled: count(&|it| !it.seeder && it.stalled),
             time_left: TimeLeft::of(&players),
             sources: Sources::of(&players, one_in.into()),
@@ -93,6 +104,17 @@ impl Estimate {
             tenths: std::array::from_fn(|tenth| in_tenth(tenth).value),
             bytes_per_s: sum_of_rates(answers).saturating_mul(one_in.into()),
         }
+    }
+
+    /// How many players would take more, and get less than this rate.
+    pub(crate) fn short_below(&self, rate: u64) -> u64 {
+        self.short_rates.partition_point(|&it| it < rate) as u64 * u64::from(self.one_in)
+    }
+
+    /// The bytes a second that they lack of it.
+    pub(crate) fn lack_below(&self, rate: u64) -> f64 {
+        let lacks = self.short_rates.iter().map(|&it| rate.saturating_sub(it) as f64);
+        lacks.sum::<f64>() * f64::from(self.one_in)
     }
 }
 

@@ -43,6 +43,10 @@ impl History {
         self.share_of(self.sources[2])
     }
 
+    pub(crate) fn mirror_bytes(&self) -> u64 {
+        self.sources[2] as u64
+    }
+
     fn share_of(&self, bytes: f64) -> Option<f64> {
         Some(bytes / self.sources.iter().sum::<f64>()).filter(|it| it.is_finite())
     }

@@ -9,6 +9,7 @@ use patchswarm_runtime::{Code, GameKeeper, KeeperStatus, Totals};
 use patchswarm_trust::{ChannelState, PatchId};
 
 use crate::board::Board;
+use crate::service::ServiceStatus;
 
 #[derive(Clone)]
 pub(crate) struct Shared(Arc<Mutex<Launch>>);
@@ -24,6 +25,10 @@ pub(crate) struct Launch {
     pub(crate) keepers: Vec<GameKeeper>,
     /// The first channel's live release. Until the next has reported, it stays the last.
     pub(crate) main: Option<PatchId>,
+    /// The latest from the studio's service, if this process runs one.
+    pub(crate) service: Option<ServiceStatus>,
+    /// What a seeder could send when any was last listed, in bytes a second.
+    pub(crate) seeder_capacity: Option<u64>,
     /// What the releases that have gone had counted.
     gone: Totals,
 }
@@ -61,6 +66,8 @@ impl Shared {
             channels,
             keepers,
             main: None,
+            service: None,
+            seeder_capacity: None,
             gone,
         })))
     }

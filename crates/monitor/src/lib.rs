@@ -5,6 +5,7 @@
 
 mod api;
 mod board;
+mod delivery;
 mod endpoint;
 mod estimate;
 mod health;
@@ -16,20 +17,23 @@ mod problems;
 mod routes;
 mod server;
 mod servers;
+mod service;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::time::Instant;
 
+use patchswarm_mirror::LazyClient;
 use patchswarm_protocol::Role;
 use patchswarm_runtime::{Code, GameKeeper, Options, Report, without_password};
-use patchswarm_trust::{ChannelState, PatchId};
+use patchswarm_trust::{ChannelState, PatchId, PeerId, Proof};
 
 use board::Board;
 pub use endpoint::{Endpoint, ListenError};
 pub use launch::ChannelStatus;
 use launch::Shared;
 use server::Server;
+pub use service::{Bill, Fleet, Load, Outcome, ServiceStatus, Trouble, Waits};
 
 /// What is known of a process's peers, one for each release. Clones share it.
 #[derive(Clone)]
@@ -119,6 +123,51 @@ impl Monitor {
     /// The keeper of each game that the server carries. Each request asks them afresh.
     pub fn note_keepers(&self, keepers: Vec<GameKeeper>) {
         self.0.lock().keepers = keepers;
+    }
+
+    /// The latest that the studio's service knows.
+    pub fn note_service(&self, status: ServiceStatus) {
+        let (mut launch, fleet) = (self.0.lock(), status.fleet.values().copied().sum::<Fleet>());
+        let capacity = fleet.capacity.checked_div(fleet.listed).filter(|_| fleet.unlimited == 0);
+        launch.seeder_capacity = capacity.or(launch.seeder_capacity);
+        launch.service = Some(status);
+    }
+
+    /// The body of the service's `GET /v1/launch` for this release. It begins any look at a mirror that is due, so
+    /// it must be called within a tokio runtime.
+    pub fn delivery(&self, patch: Option<PatchId>, client: &LazyClient) -> serde_json::Value {
+        probe::look_at_mirrors(&self.0, patch, client);
+        let launch = self.0.lock();
+        let mut figures = delivery::figures(&launch, patch).unwrap_or_default();
+        let mut overview = api::overview(&launch, Instant::now());
+        for field in ["verdict", "problems"] {
+            figures[field] = overview[field].take();
+        }
+        figures
+    }
+
+    /// What this process's peers do.
+    pub fn load(&self) -> Load {
+        let launch = self.0.lock();
+        let sent = launch.boards.iter().map(|(&patch, it)| (patch, it.totals().sent_bytes));
+        Load {
+            serves_at: launch.boards.values().find_map(Board::serves_at),
+            sent_bytes: sent.collect(),
+        }
+    }
+
+    /// An origin's proofs against the culprits that are `wanted`, each read and verified anew. It is `None` for one
+    /// that has rotted.
+    pub fn proofs(&self, wanted: impl Fn(&PeerId) -> bool) -> Vec<(PeerId, Option<Proof>)> {
+        let mut files = Vec::new();
+        for board in self.0.lock().boards.values() {
+            let new = board.expulsions.iter().filter(|(culprit, _)| wanted(culprit));
+            files.extend(new.map(|(&id, it)| (id, it.proof.clone(), board.manifest.clone())));
+        }
+        files
+            .into_iter()
+            .map(|(id, path, manifest)| (id, board::read_proof(&path, &manifest)))
+            .collect()
     }
 }
 

@@ -5,14 +5,14 @@ use std::time::Instant;
 use patchswarm_protocol::Role;
 use patchswarm_runtime::{Status, Totals};
 use patchswarm_trust::PatchId;
-use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, Result, TextEncoder};
+use prometheus::{Counter, CounterVec, Gauge, GaugeVec, Opts, Registry, Result, TextEncoder};
 use serde_json::json;
 
 use crate::board::Board;
 use crate::estimate::Estimate;
 use crate::health::Health;
 use crate::launch::Launch;
-use crate::problems;
+use crate::{delivery, problems};
 
 /// Filled anew for each scrape, so that the peer keeps no metrics that nobody reads.
 struct Sheet(Registry);
@@ -42,6 +42,7 @@ pub(crate) fn render(launch: &Launch, patch: Option<PatchId>, now: Instant) -> R
     if launch.role == Role::Origin {
         sheet.problems(launch, now)?;
         board.map(|it| sheet.players(it)).transpose()?;
+        sheet.service(launch, board.map(|it| it.manifest.id()))?;
     }
     TextEncoder::new().encode_to_string(&sheet.0.gather())
 }
@@ -161,6 +162,59 @@ impl Sheet {
             gauges.with_label_values(&[cause.name]).set(cause.players as f64);
         }
         self.0.register(Box::new(gauges))
+    }
+
+    fn service(&self, launch: &Launch, patch: Option<PatchId>) -> Result<()> {
+        let Some(service) = &launch.service else { return Ok(()) };
+        let outcome = delivery::outcome(launch, patch);
+        let family = |name: &str, help: &str, labels: &[&str]| {
+            let gauges = GaugeVec::new(Opts::new(name, help), labels)?;
+            self.0.register(Box::new(gauges.clone())).map(|()| gauges)
+        };
+        let players = family("launch_players", "Players that have said so.", &["region", "state"])?;
+        let help = "The waits of the players that have finished, by their own word.";
+        let waits = family("launch_wait_seconds", help, &["region", "percentile"])?;
+        let regions = outcome.regions.iter().map(|(name, it)| (name.as_str(), it));
+        for (region, it) in regions.chain([("all", &outcome.all)]) {
+            players.with_label_values(&[region, "started"]).set(it.started as f64);
+            players.with_label_values(&[region, "finished"]).set(it.finished as f64);
+            let times = [it.wait_p50_s, it.wait_p90_s, it.wait_p99_s, it.wait_max_s];
+            for (percentile, time) in ["50", "90", "99", "100"].into_iter().zip(times) {
+                time.inspect(|&time| waits.with_label_values(&[region, percentile]).set(time));
+            }
+        }
+        let seeders = family("fleet_seeders", "Enrolled seeders.", &["region", "state"])?;
+        let help = "What the listed seeders send, and could send.";
+        let rates = family("fleet_bytes_per_second", help, &["region", "kind"])?;
+        for (region, it) in service.fleet.iter().map(|(name, it)| (name.as_str(), it)) {
+            for (state, count) in
+                [("listed", it.listed), ("unlisted", it.unlisted), ("lost", it.lost)]
+            {
+                seeders.with_label_values(&[region, state]).set(count as f64);
+            }
+            rates.with_label_values(&[region, "sent"]).set(it.bytes_per_s as f64);
+            rates.with_label_values(&[region, "capacity"]).set(it.capacity as f64);
+        }
+        let bill =
+            family("launch_bill_bytes", "What the studio has sent for the release.", &["source"])?;
+        bill.with_label_values(&["origins"]).set(outcome.bill.origin_bytes as f64);
+        bill.with_label_values(&["seeders"]).set(outcome.bill.seeder_bytes as f64);
+        bill.with_label_values(&["mirrors"]).set(outcome.bill.mirror_bytes as f64);
+        let help = "Requests for a ticket at this server, by how each was answered.";
+        let tickets = CounterVec::new(Opts::new("ticket_requests_total", help), &["answer"])?;
+        for (answer, &count) in &service.tickets {
+            tickets.with_label_values(&[answer]).inc_by(count as f64);
+        }
+        self.0.register(Box::new(tickets))?;
+        self.gauge(
+            "banned_accounts",
+            "Banned accounts and revoked seeders.",
+            service.banned as f64,
+        )?;
+        let least = f64::from(service.least_kbit) * 125.0;
+        self.gauge("least_bytes_per_second", "The least speed, or 0 for none.", least)?;
+        let help = "Enough to hold the least speed with no help from a mirror.";
+        self.gauge("fleet_seeders_wanted", help, delivery::seeders_wanted(launch) as f64)
     }
 
     fn flag(&self, name: &str, help: &str, value: bool) -> Result<()> {

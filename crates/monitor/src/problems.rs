@@ -8,9 +8,11 @@ use patchswarm_runtime::{Code, without_password};
 use serde::Serialize;
 
 use crate::board::Board;
+use crate::delivery::{self, Verdict};
 use crate::health::Health;
 use crate::launch::{ChannelStatus, Launch};
 use crate::servers::State;
+use crate::service::Trouble;
 
 /// What players say of themselves is a problem if more than one in this many say it. Attackers may
 /// hold one ticket in twenty.
@@ -55,8 +57,15 @@ pub(crate) enum Kind {
     NoYes,
     WrongPort,
     ThisOrigin,
+    RecordsDown,
+    LoginKeysFailed,
+    ServiceMisfit,
+    CertificateFailed,
     PlayersFailing,
     PlayersStalled,
+    PlayersSlow,
+    SeedersGone,
+    SeedersUnlisted,
     OriginDown,
     MirrorDown,
     ChannelExpiring,
@@ -103,12 +112,25 @@ pub(crate) fn find(launch: &Launch, now: Instant) -> Vec<Problem> {
         };
         found.push((kind, text));
     }
+    for (trouble, text) in launch.service.iter().flat_map(|it| &it.troubles) {
+        let kind = match trouble {
+            Trouble::Records => Kind::RecordsDown,
+            Trouble::LoginKeys => Kind::LoginKeysFailed,
+            Trouble::Ledger => Kind::ServiceMisfit,
+            Trouble::List => Kind::SeedersUnlisted,
+            Trouble::Certificate => Kind::CertificateFailed,
+        };
+        found.push((kind, without_password(text)));
+    }
     for (patch, (_, why)) in &launch.ended {
         found.push((Kind::ReleaseEnded, format!("Release {patch:.12} is not served here: {why}.")));
     }
     for (&patch, board) in &launch.boards {
         if !board.withdrawn {
             found.extend([of_servers(launch, board, now), of_players(board, now)].concat());
+            let Verdict { players_slow, seeders_gone } = delivery::judge(launch, board);
+            found.extend(players_slow.map(|it| (Kind::PlayersSlow, it)));
+            found.extend(seeders_gone.map(|it| (Kind::SeedersGone, it)));
         } else if !launch.live_on(patch).is_empty() || launch.boards.values().all(|it| it.withdrawn)
         {
             let text = format!("{} is withdrawn, and nothing has taken its place.", board.title());

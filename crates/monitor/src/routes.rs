@@ -11,11 +11,10 @@ use hyper::http::uri::Authority;
 use hyper::{Method, Request, StatusCode};
 use patchswarm_mirror::LazyClient;
 use patchswarm_protocol::Role;
-use patchswarm_runtime::files::read_own;
-use patchswarm_trust::{PatchId, Proof};
+use patchswarm_trust::PatchId;
 use serde_json::{Value, json};
 
-use crate::board::Board;
+use crate::board::{Board, read_proof};
 use crate::health::Health;
 use crate::launch::Shared;
 use crate::{api, metrics, probe};
@@ -36,11 +35,12 @@ const TEXT: &str = "text/plain; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Path, type and content.
-const ASSETS: [(&str, &str, &str); 8] = [
+const ASSETS: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/dashboard.html")),
     ("/dashboard.css", "text/css; charset=utf-8", include_str!("../assets/dashboard.css")),
     ("/dashboard.js", SCRIPT, include_str!("../assets/dashboard.js")),
     ("/charts.js", SCRIPT, include_str!("../assets/charts.js")),
+    ("/delivery.js", SCRIPT, include_str!("../assets/delivery.js")),
     ("/format.js", SCRIPT, include_str!("../assets/format.js")),
     ("/overview.js", SCRIPT, include_str!("../assets/overview.js")),
     ("/page.js", SCRIPT, include_str!("../assets/page.js")),
@@ -111,8 +111,7 @@ fn asset(path: &str) -> Option<Response> {
 /// The request only picks from the list, so it cannot name a file. One that has rotted is not sent.
 fn proof(board: &Board, path: &str) -> Option<Response> {
     let culprit = path.strip_prefix("/proofs/")?.strip_suffix(".proof")?.parse().ok()?;
-    let bytes = read_own(&board.expulsions.get(&culprit)?.proof).ok()??;
-    Proof::from_bytes(&bytes).ok()?.verify(&board.manifest).ok()?;
+    let bytes = read_proof(&board.expulsions.get(&culprit)?.proof, &board.manifest)?.to_bytes();
     Some(reply(StatusCode::OK, "application/octet-stream", bytes))
 }
 

@@ -3,6 +3,7 @@
 //! A peer can do without one, by calling the origins. So no fault of the list stops a start.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use patchswarm_mirror::{FetchError, Miss, Wanted};
@@ -14,7 +15,8 @@ use crate::statements::with_suffix;
 use crate::web::{failure_at, on_the_web};
 use crate::{Controls, Error, files};
 
-/// A fetch is given up once it has brought nothing for this long.
+/// A fetch is given up once it has brought nothing for this long. That counts only once the manifest has come, so a slow
+/// path or a busy machine loses no list.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 
 const LIST: Wanted = Wanted {
@@ -39,7 +41,9 @@ pub(crate) fn with_list(
     controls: &Controls,
     load: impl FnOnce() -> Result<Manifest, Error>,
 ) -> Result<Manifest, Error> {
-    let read = || read_seeder_list(beside, controls);
+    let is_loading = AtomicBool::new(true);
+    let read = || read_beside(beside, controls, &is_loading);
+    let load = || (load(), is_loading.store(false, Ordering::Relaxed)).0;
     let (manifest, bytes) = match as_url(beside) {
         None => (load(), read()),
         Some(_) => std::thread::scope(|scope| {
@@ -63,17 +67,32 @@ pub(crate) fn with_list(
 
 /// The file of the list `beside` this manifest or channel, unchecked. `None` only if there is none.
 pub fn read_seeder_list(beside: &Path, controls: &Controls) -> Result<Option<Vec<u8>>, Error> {
+    read_beside(beside, controls, &AtomicBool::new(false))
+}
+
+fn read_beside(
+    beside: &Path,
+    controls: &Controls,
+    is_loading: &AtomicBool,
+) -> Result<Option<Vec<u8>>, Error> {
     let location = seeder_list_location(beside);
     match as_url(&location) {
         // A pipe would never answer.
         None => files::is_file(&location)?.then(|| files::read_small(&location)).transpose(),
-        Some(url) => fetch(url, controls),
+        Some(url) => fetch(url, controls, is_loading),
     }
 }
 
-fn fetch(url: &str, controls: &Controls) -> Result<Option<Vec<u8>>, Error> {
+fn fetch(
+    url: &str,
+    controls: &Controls,
+    is_loading: &AtomicBool,
+) -> Result<Option<Vec<u8>>, Error> {
     on_the_web(url, controls, &drop, async |client, throttle| {
         let silence = async {
+            while is_loading.load(Ordering::Relaxed) {
+                sleep(SILENCE_MAX / 40).await;
+            }
             let mut before = None;
             while before.replace(throttle.mirror_bytes()) != Some(throttle.mirror_bytes()) {
                 sleep(SILENCE_MAX).await;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use patchswarm_protocol::statements::Why;
 use patchswarm_protocol::{Event, Progress, Settings, Stored};
-use patchswarm_trust::{CHAIN_LEN_MAX, Identity, Manifest, PeerId, Ticket};
+use patchswarm_trust::{CHAIN_LEN_MAX, Identity, Manifest, PeerId, Ticket, VerifyError};
 
 use crate::clock::Clock;
 use crate::driver::{Driver, Links, Timer};
@@ -301,6 +301,10 @@ fn credentials(
         let given = ticket.insert(crate::service::ticket_for(login, manifest, peer, controls)?);
         if let Err(error) = state.keep_ticket(given) {
             tracing::warn!(%error, "the next run will ask for a ticket again");
+        }
+        // The service knows of an unban before a cache's list of seeders does.
+        if given.may_admit(manifest, &peer) == Err(VerifyError::TicketBarred) {
+            return Ok((identity, ticket));
         }
     }
     let ticket = ticket.or_else(|| options.ticket.clone());

@@ -322,7 +322,8 @@ pub(crate) fn options(
         None => Part::Seeder { path, repair },
     };
     let options = (config.options)(location, loaded, part, state.clone())?;
-    Ok(Options { state, surveys: config.http.wants_surveys(config.role()), ..options })
+    let surveys = options.surveys || config.http.wants_surveys(config.role());
+    Ok(Options { state, surveys, ..options })
 }
 
 /// Ends early at a stop.

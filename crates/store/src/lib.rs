@@ -21,7 +21,7 @@ pub use address::{Address, AddressError, parse_direct_url, parse_public_url};
 pub use error::Error;
 pub use note::Noted;
 use serde::Serialize;
-pub use settings::{S3Settings, Settings, parse_validity};
+pub use settings::{LoginSettings, S3Settings, ServiceSettings, Settings, kbit_of, parse_validity};
 
 /// No file in a store is longer: the limit of a manifest, which is above those of an object and a ledger.
 const FILE_LEN_MAX: u64 = 65 << 20;

@@ -1,5 +1,7 @@
 //! `patchswarm.toml`.
 
+mod service;
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use patchswarm_runtime::files;
 use patchswarm_trust::{PeerId, WebUrl};
 use serde::{Deserialize, Deserializer};
 
+pub use self::service::{LoginSettings, ServiceSettings, kbit_of};
 use crate::{Address, Error, parse_direct_url, parse_public_url};
 
 /// Far more than settings need. A longer file is some other file.
@@ -47,6 +50,10 @@ pub struct Settings {
     /// How to reach a bucket.
     #[serde(default)]
     pub s3: S3Settings,
+    /// With this, `serve` also runs the studio's service.
+    pub service: Option<ServiceSettings>,
+    /// With this, that service gives tickets for login tokens.
+    pub login: Option<LoginSettings>,
     /// The file that these settings are in.
     #[serde(skip)]
     pub path: PathBuf,
@@ -94,12 +101,18 @@ impl Settings {
             let line = before.map(|it| format!("on line {}, ", it.matches('\n').count() + 1));
             mistake(format!("{}{}", line.unwrap_or_default(), error.message().trim_end()))
         })?;
-        Ok(Self { path: path.into(), ..settings })
+        let settings = Self { path: path.into(), ..settings };
+        settings.check_service().map_err(|it| mistake(it.into())).map(|()| settings)
     }
 
     /// The store, with a relative folder counted from the settings' own.
     pub fn address(&self) -> Address {
-        self.store.under(self.path.parent().unwrap_or(Path::new("")))
+        self.store.under(self.folder())
+    }
+
+    /// The folder from which the settings' relative paths count.
+    pub fn folder(&self) -> &Path {
+        self.path.parent().unwrap_or(Path::new(""))
     }
 
     /// The text that `init` writes, which [`Self::parse`] reads back.
@@ -124,11 +137,21 @@ impl Settings {
             ("profile", profile.map(Into::into)),
             ("instance_credentials", instance_credentials.then_some(true.into())),
         ];
-        let lines = s3.into_iter().filter_map(|(key, value)| Some(format!("{key} = {}\n", value?)));
-        match String::from_iter(lines) {
-            lines if lines.is_empty() => text,
-            lines => format!("{text}\n[s3]\n{lines}"),
-        }
+        let service = self.service.iter().flat_map(ServiceSettings::fields);
+        let login = self.login.iter().flat_map(LoginSettings::fields);
+        text + &table("s3", s3) + &table("service", service) + &table("login", login)
+    }
+}
+
+/// Nothing, if no field has a value.
+fn table(
+    name: &str,
+    fields: impl IntoIterator<Item = (&'static str, Option<toml::Value>)>,
+) -> String {
+    let lines = fields.into_iter().filter_map(|(key, value)| Some(format!("{key} = {}\n", value?)));
+    match String::from_iter(lines) {
+        lines if lines.is_empty() => lines,
+        lines => format!("\n[{name}]\n{lines}"),
     }
 }
 
@@ -205,6 +228,11 @@ mod tests {
         settings.s3.endpoint = Some("http://127.0.0.1:9000".into());
         settings.s3.instance_credentials = true;
         assert_eq!(parse(settings.to_text()).unwrap(), settings);
+        let (urls, records) =
+            (vec!["https://eu.test:7443/".into()], "s3://private/sky".parse().unwrap());
+        settings.service = Some(ServiceSettings { urls, records, least_mbit: Some(2.5) });
+        settings.login = Some(LoginSettings::new("keys.json".into(), "id".into(), "sky".into()));
+        assert_eq!(parse(settings.to_text()).unwrap(), settings);
     }
 
     #[test]
@@ -224,6 +252,12 @@ mod tests {
             ("valid = \"7\"", "on line 5, give a time"),
             ("direct = \"http://cdn.test\"", "on line 5, a direct URL"),
             ("product = \"other\"", "on line 5, duplicate key"),
+            ("[service]\nurls = [\"http://eu.test\"]", "on line 6, tokens travel only by HTTPS"),
+            ("[service]\nleast_mbit = -1", "on line 6, give a speed"),
+            ("[service]\nurls = [\"https://a\"]\nrecords = \"./www/r\"", "lie in the store"),
+            ("[login]\nalgorithms = [\"HS256\"]", "on line 6, give one or more of"),
+            ("[login]\nkeys = \"http://id.test/keys\"", "on line 6, tokens travel only by HTTPS"),
+            ("[login]\nkeys = \"k\"\nissuer = \"i\"\naudience = \"a\"", "needs [service]"),
             ("[s3]\nendpiont = \"\"", "on line 6, unknown field `endpiont`"),
             ("[s3]\nendpoint = \"localhost:9000\"", "on line 6, write it as http://"),
         ] {

@@ -146,6 +146,11 @@ impl SeederList {
         !barred.is_empty() && barred.binary_search(&Self::mark_of(account)).is_ok()
     }
 
+    /// Whether it bars any account.
+    pub fn bars_any(&self) -> bool {
+        !self.notes.barred.is_empty()
+    }
+
     /// The name of a region, if the list has names.
     pub fn name_of(&self, region: usize) -> Option<&str> {
         self.notes.names.get(region).map(String::as_str)

@@ -75,6 +75,8 @@ pub struct Options {
     pub quick: bool,
     /// The most disk to use besides what the game takes now. By default, all that is free.
     pub disk_max: Option<u64>,
+    /// When the player began to wait, for the studio's figures. By default it is when these options were made.
+    pub began_at: Instant,
     /// The manifest, the pinned publisher, the ticket, the limits and all else about the swarm. The
     /// updater chooses the part and the selection itself. The install remembers a pin.
     pub peer: runtime::Options,
@@ -107,6 +109,7 @@ impl Options {
             fetch_only: false,
             quick: false,
             disk_max: None,
+            began_at: Instant::now(),
             peer,
         }
     }
@@ -148,7 +151,7 @@ impl Updater {
             controls.go_on_unconfirmed();
         }
         let (tell, reports) = report_queue();
-        let stopwatch = Arc::new(Stopwatch::start(&options.peer));
+        let stopwatch = Arc::new(Stopwatch::start(&options.peer, options.began_at));
         let watching = stopwatch.clone();
         let tell = move |report| {
             watching.observe(&report);

@@ -31,15 +31,18 @@ struct State {
 }
 
 impl Stopwatch {
-    pub(crate) fn start(options: &runtime::Options) -> Self {
+    pub(crate) fn start(options: &runtime::Options, began_at: Instant) -> Self {
         let (manifest, mut state) = (options.manifest.clone(), State::default());
         if !servers_of(&manifest, &PeerId([0; 32])).is_empty() {
             let ((outbox, waits), options) = (mpsc::channel(), options.clone());
-            let tell = move || waits.into_iter().for_each(|it| tell_of_a_wait(&options, it));
+            let tell = move || {
+                let tell = |is_counted, wait| tell_of_a_wait(&options, Wait { is_counted, ..wait });
+                waits.into_iter().fold(false, tell);
+            };
             state.thread = thread::Builder::new().name("waits".into()).spawn(tell).ok();
             state.outbox = Some(outbox);
         }
-        Self { began_at: Instant::now(), manifest, state: Mutex::new(state) }
+        Self { began_at, manifest, state: Mutex::new(state) }
     }
 
     pub(crate) fn observe(&self, report: &Report) {
@@ -65,7 +68,7 @@ impl Stopwatch {
             Report::Saved { swarm_bytes, mirror_bytes, .. }
             | Report::Fetched { swarm_bytes, mirror_bytes, .. } => {
                 state.region = state.region.take().or_else(|| self.region(None));
-                let last = Wait { finished: true, swarm_bytes, mirror_bytes, ..wait(&state) };
+                let last = Wait { finished: true, mirror_bytes, ..wait(&state) };
                 let is_of_note = state.has_downloaded || swarm_bytes + mirror_bytes > 0;
                 state.outbox.take().filter(|_| is_of_note).map(|it| it.send(last));
             }

@@ -4,6 +4,7 @@ mod changes;
 mod channels;
 pub(crate) mod keys;
 pub(crate) mod named;
+pub(crate) mod service;
 
 use std::path::PathBuf;
 

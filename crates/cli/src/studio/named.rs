@@ -70,6 +70,8 @@ pub(crate) struct InitArgs {
     /// With no other credentials, ask this cloud machine's metadata address for its role's
     #[arg(long)]
     instance_credentials: bool,
+    #[command(flatten)]
+    service: super::service::SetUpArgs,
     /// The key that owns the game; it is made unless it exists, and the other keys are written beside it
     #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
     publisher_key: PathBuf,
@@ -182,6 +184,8 @@ pub(crate) fn init(args: &InitArgs) -> Result<(), Failure> {
             instance_credentials: args.instance_credentials,
             ..S3Settings::from_environment()
         },
+        service: args.service.service(&args.origins)?,
+        login: args.service.login(),
     })?;
     if args.time_servers.is_empty() && !args.origins.is_empty() {
         tracing::warn!(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER, USER_AGENT};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER, USER_AGENT};
 use tokio::time::timeout;
 use url::{Host, Url};
 
@@ -20,7 +20,7 @@ pub struct Call<'a> {
     /// It must be HTTPS, unless it is on this machine.
     pub url: &'a str,
     /// The `Authorization` header.
-    pub authorization: &'a str,
+    pub authorization: Option<&'a str>,
     /// JSON, or nothing.
     pub body: &'a [u8],
     /// The most bytes in the reply.
@@ -52,13 +52,11 @@ impl Client {
         if url.scheme() != "https" && !(is_local && self.proxies.intercept(&url)?.is_none()) {
             return Err(FetchError::Insecure);
         }
-        let mut secret = HeaderValue::from_str(call.authorization)
-            .map_err(|it| self.certificates.explain(&it))?;
-        secret.set_sensitive(true);
-        let request = hyper::Request::builder()
-            .method(call.method)
-            .uri(url.as_str())
-            .header(AUTHORIZATION, secret)
+        let mut request = hyper::Request::builder().method(call.method).uri(url.as_str());
+        if let Some(secret) = call.authorization {
+            request = request.header(AUTHORIZATION, secret);
+        }
+        let request = request
             .header(CONTENT_TYPE, "application/json")
             .header(USER_AGENT, AGENT)
             .body(Full::new(Bytes::copy_from_slice(call.body)))

@@ -23,8 +23,8 @@ use crate::{Controls, Error};
 /// The scheme of an `Authorization` header that holds a peer's signature on the body.
 pub const SIGNED_SCHEME: &str = "Patchswarm";
 
-/// The longest reply has a list of seeders, in hexadecimal digits.
-const REPLY_LEN_MAX: usize = 2 * patchswarm_trust::SeederList::LEN_MAX + (1 << 20);
+/// The longest reply lists the largest fleet.
+const REPLY_LEN_MAX: usize = 32 << 20;
 
 /// For one exchange. The service answers in less even if its store hangs.
 const CALL_MAX: Duration = Duration::from_secs(10);
@@ -93,12 +93,13 @@ impl<B: Serialize + Sync> Request<'_, B> {
         asked_for: &mut Duration,
     ) -> Result<T, ServiceError> {
         let body = &serde_json::to_vec(self.body).expect("a request is plain data");
-        let authorization = &match self.asker {
+        let secret = &match self.asker {
             Asker::Bearer(token) => format!("Bearer {}", checked_token(token)?),
             Asker::Peer(identity) => format!("{SIGNED_SCHEME} {}", identity.sign_request(body)),
         };
         let url = &format!("{}{}", server.trim_end_matches('/'), self.path);
-        let (method, len_max, within) = (self.method, REPLY_LEN_MAX, CALL_MAX);
+        let (method, authorization) = (self.method, Some(secret.as_str()));
+        let (len_max, within) = (REPLY_LEN_MAX, CALL_MAX);
         let down = |reason| ServiceError::Down { url: crate::without_password(server), reason };
         let reply = client.call(Call { method, url, authorization, body, len_max, within }).await;
         let reply = reply.map_err(|it| down(it.to_string()))?;

@@ -24,8 +24,8 @@ pub struct Wait {
     pub waited_ms: u64,
     /// Whether the game is installed, or all is fetched that was only to be fetched.
     pub finished: bool,
-    /// What has come from peers of any kind.
-    pub swarm_bytes: u64,
+    /// Whether a server has answered this update's word of its start, and so has counted it.
+    pub is_counted: bool,
     /// What has come from web mirrors.
     pub mirror_bytes: u64,
 }
@@ -44,13 +44,13 @@ pub struct WaitReport {
     pub wait: Wait,
 }
 
-/// Tells the game's service, if it has one. Blocks for 1.5 s at most, and nothing depends on the outcome.
-pub fn tell_of_a_wait(options: &Options, wait: Wait) {
+/// Tells the game's service, if it has one. Blocks for 1.5 s at most, and says whether a server has answered.
+pub fn tell_of_a_wait(options: &Options, wait: Wait) -> bool {
     let (state, manifest) = (options.place(&options.state), &options.manifest);
-    let Some(identity) = kept_identity(&state) else { return };
+    let Some(identity) = kept_identity(&state) else { return false };
     let (peer, asker) = (identity.id(), Asker::Peer(&identity));
     let servers = &servers_of(manifest, &peer);
-    let Some(first) = servers.first() else { return };
+    let Some(first) = servers.first() else { return false };
     let ticket = kept_ticket(&state, manifest, &peer).or(options.ticket.clone());
     let ticket = ticket.map(|it| it.to_string());
     let (body, patience) =
@@ -60,4 +60,5 @@ pub fn tell_of_a_wait(options: &Options, wait: Wait) {
         Ok(timeout(TELLING_MAX, request.send_by::<IgnoredAny>(client)).await)
     });
     tracing::debug!(?told, "the studio's service was told of the wait");
+    matches!(told, Ok(Ok(Ok(_))))
 }

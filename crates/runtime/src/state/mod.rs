@@ -53,7 +53,13 @@ pub fn peer_key(state: &Path) -> Result<PeerId, Error> {
     settle_identity(state.into())
 }
 
-/// The same, for a folder whose peer is not running.
+/// The secret half of [`peer_key`], for a seeder's requests to the studio's service.
+pub fn peer_identity(state: &Path) -> Result<Identity, Error> {
+    peer_key(state)?;
+    kept_identity(&Place::named_folder(state)).ok_or_else(|| Error::IdentityDamaged(state.into()))
+}
+
+/// The same as [`peer_key`], for a folder whose peer is not running.
 pub fn settle_identity(state: Place) -> Result<PeerId, Error> {
     let (_lock, state) = lock(state)?;
     home::settle(&state)?;

@@ -167,6 +167,10 @@ pub enum NamedError {
     #[error("this game has no origins; leave out --origin, and add one afterwards with `amend`")]
     HasNoOrigins,
     #[error(
+        "this game has a service, which its players would lose; give --records and the options of its login again"
+    )]
+    HasAService,
+    #[error(
         "a game with no origin needs a direct URL, where players confirm each release past any cache; give \
          `init` --direct or --origin, and keep `direct` in the settings"
     )]
@@ -200,6 +204,7 @@ impl NamedError {
             | Self::OtherOrigins(_)
             | Self::OriginTwice(_)
             | Self::HasNoOrigins
+            | Self::HasAService
             | Self::NobodyConfirms
             | Self::ProductName
             | Self::UnfitRelease(_) => Code::Usage,

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use patchswarm_runtime::files::{self, FileContext, Readers};
-use patchswarm_store::{Address, S3Settings, Settings, Store};
+use patchswarm_runtime::is_url;
+use patchswarm_store::{Address, LoginSettings, S3Settings, ServiceSettings, Settings, Store};
 use patchswarm_trust::{
     ChannelState, Draft, Game, Identity, Ledger, ORIGINS_MAX, Origin, PeerId, RosterOrigin,
 };
@@ -44,6 +45,10 @@ pub struct Init {
     pub time_servers: Vec<String>,
     /// How to reach a bucket.
     pub s3: S3Settings,
+    /// See [`Settings::service`]. A relative folder counts from the working one.
+    pub service: Option<ServiceSettings>,
+    /// See [`Settings::login`]. So does a relative file.
+    pub login: Option<LoginSettings>,
 }
 
 /// The outcome of `init`.
@@ -110,13 +115,18 @@ pub fn init(init: &Init) -> Result<Initialised, Error> {
     // Commands that are given only a manifest and this key learn from this copy where the store is.
     let beside_the_key = key_copy_in(&folder_of(&init.publisher_key), ledger.game());
     files::write_durably(beside_the_key, &ledger.to_bytes(), Readers::Anyone)?;
+    let tokens = init.prepare_the_service()?;
     files::create_folder(folder_of(&init.config))?;
     files::write_new(&init.config, settings.to_text().as_bytes(), Readers::Anyone)?;
 
     let origins = Vec::from_iter(ledger.keys().running_origins());
     Ok(Initialised {
         settings,
-        key_files: [publisher.path].into_iter().chain(keys.files_in_use(&ledger)).collect(),
+        key_files: [publisher.path]
+            .into_iter()
+            .chain(keys.files_in_use(&ledger))
+            .chain(tokens)
+            .collect(),
         imported: ledger.channels().map(|(file, _)| channel_name(file).into()).collect(),
         origins,
     })
@@ -158,7 +168,7 @@ fn name_the_store(draft: &mut Draft, settings: &Settings) -> Result<(), Error> {
         url,
         direct,
         is_open: settings.open,
-        services: Vec::new(),
+        services: settings.service.iter().flat_map(|it| it.urls.clone()).collect(),
     };
     draft.keys_mut().store = Some(named);
     let valid_ms = settings.valid.map(|it| it.as_millis() as u64);
@@ -220,19 +230,52 @@ impl Init {
         }
     }
 
-    fn settings(&self, game: PeerId) -> Result<Settings, Error> {
-        // The settings' relative paths count from their own folder.
-        let store = match &self.store {
-            Address::Folder(folder) if self.config.parent() != Some(Path::new("")) => {
-                Address::Folder(std::path::absolute(folder).to("read", folder)?)
+    /// Makes the folder of the records, and the tokens that are missing. Returns the tokens' files.
+    fn prepare_the_service(&self) -> Result<Vec<PathBuf>, Error> {
+        let Some(service) = &self.service else { return Ok(Vec::new()) };
+        if let Address::Folder(records) = &service.records {
+            files::create_folder(records)?;
+        }
+        let paths = ServiceSettings::TOKEN_FILES.map(|it| folder_of(&self.publisher_key).join(it));
+        for path in &paths {
+            if !files::exists(path)? {
+                // An id is 32 random bytes.
+                files::write_new(
+                    path,
+                    format!("{}\n", draw().id()).as_bytes(),
+                    Readers::OwnerOnly,
+                )?;
             }
-            store => store.clone(),
-        };
+        }
+        Ok(paths.into())
+    }
+
+    /// The settings' relative paths count from their own folder.
+    fn as_written(&self, path: &Path) -> Result<PathBuf, Error> {
+        match self.config.parent() == Some(Path::new("")) {
+            true => Ok(path.into()),
+            false => Ok(std::path::absolute(path).to("read", path)?),
+        }
+    }
+
+    fn settings(&self, game: PeerId) -> Result<Settings, Error> {
+        let (mut store, mut service, mut login) =
+            (self.store.clone(), self.service.clone(), self.login.clone());
+        let mut has_a_bucket = false;
+        for address in [&mut store].into_iter().chain(service.as_mut().map(|it| &mut it.records)) {
+            match address {
+                Address::Folder(folder) => *folder = self.as_written(folder)?,
+                Address::Bucket { .. } => has_a_bucket = true,
+            }
+        }
+        if let Some(login) = login.as_mut().filter(|it| !is_url(it.keys.as_ref())) {
+            login.keys = self.as_written(login.keys.as_ref())?.display().to_string();
+        }
         let Self { product, url, direct, open, valid, time_servers, s3, config, .. } = self.clone();
-        let s3 = if matches!(store, Address::Folder(_)) { S3Settings::default() } else { s3 };
+        let s3 = if has_a_bucket { s3 } else { S3Settings::default() };
         // Launchers that have never had a ticket must go on working once an origin is added.
         let (open, exclude) = (open || self.origins.is_empty(), Vec::new());
-        Ok(Settings {
+        let settings = Settings {
             game,
             product,
             store,
@@ -243,8 +286,16 @@ impl Init {
             valid,
             time_servers,
             s3,
+            service,
+            login,
             path: config,
-        })
+        };
+        let mistake = |it: &str| patchswarm_store::Error::Settings {
+            path: self.config.clone(),
+            reason: it.into(),
+        };
+        settings.check_service().map_err(mistake)?;
+        Ok(settings)
     }
 }
 
@@ -270,6 +321,10 @@ impl NewStore {
         settings.open |= site.as_ref().is_some_and(Site::is_open);
         if let Some(Ok(ledger)) = &stored {
             inherit(&mut settings, ledger);
+            let services = ledger.keys().store.iter().flat_map(|it| &it.services);
+            if settings.service.is_none() && services.count() > 0 {
+                return Err(NamedError::HasAService.into());
+            }
         }
         let store = NamedStore::with(store, settings).repairing();
         Ok(Self { store, game, site })

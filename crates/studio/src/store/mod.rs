@@ -69,6 +69,8 @@ impl NamedStore {
                 valid: None,
                 time_servers: Vec::new(),
                 s3: S3Settings::default(),
+                service: None,
+                login: None,
                 path: PathBuf::new(),
             },
         };

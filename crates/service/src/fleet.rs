@@ -1,0 +1,164 @@
+//! The enrolled seeders. Each tells one server that it lives, and the servers share what they have heard.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use patchswarm_monitor as monitor;
+use patchswarm_trust::{ListedSeeder, PeerId, SeederList};
+use serde::{Deserialize, Serialize};
+
+/// The time between a seeder's heartbeats in a small fleet, and how many a large fleet sends a second.
+const BEAT_MIN: Duration = Duration::from_secs(3);
+const BEATS_PER_S: u32 = 500;
+
+/// A seeder stays listed for so many of those times, and for this long besides, in which it can find that
+/// its server hangs and turn to another.
+const LEASE: (u32, Duration) = (2, Duration::from_secs(12));
+
+/// A seeder that has fallen silent is counted as lost for this long.
+const LOST_FOR_MS: u64 = 15 * 60_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Fleet(pub(crate) BTreeMap<PeerId, Member>);
+
+/// Times are Unix milliseconds, and rates bytes a second.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Member {
+    pub(crate) region: String,
+    /// Once it serves, and a call there has been answered.
+    pub(crate) address: Option<SocketAddr>,
+    pub(crate) heard_ms: u64,
+    pub(crate) until_ms: u64,
+    pub(crate) has_left: bool,
+    pub(crate) bytes_per_s: u64,
+    pub(crate) capacity: u64,
+    pub(crate) has_limit: bool,
+}
+
+/// The time between each seeder's heartbeats, in a fleet of this size.
+pub(crate) fn beat(seeders: usize) -> Duration {
+    BEAT_MIN.max(Duration::from_secs(1) * seeders as u32 / BEATS_PER_S)
+}
+
+pub(crate) fn lease(beat: Duration) -> Duration {
+    beat * LEASE.0 + LEASE.1
+}
+
+impl Member {
+    pub(crate) fn state(&self, now_ms: u64) -> &'static str {
+        match self.address {
+            _ if self.has_left => "left",
+            _ if self.until_ms <= now_ms => "lost",
+            Some(_) => "listed",
+            None => "unlisted",
+        }
+    }
+
+    pub(crate) fn lives(&self, now_ms: u64) -> bool {
+        !self.has_left && self.until_ms > now_ms
+    }
+}
+
+impl Fleet {
+    /// Takes whatever the `other` has heard later.
+    pub(crate) fn merge(&mut self, other: &Self) {
+        for (key, theirs) in &other.0 {
+            if self.0.get(key).is_none_or(|ours| ours.heard_ms < theirs.heard_ms) {
+                self.0.insert(*key, theirs.clone());
+            }
+        }
+    }
+
+    pub(crate) fn forget_the_old(&mut self, now_ms: u64) {
+        self.0.retain(|_, it| now_ms < it.until_ms.saturating_add(LOST_FOR_MS));
+    }
+
+    /// Whether a list could hold a further seeder in this region.
+    pub(crate) fn has_room_in(&self, region: &str, now_ms: u64) -> bool {
+        let (mut regions, mut count) = (std::collections::BTreeSet::from([region]), 0);
+        for member in self.0.values().filter(|it| it.lives(now_ms)) {
+            regions.insert(&member.region);
+            count += 1;
+        }
+        regions.len() <= SeederList::REGIONS_MAX && count < SeederList::SEEDERS_MAX
+    }
+
+    /// The seeders to list, with their regions. Those that were heard last come first.
+    pub(crate) fn listed(&self, now_ms: u64) -> Vec<(&str, ListedSeeder)> {
+        let mut members = Vec::from_iter(self.0.iter().filter(|(_, it)| it.lives(now_ms)));
+        members.sort_by_key(|(_, it)| std::cmp::Reverse(it.heard_ms));
+        let members = members.into_iter();
+        members
+            .filter_map(|(&key, it)| {
+                Some((it.region.as_str(), ListedSeeder { key, address: it.address? }))
+            })
+            .collect()
+    }
+
+    pub(crate) fn by_region(&self, now_ms: u64) -> BTreeMap<String, monitor::Fleet> {
+        let mut regions = BTreeMap::<String, monitor::Fleet>::new();
+        for member in self.0.values().filter(|it| !it.has_left) {
+            let (&Member { bytes_per_s, capacity, has_limit, .. }, none) =
+                (member, monitor::Fleet::default());
+            let one = match (member.lives(now_ms), member.address) {
+                (false, _) => monitor::Fleet { lost: 1, ..none },
+                (true, None) => monitor::Fleet { unlisted: 1, ..none },
+                (true, Some(_)) => monitor::Fleet {
+                    listed: 1,
+                    bytes_per_s,
+                    capacity,
+                    unlimited: (!has_limit).into(),
+                    ..none
+                },
+            };
+            let sum = regions.entry(member.region.clone()).or_default();
+            *sum = [*sum, one].into_iter().sum();
+        }
+        regions
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fleet(members: &[(u8, u64, bool)]) -> Fleet {
+        let member = |&(key, heard_ms, has_left): &(u8, u64, bool)| {
+            let (region, address) = (format!("r{key}"), Some(([127, 0, 0, key], 1).into()));
+            let (until_ms, bytes_per_s, capacity, has_limit) = (heard_ms + 10, 1, 2, true);
+            (
+                PeerId([key; 32]),
+                Member {
+                    region,
+                    address,
+                    heard_ms,
+                    until_ms,
+                    has_left,
+                    bytes_per_s,
+                    capacity,
+                    has_limit,
+                },
+            )
+        };
+        Fleet(members.iter().map(member).collect())
+    }
+
+    #[test]
+    fn a_seeder_is_listed_while_any_server_hears_it_and_is_lost_only_if_it_fell_silent() {
+        let mut ours = fleet(&[(1, 0, false), (2, 0, false), (3, 8, false), (4, 9, false)]);
+        ours.merge(&fleet(&[(2, 8, false), (3, 9, true), (4, 1, true)]));
+        assert_eq!(Vec::from_iter(ours.listed(12).iter().map(|it| it.0)), ["r4", "r2"]);
+        let all: monitor::Fleet = ours.by_region(12).into_values().sum();
+        assert_eq!((all.listed, all.lost, all.capacity), (2, 1, 4));
+    }
+
+    #[test]
+    fn a_thirteenth_region_has_room_only_once_another_is_empty() {
+        let full = fleet(&Vec::from_iter((0..12).map(|it| (it, it.into(), false))));
+        assert_eq!(
+            [("r3", 5), ("new", 5), ("new", 10)].map(|(name, now)| full.has_room_in(name, now)),
+            [true, false, true]
+        );
+    }
+}

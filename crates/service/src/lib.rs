@@ -1,0 +1,74 @@
+//! What `patchswarm serve` adds to an origin or a seeder. It parses no arguments and prints nothing.
+//!
+//! No launcher links this crate. A player's side is [`patchswarm_runtime::service`]. docs/serve.md is the manual, and
+//! docs/protocol/service.md has the requests.
+//!
+//! | module | its job |
+//! | --- | --- |
+//! | `game` | reads the ledger, for the channels to follow |
+//! | `host` | starts and ends the service |
+//! | `http` | connections, TLS and their limits |
+//! | `api` | the answer to each request |
+//! | `login` | checks login tokens |
+//! | `records` | the private store: bans, each account's machines, and what the servers tell each other |
+//! | `fleet`, `list` | the enrolled seeders, and their signed list in the game's store |
+//! | `tally` | counts players, waits and bytes |
+//! | `duties` | what the service does by itself, every second or two |
+//! | `join` | a seeder's side |
+//! | `operator` | an operator's side |
+
+mod api;
+mod duties;
+mod error;
+mod fleet;
+mod game;
+mod host;
+mod http;
+mod join;
+mod list;
+mod login;
+mod messages;
+mod operator;
+mod records;
+mod refusal;
+mod service;
+mod tally;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use patchswarm_runtime::Controls;
+
+pub use crate::error::Error;
+pub use crate::host::{Config, Host};
+pub use crate::http::Certificate;
+pub use crate::join::{Enrolment, Join};
+pub use crate::messages::parse_region;
+pub use crate::operator::Operator;
+
+/// How soon a thread notices a stop.
+const TICK: Duration = Duration::from_millis(100);
+
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Does the `work` on a thread of its own until the `controls` are stopped. It returns the pause until its next turn.
+/// Nobody waits for the thread, since a store may hold it up for minutes.
+fn repeat(
+    name: &str,
+    controls: &Controls,
+    mut work: impl FnMut() -> Duration + Send + 'static,
+) -> Result<(), Error> {
+    let controls = controls.clone();
+    let run = move || {
+        while !controls.is_stopped() {
+            let (pause, since) = (work(), Instant::now());
+            while since.elapsed() < pause && !controls.is_stopped() {
+                thread::sleep(TICK);
+            }
+        }
+    };
+    thread::Builder::new().name(name.into()).spawn(run).map(drop).map_err(Error::system)
+}

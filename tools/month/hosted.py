@@ -1,0 +1,30 @@
+"""Plays one scene of a studio that runs `patchswarm serve`. scripts/test-service gives each its own namespaces."""
+
+import sys
+import time
+
+import bans
+import compose
+import first_day
+import fleet
+import hosted_month
+import waits
+from processes import workplace
+from world import World
+
+IN_A_WORLD = {"first_day": first_day.play, "month": hosted_month.play, "bans": bans.play, "waits": waits.play, "fleet": fleet.play}
+
+
+def main() -> None:
+    programs, scene = sys.argv[1:]
+    began = time.monotonic()
+    with workplace(programs, scene):
+        if scene == "compose":
+            compose.play()
+        else:
+            IN_A_WORLD[scene](World())
+    print(f"{time.monotonic() - began:5.0f} s  ok  {scene}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
