@@ -11,6 +11,7 @@ mod dialler;
 mod fixture;
 mod link;
 mod loyalty;
+mod names;
 mod null_space;
 mod pace;
 mod patch;

@@ -19,6 +19,11 @@ impl Patch {
         Self { disk, layout: layout.clone(), loaded: None, bytes: Vec::new() }
     }
 
+    /// The catalogue has grown.
+    pub(crate) fn set_layout(&mut self, layout: &Layout) {
+        self.layout = layout.clone();
+    }
+
     /// The generation, with its padding.
     pub(crate) fn generation(&mut self, generation: u32) -> &[u8] {
         if self.loaded.replace(generation) != Some(generation) {

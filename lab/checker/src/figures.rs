@@ -35,6 +35,8 @@ pub struct Blocks {
     pub dropped_bad: u64,
     /// Of those dropped, the bad ones whose stored copy the harness may have rotted.
     pub rotted_bad: u64,
+    /// The bad ones of an object that servers carried no longer, or for less than two more key intervals.
+    pub unserved_bad: u64,
     /// Still waiting when their process ended.
     pub never_judged: u64,
     /// Uploaded.
@@ -86,6 +88,8 @@ pub struct Excuses {
     pub dropped_unchecked: u64,
     /// A fault spoiled the receiver's copy of the block (4f).
     pub block_rotted: u64,
+    /// The block was of an object that had left the channel, or was about to.
+    pub not_served: u64,
     /// A fault ended the receiver (4f).
     pub witness_died: u64,
     /// The receiver had saved and left, with nobody there to take its evidence.
@@ -115,6 +119,7 @@ impl Excuses {
     pub(crate) fn add(&mut self, other: Self) {
         self.dropped_unchecked += other.dropped_unchecked;
         self.block_rotted += other.block_rotted;
+        self.not_served += other.not_served;
         self.witness_died += other.witness_died;
         self.witness_finished += other.witness_finished;
         self.witness_halted += other.witness_halted;
@@ -296,6 +301,7 @@ impl Blocks {
         self.dropped += other.dropped;
         self.dropped_bad += other.dropped_bad;
         self.rotted_bad += other.rotted_bad;
+        self.unserved_bad += other.unserved_bad;
         self.never_judged += other.never_judged;
         self.sent += other.sent;
         self.sent_partial += other.sent_partial;

@@ -13,14 +13,21 @@ use crate::spans::{SECOND, Span, Time};
 pub(crate) struct Following {
     /// Each save that the harness found to be some release.
     pub(crate) saves: Vec<(Time, Release)>,
+    /// When each run began, and with which release.
+    pub(crate) starts: Vec<(Time, Release)>,
     /// The payloads of good blocks.
     pub(crate) received: PerSecond,
     pub(crate) sent: BTreeMap<Release, PerSecond>,
-    /// When it first sent each neighbour a block of each hotfix.
-    pub(crate) first_sent: BTreeMap<(Release, Name), Time>,
+    /// When it first sent each neighbour anything of each hotfix.
+    pub(crate) first_shown: BTreeMap<(Release, Name), Time>,
 }
 
 impl Following {
+    pub(crate) fn show(&mut self, release: Release, to: Name, time: Time) {
+        let first = self.first_shown.entry((release, to)).or_insert(time);
+        *first = time.min(*first);
+    }
+
     /// The release that it had last saved by then.
     pub(crate) fn saved_by(&self, time: Time) -> Option<Release> {
         self.saves.iter().rfind(|&&(saved, _)| saved <= time).map(|&(_, release)| release)

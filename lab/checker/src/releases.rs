@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use patchswarm_scenario::Release;
-use patchswarm_trust::{Digest, Layout, Manifest, Object, PeerId, Proof};
+use patchswarm_trust::{Digest, Layout, Manifest, Object, PatchId, PeerId, Proof};
 
 /// An object has the number of its generation in the first release. Each later release's new objects
 /// follow, in the order in which it lists them.
@@ -12,13 +12,16 @@ pub(crate) struct Releases<'a> {
     layout: Layout,
     /// For each object after the first release's: the release that has brought it, and the object.
     later: Vec<(Release, Object)>,
+    /// Empty if there is only one release.
+    numbers: BTreeMap<Digest, u32>,
 }
 
 impl<'a> Releases<'a> {
     pub(crate) fn new(first: &'a Manifest, hotfixes: &'a [Manifest]) -> Self {
         let manifests = Vec::from_iter([first].into_iter().chain(hotfixes));
         if hotfixes.is_empty() {
-            return Self { manifests, layout: first.layout().clone(), later: Vec::new() };
+            let (later, numbers) = Default::default();
+            return Self { manifests, layout: first.layout().clone(), later, numbers };
         }
         let mut objects = Vec::from_iter(first.objects());
         let mut numbers = BTreeMap::from_iter(objects.iter().map(|it| it.hash).zip(0..));
@@ -34,7 +37,12 @@ impl<'a> Releases<'a> {
         }
         let block_len = manifests.iter().map(|it| it.layout().block_len()).max();
         let layout = Layout::of_objects(&objects, block_len.expect("there is a first"));
-        Self { manifests, layout: layout.expect("each object fits its own release"), later }
+        Self {
+            manifests,
+            layout: layout.expect("each object fits its own release"),
+            later,
+            numbers,
+        }
     }
 
     pub(crate) fn first(&self) -> &'a Manifest {
@@ -44,6 +52,15 @@ impl<'a> Releases<'a> {
     /// By their numbers, as far as they came out.
     pub(crate) fn manifests(&self) -> &[&'a Manifest] {
         &self.manifests
+    }
+
+    pub(crate) fn with_id(&self, id: PatchId) -> Option<(Release, &'a Manifest)> {
+        self.manifests.iter().copied().enumerate().find(|(_, it)| it.id() == id)
+    }
+
+    /// For an object that one of several releases lists.
+    pub(crate) fn number_of(&self, object: Object) -> u32 {
+        self.numbers[&object.hash]
     }
 
     /// Of all objects, as if they were one patch's generations.
@@ -58,6 +75,13 @@ impl<'a> Releases<'a> {
     /// The first release that lists the object.
     pub(crate) fn brought_by(&self, number: u32) -> Release {
         self.of_a_hotfix(number).map_or(0, |(release, _)| release)
+    }
+
+    /// The releases that list the object.
+    pub(crate) fn listing(&self, number: u32) -> impl Iterator<Item = Release> {
+        let object = self.object(number);
+        (0..self.manifests.len())
+            .filter(move |&it| self.manifests[it].objects().any(|own| Some(own) == object))
     }
 
     /// Whether `bytes`, with their padding, are the object's.

@@ -11,7 +11,7 @@ use clap::{Args, Parser};
 use patchswarm_attack_process::{AttackerArgs, CallerArgs};
 use patchswarm_checker::page::Page;
 use patchswarm_checker::{Report, ShareSummary, check_folder, check_shares};
-use patchswarm_scenario::{Fleet, Plan, RunFolder, Scenario};
+use patchswarm_scenario::{Fleet, Hotfix, Plan, RunFolder, Scenario};
 use patchswarm_sim::SimArgs;
 use patchswarm_slower::FACTOR_MAX;
 use patchswarm_testbed::net::Mode;
@@ -70,6 +70,9 @@ struct RunArgs {
     /// Ship the whole game to every player, whatever version they have
     #[arg(long)]
     no_deltas: bool,
+    /// Bring out this hotfix instead of the scenario's, such as at_s=110,percent=0.1; may be repeated
+    #[arg(long, value_name = "KEY=VALUE,...")]
+    hotfix: Vec<Hotfix>,
     // Gains a control for what a hotfix costs. Off because the scenario says what happens. Turn it on
     // for that comparison. See journal/hotfixes-in-the-lab.md.
     /// Leave out every hotfix, and keep the game on its channel
@@ -134,7 +137,7 @@ fn run(args: &RunArgs) -> Result<bool> {
     if let Some(factor) = args.slower {
         patchswarm_slower::enter(factor, args.share.anchor()?)?;
     }
-    let mut scenario = Scenario::load(&args.scenario)?;
+    let mut scenario = Scenario::load(&args.scenario)?.with_hotfixes(&args.hotfix)?;
     scenario.seed = args.seed.unwrap_or(scenario.seed);
     let scenario = if args.no_attacks { scenario.without_attacks() } else { scenario };
     let scenario = if args.clean_lines { scenario.on_clean_lines() } else { scenario };

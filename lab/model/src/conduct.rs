@@ -19,10 +19,9 @@ impl Conduct {
     pub(crate) fn of(kind: AttackKind) -> Self {
         use AttackKind::*;
         match kind {
-            Corrupt | WrongCoefficients | StaleKey | Rejoin | OnOff | Mixed | Bury | Drip => {
-                Self::Injects
-            }
-            Frame | Flood | TimeLie | Useless | Nag | FeignFull => Self::Pesters,
+            Corrupt | WrongCoefficients | StaleKey | Rejoin | OnOff | Mixed | Bury | Drip
+            | Misdate => Self::Injects,
+            Frame | Flood | TimeLie | Useless | Nag | FeignFull | Pry | Relist => Self::Pesters,
             Withhold | Eclipse | TagPollution | Squat | Tease | Pad | Stonewall | Shuffle => {
                 Self::Stalls
             }

@@ -377,11 +377,17 @@ pub enum AttackKind {
     FeignFull,
     /// Has each ticket download from every seeder without end, as a newcomer, whom they serve first.
     Leech,
+    /// Asks about the objects of a closed channel or of a withdrawn release, in every way.
+    Pry,
+    /// Keeps changing its list of releases, and their slots.
+    Relist,
+    /// Uploads wrong payloads under dates that might keep their proofs from holding.
+    Misdate,
 }
 
 impl AttackKind {
     /// Every attack.
-    pub const ALL: [Self; 29] = [
+    pub const ALL: [Self; 32] = [
         Self::Corrupt,
         Self::WrongCoefficients,
         Self::StaleKey,
@@ -411,6 +417,9 @@ impl AttackKind {
         Self::Drip,
         Self::FeignFull,
         Self::Leech,
+        Self::Pry,
+        Self::Relist,
+        Self::Misdate,
     ];
 
     /// Whether one process makes this attack under many keys, and runs no honest node.

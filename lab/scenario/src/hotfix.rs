@@ -1,5 +1,7 @@
 //! The releases that come out during a launch.
 
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
 
 /// Numbers a launch's releases: 0 is the first, and `n` is the `n`th of its hotfixes.
@@ -41,6 +43,15 @@ pub enum Turn {
     Beta,
     /// Withdraws it.
     Rollback,
+}
+
+impl FromStr for Hotfix {
+    type Err = toml::de::Error;
+
+    /// Reads its keys as in a scenario, with commas between them.
+    fn from_str(keys: &str) -> Result<Self, Self::Err> {
+        toml::from_str(&keys.replace(',', "\n"))
+    }
 }
 
 impl Hotfix {

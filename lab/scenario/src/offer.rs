@@ -1,6 +1,8 @@
 //! What the game's channels offer as a launch's hotfixes come out.
 
-use crate::{Effect, Peer, Plan, PlannedLedger, Release, Scenario, Turn, micros};
+use crate::{
+    Effect, Hotfix, Peer, Plan, PlannedLedger, Release, Scenario, ScenarioError, Turn, micros,
+};
 
 /// How many earlier releases a channel keeps serving, as `push` does by default.
 const EARLIER: usize = 2;
@@ -27,6 +29,12 @@ impl Offer {
             Some(beta) => release == beta,
             None => release == self.live || self.rollout.is_some_and(|(next, _)| next == release),
         }
+    }
+
+    /// Whether servers carry the release.
+    pub fn serves(&self, release: Release) -> bool {
+        let trial = self.rollout.map(|(next, _)| next).or(self.beta);
+        release == self.live || trial == Some(release) || self.earlier.contains(&release)
     }
 
     fn after(&self, release: Release, turn: Turn) -> Self {
@@ -89,6 +97,14 @@ impl Plan {
 }
 
 impl Scenario {
+    /// The same launch with these hotfixes in place of its own, unless there are none.
+    pub fn with_hotfixes(mut self, hotfixes: &[Hotfix]) -> Result<Self, ScenarioError> {
+        if !hotfixes.is_empty() {
+            self.hotfixes = hotfixes.into();
+        }
+        self.validate().map(|()| self)
+    }
+
     /// The same launch of a game on a channel, in which no hotfix comes out.
     pub fn without_hotfixes(self) -> Self {
         Self { channel: self.has_channel(), hotfixes: Vec::new(), ..self }

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::PeerIndex;
+use crate::{PeerIndex, Release};
 
 /// The harness's account of one run.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -113,6 +113,13 @@ pub enum Event {
     AskedForProof {
         /// That peer's key.
         culprit: Bytes32,
+    },
+    /// It first named one of a beta's own objects to a neighbour, in any message. Only the simulator sees this.
+    Showed {
+        /// The beta.
+        release: Release,
+        /// The neighbour's key.
+        to: Bytes32,
     },
     /// It said that its ticket does not do for a release.
     NeededTicket,

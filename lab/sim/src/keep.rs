@@ -20,6 +20,14 @@ pub(crate) fn write(
     folder.save(&launch.plan, timeline)?;
     fs::write(folder.patch(), &launch.patch)?;
     fs::write(folder.manifest(), launch.manifest.to_bytes())?;
+    for (release, manifest) in launch.releases.manifests.iter().enumerate() {
+        fs::write(folder.manifest_of(release), manifest.to_bytes())?;
+        for (object, &number) in manifest.objects().zip(&launch.releases.listed[release][..]) {
+            let path = folder.objects().join(object.path());
+            path.parent().map_or(Ok(()), fs::create_dir_all)?;
+            fs::write(path, launch.object(number))?;
+        }
+    }
     for (peer, record) in launch.plan.peers.iter().zip(records) {
         let kept = (folder.state(peer).join("evidence"), &record.proofs);
         let erased = (folder.peer(peer).join(RunFolder::ERASED_EVIDENCE), &record.erased_proofs);

@@ -8,7 +8,7 @@ use patchswarm_attack::MemoryCoven;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_scenario::{Nat, Patch, PeerIndex, Plan, Role};
 use patchswarm_trust::{
-    Deadline, Identity, ListedSeeder, Manifest, Origin, Register, SeederList, Terms,
+    Deadline, Game, Identity, Layout, ListedSeeder, Manifest, Origin, Register, SeederList, Terms,
 };
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
@@ -19,6 +19,7 @@ use crate::net::Map;
 use crate::proofs::AllProofs;
 use crate::publisher::Publisher;
 use crate::record::Record;
+use crate::releases::{Contents, Releases};
 use crate::scale::Scale;
 use crate::spill::Spill;
 use crate::time::RELEASE_MS;
@@ -38,6 +39,7 @@ pub(crate) struct Launch {
     /// The small patch that stands for the plan's.
     pub(crate) patch: Arc<[u8]>,
     pub(crate) manifest: Arc<Manifest>,
+    pub(crate) releases: Releases,
     pub(crate) admission: Identity,
     pub(crate) publisher: Publisher,
     /// Each peer's first identity.
@@ -60,43 +62,41 @@ impl Launch {
     pub(crate) fn new(plan: Plan, options: Options) -> Result<Self> {
         let plan = Arc::new(plan);
         ensure_simulable(&plan)?;
-        let scale = Scale::new(plan.patch_bytes, options.block_len)?;
-        let mut patch = vec![0; scale.small.size() as usize];
-        Patch::new(plan.seed, scale.small.size()).fill(0, &mut patch);
-        let patch: Arc<[u8]> = patch.into();
+        let contents = plan.channel.then(|| Contents::draw(&plan)).transpose()?;
+        let scale = match &contents {
+            Some(it) => Scale::of_objects(plan.patch_bytes, &it.lens, options.block_len)?,
+            None => Scale::new(plan.patch_bytes, options.block_len)?,
+        };
+        let patch = small_patch(plan.seed, &scale.small);
+        // An open game admits anyone to its beta.
+        let open = options.open && !plan.hotfixes.iter().any(|it| it.beta);
+        let options = Options { open, ..options };
 
         let mut rng = rng(plan.seed, "keys");
         let mut key = || keys::generate(&options, &mut rng);
         let (publisher, admission) = (key(), key());
         let identities: Vec<_> = plan.peers.iter().map(|_| key()).collect();
         let map = Arc::new(Map::new(plan.clone()));
-        let origin = |host: PeerIndex| Origin {
-            key: identities[host].id(),
-            address: map.address(host).to_string(),
-        };
-        let terms = Terms {
-            origins: plan.origins().map(origin).collect(),
-            mirrors: plan.mirrors.iter().map(|mirror| format!("http://{}/", mirror.name)).collect(),
-            admission: admission.id(),
-            open: options.open,
-            key_interval: Duration::from_micros(plan.key_interval_us),
-            max_skew: Duration::from_micros(plan.max_skew_us),
-            deadline: plan.due_us.map(|us| Deadline {
-                set_ms: RELEASE_MS as u64,
-                due_ms: RELEASE_MS as u64 + us / 1000,
-            }),
-            game: None,
-            spare_origins: Vec::new(),
-        };
+        let terms = terms((&plan, &map), &identities, [&publisher, &admission], open);
         let listed = |host: PeerIndex| ListedSeeder {
             key: identities[host].id(),
             address: map.address(host),
         };
         let list = SeederList::sign(plan.listed_seeders(listed), &publisher)?;
-        let manifest = Manifest::publish(&patch[..], scale.small.clone(), terms, &publisher)?;
-        let manifest = Arc::new(manifest.with_seeders(list)?);
+        let (manifest, releases) = match contents {
+            Some(contents) => {
+                let releases =
+                    contents.publish((&patch, &scale.small), (terms, list), &publisher)?;
+                (Arc::new(releases.manifests[0].clone()), releases)
+            }
+            None => {
+                let manifest =
+                    Manifest::publish(&patch[..], scale.small.clone(), terms, &publisher)?;
+                (Arc::new(manifest.with_seeders(list)?), Releases::default())
+            }
+        };
         let ledgers_rng = self::rng(plan.seed, "ledgers");
-        let publisher = Publisher::new(&plan, &manifest, &publisher, ledgers_rng);
+        let publisher = Publisher::new(&plan, (&manifest, &releases), &publisher, ledgers_rng);
 
         for (host, identity) in identities.iter().enumerate() {
             map.register(identity.id(), host);
@@ -119,9 +119,16 @@ impl Launch {
             map,
             patch,
             manifest,
+            releases,
             admission,
             identities,
         })
+    }
+
+    /// The true bytes of a generation, or of an object by the launch's number.
+    pub(crate) fn object(&self, number: u32) -> &[u8] {
+        let layout = &self.scale.small;
+        &self.patch[layout.offset(number) as usize..][..layout.file_len(number)]
     }
 
     /// The store lies with the first honest mirror, so the same cuts hide it. With none, nothing does,
@@ -164,6 +171,43 @@ impl Launch {
     }
 }
 
+fn terms(
+    (plan, map): (&Plan, &Map),
+    identities: &[Identity],
+    [publisher, admission]: [&Identity; 2],
+    open: bool,
+) -> Terms {
+    let origin = |host: PeerIndex| Origin {
+        key: identities[host].id(),
+        address: map.address(host).to_string(),
+    };
+    Terms {
+        origins: plan.origins().map(origin).collect(),
+        mirrors: plan.mirrors.iter().map(|mirror| format!("http://{}/", mirror.name)).collect(),
+        admission: admission.id(),
+        open,
+        key_interval: Duration::from_micros(plan.key_interval_us),
+        max_skew: Duration::from_micros(plan.max_skew_us),
+        deadline: plan.due_us.map(|us| Deadline {
+            set_ms: RELEASE_MS as u64,
+            due_ms: RELEASE_MS as u64 + us / 1000,
+        }),
+        game: plan.channel.then(|| Game::new(publisher.id(), "game")),
+        spare_origins: Vec::new(),
+    }
+}
+
+/// Each generation lies at its offset, with zeros after any that is short.
+fn small_patch(seed: u64, layout: &Layout) -> Arc<[u8]> {
+    let (bytes, mut patch) = (Patch::new(seed, u64::MAX), Vec::new());
+    for generation in 0..layout.generations() {
+        let offset = layout.offset(generation) as usize;
+        patch.resize(offset + layout.file_len(generation), 0);
+        bytes.fill(offset as u64, &mut patch[offset..]);
+    }
+    patch.into()
+}
+
 fn ensure_simulable(plan: &Plan) -> Result<()> {
     let demand: f64 =
         plan.peers.iter().filter(|it| it.role == Role::Player).map(|it| it.down_mbit).sum();
@@ -172,8 +216,12 @@ fn ensure_simulable(plan: &Plan) -> Result<()> {
         "the simulator cannot share out a mirror's uplink; raise its up_mbit to {demand}, or use `run`"
     );
     anyhow::ensure!(
-        !plan.has_installs(),
-        "the simulator has no installs for changed_percent or a channel; use `run`"
+        !plan.is_update(),
+        "the simulator has no installs for changed_percent; use `run`"
+    );
+    anyhow::ensure!(
+        !plan.channel || plan.peers.iter().all(|it| it.disk_mb_s.is_none()),
+        "the simulator has no disk_mb_s for a launch on a channel; leave one of them out"
     );
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use foldhash::HashSet;
 use foldhash::quality::RandomState;
-use patchswarm_trust::{PeerId, Proof};
+use patchswarm_trust::{Manifest, PeerId, Proof};
 
 /// One copy of each proof that any peer has kept, by its culprit.
 #[derive(Default)]
@@ -39,6 +39,14 @@ impl KeptProofs {
 
     pub(crate) fn remove(&mut self, culprit: &PeerId) {
         self.0.remove(culprit);
+    }
+
+    /// Deletes those that are void under this manifest. Returns their culprits, in order.
+    pub(crate) fn void(&mut self, manifest: &Manifest) -> Vec<PeerId> {
+        let void = self.0.extract_if(|kept| kept.0.is_void(manifest));
+        let mut culprits = Vec::from_iter(void.map(|kept| kept.0.signer));
+        culprits.sort_unstable();
+        culprits
     }
 
     pub(crate) fn get(&self, culprit: &PeerId) -> Option<&Proof> {

@@ -1,11 +1,13 @@
 //! Small blocks that stand for large ones.
 
 use patchswarm_protocol::wire::Message;
-use patchswarm_trust::{Block, CHUNK_COLUMNS, Layout, LayoutError, Print, Review};
+use patchswarm_trust::{Block, CHUNK_COLUMNS, Digest, Layout, LayoutError, Object, Print, Review};
 
 /// BLAKE3 hashes this many bytes to a leaf, and a proof quotes whole leaves.
 const LEAF_LEN: usize = 1024;
 const DIGEST_LEN: usize = 32;
+/// Enough random bytes for no two small objects to be the same.
+const OBJECT_LEN_MIN: u32 = 8;
 
 /// The patch that the scenario describes, and a small one with as many generations.
 #[derive(Clone, Debug)]
@@ -22,30 +24,57 @@ impl Scale {
         Ok(Self { real, small: Layout::new(size, small_block_len)? })
     }
 
+    /// The same for objects of these real lengths, which make up a game of `patch_bytes` and its hotfixes.
+    pub(crate) fn of_objects(
+        patch_bytes: u64,
+        lens: &[u32],
+        small_block_len: usize,
+    ) -> Result<Self, LayoutError> {
+        let block_len = Layout::default_block_len(patch_bytes);
+        let layout = |len: &dyn Fn(u32) -> u32, block_len| {
+            let object = |(number, &real): (u32, _)| Object {
+                len: len(real),
+                hash: Digest::of(&number.to_le_bytes()),
+            };
+            Layout::of_objects(&Vec::from_iter((0..).zip(lens).map(object)), block_len)
+        };
+        let shrunk =
+            |len: u32| len.div_ceil((block_len / small_block_len) as u32).max(OBJECT_LEN_MIN);
+        Ok(Self { real: layout(&|len| len, block_len)?, small: layout(&shrunk, small_block_len)? })
+    }
+
     /// The real bytes that one byte of a block stands for.
     pub(crate) fn factor(&self) -> u64 {
         (self.real.block_len() / self.small.block_len()) as u64
     }
 
-    /// How long the message's frame would be in the real launch.
-    pub(crate) fn frame_len(&self, message: &Message) -> usize {
+    /// How long the message's frame would be in the real launch. `number` gives the generation behind a name.
+    pub(crate) fn frame_len(&self, message: &Message, number: impl Fn(u32) -> u32) -> usize {
         message.encoded_len()
             + match message {
-                Message::Block(block) => self.missing_from_block(block),
-                Message::Suspect(suspect) => self.missing_from_block(&suspect.block),
+                Message::Block(block) => self.missing_from_block(block, number(block.generation)),
+                Message::Suspect(suspect) => {
+                    self.missing_from_block(&suspect.block, number(suspect.block.generation))
+                }
                 Message::Proof(proof) | Message::UrgentProof(proof) => {
-                    self.missing(proof.generation, |layout, generation| {
-                        opening_len(layout.block_len_of(generation))
-                            + opening_len(layout.file_len(generation))
-                    })
+                    // A proof that carries its object costs as one of a full object does.
+                    self.missing(
+                        proof.object.map_or(proof.generation, |_| 0),
+                        |layout, generation| {
+                            opening_len(layout.block_len_of(generation))
+                                + opening_len(layout.file_len(generation))
+                        },
+                    )
                 }
                 Message::Excerpt(excerpt) => self
-                    .missing(excerpt.generation, |layout, generation| {
+                    .missing(number(excerpt.generation), |layout, generation| {
                         opening_len(layout.block_len_of(generation))
                     }),
-                Message::Inquiry { sketch, .. } => self.missing(sketch.generation, prints_len),
+                Message::Inquiry { sketch, .. } => {
+                    self.missing(number(sketch.generation), prints_len)
+                }
                 Message::Audit { audit, .. } if audit.chunk().is_some() => {
-                    self.missing(audit.generation, |layout, generation| {
+                    self.missing(number(audit.generation), |layout, generation| {
                         let chunk_len = layout.block_len_of(generation).min(LEAF_LEN);
                         chunk_len * CHUNK_COLUMNS / LEAF_LEN * size_of::<Print>()
                     })
@@ -55,7 +84,7 @@ impl Scale {
                     // It names no generation, and none has more chunks than the first.
                     Review::Chunks(_) => self.missing(0, prints_len),
                     Review::Column(quote) => self
-                        .missing(quote.generation, |layout, generation| {
+                        .missing(number(quote.generation), |layout, generation| {
                             opening_len(layout.file_len(generation))
                         }),
                 },
@@ -64,10 +93,10 @@ impl Scale {
     }
 
     /// In proportion, so that an attacker's overlong payload is overlong on the wire too.
-    fn missing_from_block(&self, block: &Block) -> usize {
-        let (real, small) = match self.small.block_len_of(block.generation) {
+    fn missing_from_block(&self, block: &Block, generation: u32) -> usize {
+        let (real, small) = match self.small.block_len_of(generation) {
             0 => (self.real.block_len(), self.small.block_len()),
-            small => (self.real.block_len_of(block.generation), small),
+            small => (self.real.block_len_of(generation), small),
         };
         (block.payload.len() * real / small).saturating_sub(block.payload.len())
     }
@@ -137,7 +166,7 @@ mod tests {
             let real = bad_block_and_evidence(&scale.real, generation);
             for (real, small) in real.iter().zip(bad_block_and_evidence(&scale.small, generation)) {
                 // Longer lengths take a byte or two more to write down.
-                assert!(scale.frame_len(&small).abs_diff(real.encoded_len()) <= 2);
+                assert!(scale.frame_len(&small, |it| it).abs_diff(real.encoded_len()) <= 2);
             }
         }
     }

@@ -24,6 +24,8 @@ const PARALLEL_HOSTS_MIN: usize = 24;
 const HOSTS_PER_TASK: usize = 16;
 /// Long enough for the checker to see that servers fall quiet.
 const AFTER_A_WITHDRAWAL: Nanos = 90 * SECOND;
+/// Long enough for it to see that everyone has heard of a rollback.
+const AFTER_A_HOTFIX: Nanos = 45 * SECOND;
 const SHOW_EVERY: Nanos = SECOND / 4;
 
 struct World {
@@ -96,7 +98,9 @@ pub(crate) fn run(launch: &Arc<Launch>) -> (Timeline, Vec<Remains>) {
 fn earliest_end(plan: &Plan) -> Nanos {
     let made = plan.true_withdrawals().map(|it| nanos(it.upload_s.unwrap_or(it.at_s))).max();
     let last_step = plan.steps.last().map_or(0, |step| step.at_us * MICROSECOND);
-    made.map_or(0, |made| made.max(last_step) + AFTER_A_WITHDRAWAL)
+    let last_turn = plan.hotfixes.iter().flat_map(|it| it.turns()).last();
+    let settled = last_turn.map_or(0, |(at_s, _)| nanos(at_s) + AFTER_A_HOTFIX);
+    made.map_or(settled, |made| made.max(last_step) + AFTER_A_WITHDRAWAL)
 }
 
 impl World {
@@ -201,6 +205,9 @@ impl World {
         let mut entries: Vec<_> = entries.collect();
         entries.sort_by_key(|entry| entry.at_us);
         let mirror_bytes = remains.iter().map(|host| host.traffic.mirror_bytes).sum();
-        (Timeline { end_us: end / MICROSECOND, entries, mirror_bytes, ..Timeline::new(0) }, remains)
+        let (end_us, plan) = (end / MICROSECOND, &self.launch.plan);
+        let signed_us = plan.later_ledgers().into_iter().map(|it| it.at_us);
+        let ledgers_us = signed_us.filter(|&it| plan.channel && it <= end_us).collect();
+        (Timeline { end_us, entries, mirror_bytes, ledgers_us, ..Timeline::new(0) }, remains)
     }
 }

@@ -5,6 +5,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use patchswarm_protocol::wire::{Address, Contact, Hello, Message, Status, Tally};
 use patchswarm_protocol::{Input, LinkId, Machine, Node, Now, Output, Settings, Time};
@@ -14,6 +15,7 @@ use rand::RngExt;
 
 use crate::dialler::Dialler;
 use crate::link::{Link, Maker, Side};
+use crate::names::{self, Names};
 use crate::stage::Stage;
 use crate::tactics::Tactics;
 use crate::{Abuse, Note, Plot, loyalty, server};
@@ -29,6 +31,7 @@ pub struct Attacker {
     /// `None` until it turns.
     tactics: Option<Tactics>,
     dialler: Dialler,
+    names: Names,
     ticket: Option<Ticket>,
     tick_at: Time,
 }
@@ -41,6 +44,7 @@ impl Attacker {
             stage: Stage::new(&settings, now, &plot),
             tactics: None,
             dialler: Dialler::default(),
+            names: Names::default(),
             ticket: settings.ticket.clone(),
             tick_at: plot.from.max(now.monotonic),
             node: Node::new(settings, now),
@@ -91,13 +95,19 @@ impl Attacker {
                 Some(Input::Linked { link, peer, seen_at, dialled })
             }
             Input::DialFailed(peer) => (!self.dialler.settle(&peer)).then_some(input),
-            Input::Message(id, message) => self.hear(id, message).map(|it| Input::Message(id, it)),
+            Input::Message(id, mut message) => {
+                self.names.heard(&self.node, id, &mut message);
+                self.hear(id, message).map(|it| Input::Message(id, it))
+            }
             Input::BlockLeft(id) => {
                 self.stage.drained_at = self.stage.time();
                 let maker = self.stage.links.get_mut(&id)?.leaving.pop_front();
                 (maker == Some(Maker::Node)).then_some(input)
             }
-            Input::Closed(id) => self.stage.links.remove(&id).map(|_| input),
+            Input::Closed(id) => {
+                self.names.forget(id);
+                self.stage.links.remove(&id).map(|_| input)
+            }
             Input::Woke => (self.stage.time() >= self.node.wake_at()).then_some(input),
             _ => Some(input),
         }
@@ -137,8 +147,16 @@ impl Attacker {
             while let Some(output) = self.node.poll() {
                 self.rewrite(output);
             }
-            let Some(input) = self.stage.inputs.pop_front() else { return };
+            let Some(mut input) = self.stage.inputs.pop_front() else { return };
+            if let Input::Message(_, message) = &mut input {
+                Names::for_the_node(&self.node, message);
+            }
             self.node.handle(self.stage.now, input);
+            let manifest = self.node.manifest();
+            if manifest.has_game_swarm() && !Arc::ptr_eq(manifest, &self.stage.manifest) {
+                self.stage.patch.set_layout(manifest.layout());
+                self.stage.manifest = manifest.clone();
+            }
         }
     }
 
@@ -150,7 +168,10 @@ impl Attacker {
                 self.stage.links.remove(&id);
                 self.stage.outputs.push_back(output);
             }
-            Output::Send(id, message) => self.say(id, message),
+            Output::Send(id, mut message) => {
+                self.names.said(&self.node, id, &mut message);
+                self.say(id, message);
+            }
             // Blocks of its own may be queued among the node's, so none is taken back.
             Output::Recall(id) => self.stage.inputs.push_back(Input::Recalled(id, 0)),
             Output::KeepTicket(ref ticket) => {
@@ -171,12 +192,15 @@ impl Attacker {
         let Some(link) = self.stage.links.get_mut(&id) else { return };
         link.adopted = true;
         if !link.hello_sent {
+            let held = self.node.catalogue().numberings().iter();
+            let slots = held.map(|it| (it.release().tag(), it.slot()));
             self.say(
                 id,
                 Message::Hello(Hello {
                     ticket: self.ticket.clone(),
                     seeder: false,
                     isolated: true,
+                    releases: names::listing(&self.stage.manifest, slots),
                     ..Hello::default()
                 }),
             );
@@ -265,7 +289,13 @@ impl Machine for Attacker {
     }
 
     fn poll(&mut self) -> Option<Output> {
-        self.stage.outputs.pop_front()
+        let mut output = self.stage.outputs.pop_front()?;
+        match &mut output {
+            Output::Send(id, message) => self.names.leaving(&self.node, *id, message),
+            Output::Close(id) => self.names.forget(*id),
+            _ => {}
+        }
+        Some(output)
     }
 
     fn wake_at(&self) -> Time {

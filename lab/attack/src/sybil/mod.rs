@@ -162,9 +162,11 @@ impl Sybil {
         self.calls.linked(now, own, peer);
         let ticket = Some(Ticket::issue(&self.plot.manifest, &own, &self.plot.admission));
         let isolated = self.says_it_is_remote(&own);
+        let manifest = &self.plot.manifest;
+        let releases = crate::names::listing(manifest, [(manifest.id().tag(), 0)].into_iter());
         self.send(
             id,
-            Message::Hello(Hello { ticket, seeder: false, isolated, ..Hello::default() }),
+            Message::Hello(Hello { ticket, seeder: false, isolated, releases, ..Hello::default() }),
         );
         self.send(id, self.status());
         if !dialled {

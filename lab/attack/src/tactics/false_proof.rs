@@ -103,7 +103,9 @@ fn misquote(stage: &mut Stage, method: Method) -> Option<(Deed, Proof)> {
             let generation = stage.any_generation()?;
             let own = stage.good_block(generation);
             let file = quote(stage, stage.identity.id(), &own, column).map(|it| it.file);
-            proof = Proof { generation, file: file.unwrap_or_default(), ..proof };
+            // In a game's swarm that is another object, which may be another release's.
+            let object = proof.object.and(stage.manifest.object(generation));
+            proof = Proof { generation, object, file: file.unwrap_or_default(), ..proof };
             "frame: proof moved to another generation"
         }
         Method::SplicedColumns => {

@@ -208,7 +208,7 @@ fn strangers(stage: &mut Stage) -> Vec<PeerId> {
 }
 
 /// The newest true chain and key, or made-up ones if none is known.
-fn newest_key(stage: &mut Stage) -> (ChainId, u32) {
+pub(super) fn newest_key(stage: &mut Stage) -> (ChainId, u32) {
     let known = stage.coven.lore().keys.last().map(|key| (key.chain, key.index));
     known.unwrap_or_else(|| (ChainId { origin: 0, anchor: stage.rng.random() }, 1))
 }
@@ -261,7 +261,7 @@ fn leech(stage: &mut Stage, id: LinkId, blocks: u8) -> Option<Message> {
     None
 }
 
-fn request(_: &mut Stage, generation: u32) -> (Deed, Message) {
+pub(super) fn request(_: &mut Stage, generation: u32) -> (Deed, Message) {
     let request = Request { generation, blocks: GENERATION_BLOCKS as u8, gaps: Vec::new() };
     ("flood: requests for blocks", Message::Request(request))
 }

@@ -8,9 +8,11 @@ mod feign_full;
 mod flood;
 mod frame;
 mod inject;
+mod misdate;
 mod nag;
 mod on_off;
 mod pad;
+mod pry;
 mod redial;
 mod spoil;
 mod squat;
@@ -104,7 +106,10 @@ impl Tactics {
         Self {
             all: parts.iter().map(|&(at, kind)| (at, build(kind, at, per_s, stage))).collect(),
             // These go on downloading: for blocks to misquote, or to take others' bandwidth.
-            poses_as_seeder: !matches!(plot.kind, Frame | Flood | TimeLie | Nag | Squat | Tease),
+            poses_as_seeder: !matches!(
+                plot.kind,
+                Frame | Flood | TimeLie | Nag | Squat | Tease | Pry | Relist
+            ),
             links_max: if crowds { CROWD_LINKS_MAX } else { LINKS_MAX },
         }
     }
@@ -170,6 +175,9 @@ fn build(kind: AttackKind, start: Time, per_s: Option<f64>, stage: &mut Stage) -
             let per_s = per_s.or(Some(feign_full::CALLS_PER_S));
             Box::new(feign_full::FeignFull(Pace::new(start, per_s, stage.interval())))
         }
+        AttackKind::Pry => Box::new(pry::Pry(unclocked)),
+        AttackKind::Relist => Box::new(pry::Relist::new(unclocked)),
+        AttackKind::Misdate => Box::new(inject::Inject::new(misdate::spoil, pace)),
         AttackKind::Mixed => unreachable!("`mixed` is taken apart first"),
         _ => unreachable!("`{kind}` is a `Sybil`'s attack"),
     }

@@ -248,6 +248,9 @@ impl<'a> Flow<'a> {
         for block in self.received.values().chain(self.still_inherited()) {
             match block.fate {
                 _ if block.good => {}
+                _ if !self.case.is_served(block.generation, block.arrived) => {
+                    counts.unserved_bad += 1
+                }
                 Fate::Rotted => counts.rotted_bad += 1,
                 Fate::Dropped if !block.asked && excused.insert(block.from) => {
                     counts.dropped_bad += 1;

@@ -7,6 +7,7 @@ use patchswarm_trust::PeerId;
 
 use super::{Case, Findings};
 use crate::Promise;
+use crate::name::Name;
 use crate::spans::{Spans, Time};
 
 pub(super) struct Follower<'a> {
@@ -18,8 +19,16 @@ pub(super) struct Follower<'a> {
 impl<'a> Follower<'a> {
     /// `None` unless the launch has a channel.
     pub(super) fn new(case: Case<'a>, out: &mut Findings) -> Option<Self> {
-        for &(time, _) in case.events.iter().filter(|it| it.1 == timeline::Event::NeededTicket) {
-            out.breach(Promise::KeepsItsTicket, time, "asked for a new ticket");
+        for &(time, event) in case.events {
+            match event {
+                timeline::Event::NeededTicket => {
+                    out.breach(Promise::KeepsItsTicket, time, "asked for a new ticket")
+                }
+                timeline::Event::Showed { release, to } => {
+                    out.conduct.following.show(release, Name::of(&to.0), time)
+                }
+                _ => {}
+            }
         }
         let knows = |release: Release| {
             let withdraws = |it: &Offer| it.withdrawn.contains(&release);
@@ -40,6 +49,14 @@ impl<'a> Follower<'a> {
             Event::Send { to, blocks, .. } => {
                 blocks.iter().for_each(|block| self.send(out, time, *to, block));
             }
+            &Event::Hold { release, .. } => {
+                let (starts, process) =
+                    (&mut out.conduct.following.starts, self.case.life.process_at(time));
+                let began = process
+                    .map(|it| it.span.from)
+                    .filter(|&it| starts.last().is_none_or(|last| last.0 < it));
+                starts.extend(began.zip(self.case.releases.with_id(release).map(|it| it.0)));
+            }
             &Event::Asked { generation, .. } => self.forbid(out, time, generation, "asked for"),
             _ => {}
         }
@@ -51,7 +68,7 @@ impl<'a> Follower<'a> {
         let bytes = self.case.block_bytes(block.generation);
         following.sent.entry(release).or_default().add(time, self.case.end, bytes);
         if release > 0 {
-            following.first_sent.entry((release, to.into())).or_insert(time);
+            following.show(release, to.into(), time);
         }
         self.forbid(out, time, block.generation, "sent");
     }

@@ -8,6 +8,7 @@ mod deliveries;
 mod evidence;
 mod following;
 mod ledger;
+mod numbering;
 mod output;
 mod pace;
 mod replay;
@@ -84,6 +85,7 @@ pub(crate) fn summarise(
         .filter_map(|(&peer, life)| Some((peer, *life.names.first()?)))
         .collect();
 
+    let source = &numbering::Renumbered { source, releases };
     let ledger = &Ledger::new(releases, &honest, source)?;
     let (is_update, offers) = (has_real_installs(plan, timeline), &plan.offers());
     let output_hashes = &output_hashes(plan, releases, is_update);
@@ -149,6 +151,14 @@ impl Case<'_> {
     /// The plan's length of a block of this generation.
     fn block_bytes(&self, generation: u32) -> u64 {
         self.scaled(self.releases.layout().block_len_of(generation) as u64)
+    }
+
+    /// Whether servers carry this object for two key intervals from that time on. Nobody has tags for any other.
+    fn is_served(&self, object: u32, from: Time) -> bool {
+        let ledger = |time| self.ledger_times.partition_point(|&it| it <= time);
+        let serves = |offer: &Offer| self.releases.listing(object).any(|it| offer.serves(it));
+        self.ledger_times.is_empty()
+            || self.offers[ledger(from)..=ledger(from + 2 * self.key_interval())].iter().all(serves)
     }
 
     /// Whether the harness made this peer's data rot by then.

@@ -62,6 +62,7 @@ struct Replay<'a> {
     out: Findings,
     /// From the latest `up`.
     identity: Option<PeerId>,
+    /// When it last began a download: at a start, or for another release.
     started_us: u64,
     last_line: Time,
     flow: Flow<'a>,
@@ -116,11 +117,17 @@ impl Replay<'_> {
             Event::Corrected { by_ms } => self.correct(time, by_ms),
             // The plan says when an origin's time servers failed.
             Event::Abstaining { .. } => {}
-            // Only a game's swarm has these, and no launch of the lab is one.
-            Event::Hold { .. }
-            | Event::LetGo { .. }
-            | Event::ReleaseWithdrawn { .. }
-            | Event::Pardoned { .. } => {}
+            Event::Hold { leads: true, .. } => {
+                self.started_us = line.t_us;
+                self.flow.change_lead();
+            }
+            // The lines come renumbered, and the harness knows what is withdrawn.
+            Event::Hold { .. } | Event::LetGo { .. } | Event::ReleaseWithdrawn { .. } => {}
+            Event::Pardoned { .. } => {
+                let what =
+                    "pardoned a culprit, though no launch has an amnesty or lasts for 90 days";
+                self.out.breach(Promise::StaysExpelled, time, what);
+            }
             Event::Withdrawn => self.withdraw(time),
             // Only what the harness saw it being handed counts as a yes.
             Event::Cleared { .. } => {}

@@ -216,6 +216,7 @@ impl Excuses {
         let counts = [
             (self.dropped_unchecked, "dropped unchecked"),
             (self.block_rotted, "block rotted"),
+            (self.not_served, "object not served"),
             (self.witness_died, "witness died"),
             (self.witness_finished, "witness finished"),
             (self.witness_halted, "witness halted"),

@@ -24,6 +24,7 @@ impl Report {
             (ExpulsionHasProof, "last copy erased", self.proofs.last_copy_erased),
             (ExpelledInTime, "dropped unchecked", late.dropped_unchecked),
             (ExpelledInTime, "block rotted", late.block_rotted),
+            (ExpelledInTime, "object not served", late.not_served),
             (ExpelledInTime, "witness died", late.witness_died),
             (ExpelledInTime, "witness finished", late.witness_finished),
             (ExpelledInTime, "witness halted", late.witness_halted),

@@ -31,6 +31,7 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> (Vec<Injector>, Excuse
     let mut excuses = Excuses::default();
     for (_, peer) in swarm.honest() {
         excuses.dropped_unchecked += peer.conduct.blocks.dropped_bad;
+        excuses.not_served += peer.conduct.blocks.unserved_bad;
         excuses.block_rotted += peer.conduct.blocks.rotted_bad;
     }
     let cases = Vec::from_iter(gather(swarm));

@@ -12,6 +12,7 @@ mod network;
 pub(crate) mod offers;
 pub(crate) mod proofs;
 mod reach;
+mod strangers;
 pub(crate) mod withdrawal;
 
 use std::collections::BTreeMap;
@@ -107,6 +108,9 @@ impl<'a> Swarm<'a> {
             allowed,
             findable,
         };
+        for (index, peer) in swarm.honest.iter().filter(|_| !plan.hotfixes.is_empty()) {
+            swarm.present[*index] = swarm.present[*index].minus(&swarm.estranged(peer));
+        }
         (swarm.allowed, swarm.findable) = Islands::of(&swarm, &swarm.present);
         swarm
     }

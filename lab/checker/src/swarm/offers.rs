@@ -124,7 +124,7 @@ impl Case<'_> {
 
     /// 9c. Every seeder's ticket admits to the beta.
     fn judge_closed(&mut self) {
-        for (&(release, to), &time) in &self.peer.conduct.following.first_sent {
+        for (&(release, to), &time) in &self.peer.conduct.following.first_shown {
             let latest = self.swarm.ledger_times.partition_point(|&it| it <= time);
             let is_public =
                 |it: &Offer| it.live == release || it.rollout.is_some_and(|it| it.0 == release);
@@ -133,7 +133,7 @@ impl Case<'_> {
                 self.swarm.owner(to).is_some_and(|it| it.beta || it.role != Role::Player);
             if self.swarm.plan.hotfixes[release - 1].beta && !was_public && !is_admitted {
                 let what = format!(
-                    "sent the beta to {}, whose ticket is not for it",
+                    "showed the beta to {}, whose ticket is not for it",
                     self.swarm.label(to)
                 );
                 self.out.add(Promise::ClosedStaysClosed, self.index, time, what);

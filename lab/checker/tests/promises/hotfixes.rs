@@ -7,7 +7,7 @@ use patchswarm_scenario::timeline::{self, Act, Bytes32, Machine, Moment, Seen};
 use patchswarm_scenario::{Hotfix, PeerIndex, Release, micros};
 use patchswarm_trust::{Digest, Game, Identity, Manifest, Object, Salt, Terms};
 
-use crate::launch::{ANN, BOB, HONEST, Launch, ORIGIN, SEEDER, at, id};
+use crate::launch::{ANN, BOB, EVE, HONEST, Launch, ORIGIN, SEEDER, at, id};
 
 const OBJECT_LEN: usize = 2048;
 
@@ -46,6 +46,9 @@ impl Launch {
         (launch.manifest, launch.hotfixes) = (sign(&[0, 1]).unwrap(), vec![sign(&[2, 0]).unwrap()]);
         for peer in HONEST {
             launch.start(peer, 0.0);
+            for release in [launch.manifest.id(), launch.hotfixes[0].id()] {
+                launch.say(peer, 0.0, Event::Hold { release, leads: true });
+            }
             (0..=NEW).for_each(|generation| launch.say(peer, 0.1, Event::Whole { generation }));
             for second in 1..100 {
                 let sample = Event::Sample { received_bytes: 0, progress: Progress::default() };
@@ -113,6 +116,19 @@ fn each_block_is_judged_by_its_own_object() {
 }
 
 #[test]
+fn a_run_numbers_objects_by_the_releases_that_it_holds() {
+    let mut launch = Launch::with_hotfix(PLAIN);
+    launch.start(SEEDER, 30.0);
+    let (release, blocks) = (launch.hotfixes[0].id(), vec![launch.mix_of(0, NEW)]);
+    launch.say(SEEDER, 30.0, Event::Hold { release, leads: true });
+    launch.say(SEEDER, 30.0, Event::Whole { generation: 0 });
+    launch.say(SEEDER, 32.0, Event::Send { to: id(BOB), inputs: Vec::new(), blocks });
+    launch.breaks(&[]);
+    launch.unsay(SEEDER, |it| matches!(it, Event::Hold { .. }));
+    launch.breaks(&["2b"]);
+}
+
+#[test]
 fn nobody_ends_with_a_release_that_is_not_offered_to_it() {
     Launch::with_hotfix(PLAIN).end_with(ANN, 10.0, 0).end_with(ANN, 25.0, 1).breaks(&[]);
     Launch::with_hotfix(PLAIN).end_with(ANN, 15.0, 1).breaks(&["9a"]);
@@ -160,6 +176,19 @@ fn a_peer_with_an_origin_in_reach_cannot_stay_unaware_of_a_rollback() {
 }
 
 #[test]
+fn a_bad_block_must_convict_unless_its_object_is_about_to_go() {
+    let polluted = |time, object| {
+        let mut launch = Launch::with_hotfix(ROLLED_BACK);
+        launch.start(EVE, 0.0);
+        launch.transfer((EVE, &[]), (ANN, 0), time, launch.mix_of(object, 1));
+        launch
+    };
+    polluted(37.0, NEW).breaks(&["4a"]);
+    polluted(39.0, 0).breaks(&["4a"]);
+    assert_eq!(polluted(39.0, NEW).breaks(&[]).expulsion_excuses.not_served, 1);
+}
+
+#[test]
 fn a_beta_goes_only_to_its_tickets_until_it_is_live() {
     let beta = || Launch::with_hotfix(Hotfix { beta: true, complete_s: Some(50.0), ..PLAIN });
     beta().hand(ORIGIN, SEEDER, 30.0, NEW).hand(SEEDER, ANN, 51.0, NEW).breaks(&[]);
@@ -167,6 +196,8 @@ fn a_beta_goes_only_to_its_tickets_until_it_is_live() {
     launch.hand(SEEDER, ANN, 30.0, NEW).breaks(&["9c"]);
     launch.plan.peers[ANN].beta = true;
     launch.breaks(&[]);
+    launch.see(ANN, 31.0, timeline::Event::Showed { release: 1, to: Bytes32(id(BOB).0) });
+    launch.breaks(&["9c"]);
 }
 
 #[test]

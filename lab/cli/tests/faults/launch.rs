@@ -139,7 +139,9 @@ fn cores() -> usize {
 
 /// The same launch in slow motion: every time is longer and every rate lower, by one factor.
 fn slow_down(scenario: &mut Scenario, factor: f64) {
-    let Scenario { key_interval_s, max_skew_s, deadline_s, groups, links, faults, .. } = scenario;
+    let Scenario {
+        key_interval_s, max_skew_s, deadline_s, groups, links, faults, hotfixes, ..
+    } = scenario;
     let (mut times, mut rates) = (vec![key_interval_s, max_skew_s, deadline_s], Vec::new());
     for group in groups {
         times.extend(group.arrive_s.iter_mut().chain([&mut group.clock_offset_s]));
@@ -151,6 +153,10 @@ fn slow_down(scenario: &mut Scenario, factor: f64) {
     for fault in faults {
         times.push(&mut fault.at_s);
         times.extend([&mut fault.for_s, &mut fault.every_s, &mut fault.by_s].into_iter().flatten());
+    }
+    for hotfix in hotfixes {
+        times.push(&mut hotfix.at_s);
+        times.extend(hotfix.complete_s.iter_mut().chain(&mut hotfix.rollback_s));
     }
     times.into_iter().for_each(|time| *time *= factor);
     rates.into_iter().for_each(|rate| *rate /= factor);

@@ -52,6 +52,7 @@ scenarios! {
     home_routers: ["/blocks/passed_mac"],
     padded_stamps: ["/blocks/passed_mac"] simulated ["/blocks/failed_mac"],
     surrounded: ["/attacks/eclipse/links"],
+    hotfixes: ["/channel/turns/2/at_s", "/blocks/passed_mac"],
     many_tickets: ["/attacks/hoard/links", "/attacks/burn/bad_blocks"],
 }
 

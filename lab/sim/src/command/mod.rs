@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use patchswarm_checker::page::Page;
 use patchswarm_model::{Comparison, Waits};
-use patchswarm_scenario::{Fleet, Plan, Scenario};
+use patchswarm_scenario::{Fleet, Hotfix, Plan, Scenario};
 use serde::Serialize;
 
 use crate::progress::Progress;
@@ -87,6 +87,9 @@ pub struct SimArgs {
     /// Leave out every `line` and `new_port`
     #[arg(long)]
     clean_lines: bool,
+    /// Bring out this hotfix instead of the scenario's, such as at_s=110,percent=0.1; may be repeated
+    #[arg(long, value_name = "KEY=VALUE,...", conflicts_with = "random")]
+    hotfix: Vec<Hotfix>,
     // Gains a control for what a hotfix costs. Off because the scenario says what happens. Turn it on
     // for that comparison. See journal/hotfixes-in-the-lab.md.
     /// Leave out every hotfix, and keep the game on its channel
@@ -133,7 +136,7 @@ impl SimArgs {
     }
 
     fn run_file(&self, path: &Path) -> Result<bool> {
-        let mut scenario = Scenario::load(path)?;
+        let mut scenario = Scenario::load(path)?.with_hotfixes(&self.hotfix)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.deadline_s = scenario.deadline_s.min(self.until.unwrap_or(f64::MAX));
         if self.clean_lines {

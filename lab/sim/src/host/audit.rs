@@ -1,6 +1,6 @@
 //! The harness's calls and questions, which make a peer fetch the proofs behind its suspensions.
 
-use patchswarm_protocol::{Event, Input, LinkId};
+use patchswarm_protocol::{Event, Input, LinkId, Node};
 use patchswarm_scenario::Challenge;
 use patchswarm_scenario::timeline::{self, Bytes32};
 use patchswarm_trust::{PeerId, PeerSet};
@@ -29,9 +29,9 @@ impl Host {
     }
 
     /// Notes attackers' blocks, the harness's questions, and each call in a culprit's name.
-    pub(super) fn follow_input(&mut self, input: &Input) {
+    pub(super) fn follow_input(&mut self, input: &Input, node: Option<&Node>) {
         if self.peer().honest()
-            && let Some(signer) = self.deliveries.follow_input(&self.launch, input)
+            && let Some(signer) = self.deliveries.follow_input(&self.launch, input, node)
         {
             self.witness(timeline::Event::Delivered { key: Bytes32(signer.0) });
         }

@@ -6,10 +6,13 @@
 use std::collections::BTreeMap;
 
 use patchswarm_protocol::wire::Message;
-use patchswarm_protocol::{Event, Input, LinkId};
-use patchswarm_trust::PeerId;
+use patchswarm_protocol::{Event, Input, LinkId, Node};
+use patchswarm_trust::{Block, Date, PeerId};
 
 use crate::launch::Launch;
+use crate::time::RELEASE_MS;
+
+const DAY_MS: u64 = 86_400_000;
 
 /// One process's links to attackers.
 #[derive(Default)]
@@ -23,7 +26,12 @@ pub(super) struct Deliveries {
 
 impl Deliveries {
     /// Returns the signer, if this is a block that the peer must record.
-    pub(super) fn follow_input(&mut self, launch: &Launch, input: &Input) -> Option<PeerId> {
+    pub(super) fn follow_input(
+        &mut self,
+        launch: &Launch,
+        input: &Input,
+        node: Option<&Node>,
+    ) -> Option<PeerId> {
         let is_honest =
             |key| launch.map.host_of(key).is_some_and(|it| launch.plan.peers[it].honest());
         self.speaking = None;
@@ -35,7 +43,12 @@ impl Deliveries {
             Input::Message(link, Message::Block(block)) => {
                 let signer =
                     self.keys.get(link).filter(|key| self.admitted.get(key) == Some(link))?;
-                return block.verify(&launch.manifest, signer).is_ok().then_some(*signer);
+                let (node, date) = (node?, block.signature.date);
+                let block =
+                    Block { generation: node.number_of(block.generation)?, ..block.clone() };
+                let is_owed =
+                    block.verify(node.manifest(), signer).is_ok() && date.is_none_or(is_near);
+                return is_owed.then_some(*signer);
             }
             Input::Message(link, _) => self.speaking = Some(*link),
             _ => {}
@@ -54,4 +67,9 @@ impl Deliveries {
             _ => {}
         }
     }
+}
+
+/// Whether every peer of the launch must take a block with this date.
+fn is_near(Date(ms): Date) -> bool {
+    (RELEASE_MS as u64 - 29 * DAY_MS..RELEASE_MS as u64 + DAY_MS).contains(&ms)
 }

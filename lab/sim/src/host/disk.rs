@@ -1,10 +1,12 @@
 //! All that a peer keeps across restarts, in memory.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use patchswarm_protocol::Memo;
 use patchswarm_protocol::wire::Contact;
-use patchswarm_trust::{LogPages, Manifest, Memory, Register, Ticket};
+use patchswarm_scenario::Release;
+use patchswarm_trust::{Digest, LogPages, Manifest, Memory, Register, Ticket};
 
 use crate::proofs::KeptProofs;
 use crate::time::Nanos;
@@ -22,6 +24,10 @@ pub(super) struct State {
     pub(super) is_superseded: bool,
     /// With the ledger and the withdrawal that it has kept, if it has kept any.
     pub(super) manifest: Option<Arc<Manifest>>,
+    /// On a channel, the number of the ledger that it has kept instead.
+    pub(super) ledger: u32,
+    /// On a channel, the last release that it has saved.
+    pub(super) installed: Option<Arc<Install>>,
     /// What an origin's keeper has synced.
     pub(super) memory: Option<Arc<Memory>>,
     pub(super) uploaded_bytes: u64,
@@ -32,6 +38,14 @@ pub(super) struct State {
     pub(super) contacts: Vec<Contact>,
     pub(super) unproven_contacts: usize,
     pub(super) ticket: Option<Ticket>,
+}
+
+/// A game on a player's disk.
+pub(super) struct Install {
+    pub(super) release: Release,
+    /// The hash of the bytes that it has for each object.
+    pub(super) parts: BTreeMap<u32, Digest>,
+    pub(super) hash: [u8; 32],
 }
 
 impl State {
@@ -49,6 +63,8 @@ impl State {
             committed,
             is_superseded,
             manifest,
+            ledger: 0,
+            installed: None,
             memory,
             uploaded_bytes,
             proofs,

@@ -22,7 +22,9 @@ impl Host {
             Action::Rot(_, seed) => {
                 if self.file.rot(seed) {
                     self.process.iter_mut().for_each(|process| process.saving.disturb());
-                    self.witness(Event::Rot { saved_output: self.state.saved });
+                    self.witness(Event::Rot {
+                        saved_output: self.state.saved && !self.launch.plan.channel,
+                    });
                 }
             }
             Action::Pause(_) => self.halt(false),

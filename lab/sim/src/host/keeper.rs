@@ -25,7 +25,12 @@ impl Host {
         let Some(first) = self.launch.publisher.ledgers.first() else { return };
         if self.peer().role == Role::Origin {
             let kept = self.state.memory.as_deref().cloned();
-            let keeper = Keeper::new(kept.unwrap_or_else(|| Memory::new(first.game().clone())), 1);
+            let mut memory = kept.unwrap_or_else(|| Memory::new(first.game().clone()));
+            // One that follows has read the channel by now, though maybe from a cache.
+            if self.launch.plan.channel {
+                memory.take(&self.launch.publisher.ledgers[process.following.ledger as usize]);
+            }
+            let keeper = Keeper::new(memory, 1);
             let keeping =
                 Keeping { told: keeper.clone(), keeper, is_syncing: false, last_read: None };
             process.statements.keeping = Some(Box::new(keeping));
@@ -96,9 +101,11 @@ impl Host {
         self.sync_keeper(process);
     }
 
-    fn tell_node(&self, process: &mut Process) {
+    pub(super) fn tell_node(&self, process: &mut Process) {
         let Some(Keeping { told, .. }) = process.statements.keeping.as_deref() else { return };
-        let (memory, is_sure) = (told.memory().clone(), told.is_sure());
-        process.net.inputs.push_back(Input::Statements(Heard::Keeper { memory, is_sure }));
+        let heard = || Heard::Keeper { memory: told.memory().clone(), is_sure: told.is_sure() };
+        let held = process.following.held.iter().map(|&it| self.launch.releases.id(it));
+        let plain = (!self.launch.plan.channel).then(|| self.launch.manifest.id());
+        process.net.inputs.extend(held.chain(plain).map(|it| Input::StatementsOf(it, heard())));
     }
 }

@@ -38,9 +38,9 @@ struct Flow {
 }
 
 impl Mirrors {
-    /// `None` if the launch has no mirror. `now` is the true time and the peer's.
+    /// `None` if the launch has no mirror. On a channel, mirrors serve no blocks. `now` is the true time and the peer's.
     pub(super) fn new(launch: &Launch, host: PeerIndex, now: (Nanos, Time)) -> Option<Self> {
-        launch.plan.mirrors.first()?;
+        launch.plan.mirrors.first().filter(|_| !launch.plan.channel)?;
         let mut planner = Planner::new(&launch.manifest, now.1, now.0 ^ host as u64);
         planner.set_mirrors(&launch.manifest.terms().mirrors);
         let flows = BTreeMap::new();
@@ -77,9 +77,9 @@ impl Mirrors {
         for (fetch, flow) in self.flows.extract_if(.., has_ended) {
             let is_good = flow.bytes_left <= 0.0 && launch.plan.mirrors[flow.mirror].honest();
             self.planner.finished(now.1, &fetch, is_good);
-            let (layout, index) = (&launch.scale.small, fetch.generation);
-            let bytes = &launch.patch[layout.offset(index) as usize..][..layout.file_len(index)];
-            let generation = Generation::check(&launch.manifest, index, bytes.into());
+            let index = fetch.generation;
+            let generation =
+                Generation::check(&launch.manifest, index, launch.object(index).into());
             inputs.extend(is_good.then(|| Input::Statements(Heard::Used(fetch.url.clone()))));
             inputs.extend(generation.filter(|_| is_good).map(Input::Import));
         }

@@ -1,10 +1,11 @@
 //! What a process has under way about the publisher's statements.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use patchswarm_protocol::statements::{Answer, Place};
+use patchswarm_scenario::Release;
 use patchswarm_scenario::timeline::{Act, Ending};
-use patchswarm_trust::{Digest, Keeper, Manifest};
+use patchswarm_trust::{Digest, Keeper, Manifest, PatchId, PeerId};
 
 use crate::time::{Agenda, Nanos};
 
@@ -30,8 +31,14 @@ pub(super) struct Keeping {
 
 pub(super) enum Due {
     Synced(Manifest),
-    /// The answer to a request of this time.
-    Fetched(Place, Box<Answer>, Nanos),
+    /// The answer to a request for this release, of this time.
+    Fetched(PatchId, Place, Box<Answer>, Nanos),
+    /// The channel has given the ledger with this number, or was out of reach.
+    ChannelRead(Option<u32>),
+    /// The manifests that the channel names have come.
+    Loaded,
+    /// A server looks whether it should copy objects from the store.
+    Copy,
     Unpacked,
     ReadSource,
     /// The source has given the ledger with this number.
@@ -39,12 +46,25 @@ pub(super) enum Due {
     KeeperSynced(Box<Keeper>),
 }
 
+/// What a process holds in a launch on a channel.
+#[derive(Default)]
+pub(super) struct Following {
+    /// The number of its latest ledger.
+    pub(super) ledger: u32,
+    /// The lead is first.
+    pub(super) held: Vec<Release>,
+}
+
 /// What has been seen of one process.
 #[derive(Default)]
 pub(super) struct Watch {
     pub(super) has_heard: bool,
+    /// On a channel, the number of its node's latest ledger.
+    pub(super) ledger: Option<u32>,
     /// When each of its seals was first sent.
     pub(super) seals: BTreeMap<Digest, Nanos>,
+    /// Each beta that it has named an object of, and to whom.
+    pub(super) shown: BTreeSet<(Release, PeerId)>,
 }
 
 impl Default for Statements {

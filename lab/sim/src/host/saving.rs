@@ -73,10 +73,11 @@ impl Host {
         Some(Input::Afterwards(Afterwards { time, bytes: 0 }))
     }
 
-    pub(super) fn begin_save(&self, saving: &mut Saving, workers: &Workers) {
+    /// With no drive, it hashes the download's `bytes`.
+    pub(super) fn begin_save(&self, saving: &mut Saving, workers: &Workers, bytes: u64) {
         let layout = &self.launch.scale.small;
         let Some((drive, early)) = self.drive.as_ref().zip(saving.early.as_mut()) else {
-            saving.step_at = self.now + SYNC_TIME + workers.time_for(layout.size());
+            saving.step_at = self.now + SYNC_TIME + workers.time_for(bytes);
             return saving.unread = Some(Vec::new());
         };
         let now = Duration::from_nanos(self.now);

@@ -7,7 +7,7 @@ use patchswarm_protocol::Input;
 use patchswarm_protocol::statements::{self, Answer, Heard, Order, Place};
 use patchswarm_scenario::AttackKind;
 use patchswarm_scenario::timeline::{Act, Ending, Seen};
-use patchswarm_trust::{Ledger, Statement};
+use patchswarm_trust::{Ledger, PatchId, Statement};
 use rand::RngExt;
 
 use super::Host;
@@ -29,25 +29,32 @@ impl Host {
         self.see(Seen::Question(act));
         process.statements.question = Some(act);
         let act = if act == Act::Save { statements::Act::Save } else { statements::Act::Commit };
-        process.net.inputs.push_back(Input::Statements(Heard::Question(act)));
+        let lead = process.program.node().expect("only a node saves").lead();
+        process.net.inputs.push_back(Input::StatementsOf(lead, Heard::Question(act)));
     }
 
     pub(super) fn unpack(&mut self, process: &mut Process) {
         process.statements.agenda.add(self.now + self.rng.random_range(UNPACK_TIME), Due::Unpacked);
     }
 
-    pub(super) fn obey_order(&mut self, process: &mut Process, order: Order) {
+    pub(super) fn obey_order(&mut self, process: &mut Process, release: PatchId, order: Order) {
+        let node = process.program.node().expect("only a node has statements");
+        let (leads, has_stopped) = (node.lead() == release, node.is_withdrawn());
         let Statements { agenda, question, ending, keeping, .. } = &mut process.statements;
         match order {
             Order::Fetch(place) => {
                 let (time, answer) = self.fetch(&place);
-                agenda.add(self.now + time, Due::Fetched(place, Box::new(answer), self.now));
+                agenda
+                    .add(self.now + time, Due::Fetched(release, place, Box::new(answer), self.now));
             }
             Order::LookUp(origin) => {
                 let (map, index) =
                     (&self.launch.map, self.launch.manifest.origin_index(&origin.key));
                 let found = Vec::from_iter(index.map(|it| map.address(map.origin_host(it))));
-                process.net.inputs.push_back(Input::Statements(Heard::Addresses(origin, found)));
+                process
+                    .net
+                    .inputs
+                    .push_back(Input::StatementsOf(release, Heard::Addresses(origin, found)));
             }
             Order::Keep(manifest) => {
                 if let Some((keeping, withdrawal)) = keeping.as_mut().zip(manifest.statement()) {
@@ -57,8 +64,8 @@ impl Host {
                 self.sync_keeper(process);
             }
             Order::Offer { ledger, .. } => self.offer_to_keeper(process, &ledger),
-            Order::Superseded(_) => self.state.is_superseded = true,
-            Order::Cleared(cleared) => match question.take() {
+            Order::Superseded(_) => self.state.is_superseded |= leads,
+            Order::Cleared(cleared) => match question.take_if(|_| leads) {
                 Some(Act::Save) => self.end_save(process),
                 Some(Act::Commit) => {
                     self.state.committed = true;
@@ -68,8 +75,16 @@ impl Host {
                 }
                 None => {}
             },
-            Order::Leave if self.peer().honest() => *ending = Some(Ending::WITHDRAWN),
+            Order::Leave if self.peer().honest() && has_stopped => {
+                *ending = Some(Ending::WITHDRAWN)
+            }
             Order::Halt(_) => *ending = Some(Ending::Exited(1)),
+            Order::Changed(manifest) if self.launch.plan.channel => {
+                self.note_ledger(process, &manifest)
+            }
+            Order::Withdrawn if self.launch.plan.channel && leads => {
+                self.look_for_a_successor(process)
+            }
             // A player that lingers stays until it has passed the withdrawal on.
             Order::Changed(manifest) if manifest.withdrawal().is_some() => process.exit_at = NEVER,
             Order::Changed(_)
@@ -82,25 +97,36 @@ impl Host {
     }
 
     pub(super) fn step_statements(&mut self, process: &mut Process) {
-        let heard = match process.statements.agenda.pop().map(|(_, due)| due) {
+        let (release, heard) = match process.statements.agenda.pop().map(|(_, due)| due) {
             Some(Due::Synced(manifest)) => {
-                self.state.manifest = Some(Arc::new(manifest.clone()));
-                Heard::Kept(manifest)
+                let number =
+                    manifest.ledger().and_then(|it| self.launch.publisher.number_of(it.mark()));
+                match self.launch.plan.channel {
+                    true => self.state.ledger = self.state.ledger.max(number.unwrap_or(0)),
+                    false => self.state.manifest = Some(Arc::new(manifest.clone())),
+                }
+                (manifest.id(), Heard::Kept(manifest))
             }
-            Some(Due::Fetched(place, answer, asked_at)) => {
+            Some(Due::Fetched(release, place, answer, asked_at)) => {
                 self.watch_the_store(process, &place, &answer, asked_at);
                 if *answer == file_of(&self.launch.publisher.withdrawal) {
                     self.note_heard(process);
                 }
-                Heard::Answer(place, *answer)
+                (release, Heard::Answer(place, *answer))
             }
+            Some(Due::ChannelRead(Some(ledger))) => return self.go_by(process, ledger),
+            Some(Due::ChannelRead(None)) => return self.look_for_a_successor(process),
+            Some(Due::Loaded) => return self.follow(process),
+            Some(Due::Copy) => return self.copy_from_the_store(process),
+            // A hotfix has come between.
+            Some(Due::Unpacked) if !self.state.saved => return,
             Some(Due::Unpacked) => return self.ask(process, Act::Commit),
             Some(Due::ReadSource) => return self.read_source(process),
             Some(Due::SourceRead(number)) => return self.take_read(process, number),
             Some(Due::KeeperSynced(keeper)) => return self.keeper_synced(process, *keeper),
             None => return,
         };
-        process.net.inputs.push_back(Input::Statements(heard));
+        process.net.inputs.push_back(Input::StatementsOf(release, heard));
     }
 
     fn watch_the_store(
@@ -120,8 +146,33 @@ impl Host {
         }
     }
 
+    /// How long a request to the game's site takes, unless that is out of reach. It lies with the store.
+    pub(super) fn web_time(&self) -> Option<Nanos> {
+        let (plan, host) = (&self.launch.plan, self.launch.stores_host());
+        let site = host.map_or(&plan.peers[0].site, |it| &plan.mirrors[it - plan.peers.len()].site);
+        let is_in_reach = host.is_none_or(|it| plan.uncut(self.index, it, self.now / MICROSECOND));
+        is_in_reach.then(|| self.request_time(site))
+    }
+
+    fn request_time(&self, site: &String) -> Nanos {
+        let link = self.launch.plan.link_between(&self.peer().site, site);
+        (FETCH_ROUND_TRIPS * link.map_or(0.0, |it| it.rtt_ms).max(2.0) * MILLISECOND as f64)
+            as Nanos
+    }
+
+    fn stored_ledger(&self, time: Nanos) -> Answer {
+        let publisher = &self.launch.publisher;
+        let bytes = publisher.ledgers[publisher.stored_at(self.now + time) as usize].to_bytes();
+        Answer::File { bytes, second: Vec::new() }
+    }
+
     /// How long a request takes, and what it brings. A corrupt mirror has a page for every URL.
     fn fetch(&self, place: &Place) -> (Nanos, Answer) {
+        if let Place::Channel { .. } = place {
+            return self
+                .web_time()
+                .map_or((FETCH_MAX, Answer::Silent), |it| (it, self.stored_ledger(it)));
+        }
         let (plan, urls) = (&self.launch.plan, &self.launch.manifest.terms().mirrors);
         let is_it = |url: &String| matches!(place, Place::Mirror(it) if it == url);
         let store = self.launch.stores_host().filter(|_| matches!(place, Place::Store(_)));
@@ -129,20 +180,14 @@ impl Host {
             store.map(|host| host - plan.peers.len()).or_else(|| urls.iter().position(is_it));
         let index = index.expect("peers are given no other place");
         let mirror = &plan.mirrors[index];
-        let rtt_ms = plan.link_between(&self.peer().site, &mirror.site).map_or(0.0, |it| it.rtt_ms);
-        let time = (FETCH_ROUND_TRIPS * rtt_ms.max(2.0) * MILLISECOND as f64) as Nanos;
+        let time = self.request_time(&mirror.site);
         let read_us = (self.now + time) / MICROSECOND;
         let is_withdrawn = plan.upload_us().is_some_and(|at_us| at_us <= read_us);
         let answer = match mirror.attack.map(|attack| attack.kind) {
             _ if !plan.uncut(self.index, plan.peers.len() + index, read_us) => Answer::Silent,
             Some(AttackKind::Withhold) => Answer::Silent,
             Some(_) => Answer::Refused,
-            None if store.is_some() => {
-                let publisher = &self.launch.publisher;
-                let bytes =
-                    publisher.ledgers[publisher.stored_at(self.now + time) as usize].to_bytes();
-                Answer::File { bytes, second: Vec::new() }
-            }
+            None if store.is_some() => self.stored_ledger(time),
             None if is_withdrawn => file_of(&self.launch.publisher.withdrawal),
             None => Answer::Absent,
         };

@@ -61,7 +61,7 @@ impl Visits {
         {
             agenda.add(ledger.at_us * MICROSECOND, Visit::Desk(number));
         }
-        let is_changed = !plan.withdrawals.is_empty() || !plan.changes.is_empty();
+        let is_changed = plan.channel || !plan.withdrawals.is_empty() || !plan.changes.is_empty();
         let is_keeping = || peer.role == Role::Origin && plan.has_ledger();
         let is_watched = peer.honest() && (peer.commits || is_changed || is_keeping());
         Self { agenda, link: None, has_synced: false, is_watched }
@@ -133,7 +133,7 @@ impl Host {
         matches!(
             input,
             Input::Message(_, Message::Statement(_) | Message::LedgerHead(_))
-                | Input::Statements(Heard::Answer(_, Answer::File { .. }))
+                | Input::StatementsOf(_, Heard::Answer(_, Answer::File { .. }))
         ) && self.peer().attack.is_some_and(|attack| attack.from_us * MICROSECOND <= self.now)
     }
 
@@ -163,7 +163,7 @@ impl Host {
             {
                 self.note_heard(process);
             }
-            Input::Statements(Heard::Keeper { memory, .. }) => {
+            Input::StatementsOf(_, Heard::Keeper { memory, .. }) => {
                 self.see_held(memory.ledger());
                 if memory.withdrawal(self.launch.manifest.id()).is_some() {
                     self.note_heard(process);
@@ -178,7 +178,8 @@ impl Host {
     fn watch_stamp(&mut self, process: &Process, StampReply { seal, path, stamp }: &StampReply) {
         if let Some(sent_at) = process.statements.watch.seals.get(seal)
             && stamp.verify(&self.launch.manifest, seal, path).is_ok()
-            && stamp.word.speaks_for >> stamp.chain.origin & 1 == 1
+            && let Some(word) = process.program.node().and_then(|it| stamp.word.on(it.lead()))
+            && word.speaks_for >> stamp.chain.origin & 1 == 1
         {
             let origin = Some(self.launch.map.origin_host(stamp.chain.origin));
             let ledger = stamp.word.ledger.and_then(|it| self.launch.publisher.number_of(it));
@@ -188,7 +189,7 @@ impl Host {
     }
 
     pub(super) fn watch_output(&mut self, process: &mut Process, output: &Output) {
-        let Watch { has_heard, seals } = &mut process.statements.watch;
+        let Watch { has_heard, seals, .. } = &mut process.statements.watch;
         match output {
             _ if !self.visits.is_watched => {}
             Output::Send(link, Message::Receipt) if self.visits.link == Some(*link) => {

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use patchswarm_protocol::store::{Job, Outcome, Scratch, Store};
+use patchswarm_protocol::store::{Home, Job, Outcome, Scratch, Store};
+use patchswarm_trust::Catalogue;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -105,12 +106,17 @@ impl Workers {
         bytes * self.byte_factor / BYTES_PER_NANOSECOND
     }
 
-    /// The generations that do not match the manifest right now.
-    pub(super) fn damaged(&mut self, generations: u32) -> Vec<u32> {
+    /// Every job from now on finds each object in one of these homes.
+    pub(super) fn move_to(&mut self, catalogue: &Catalogue, homes: &[Home]) {
+        self.store = self.store.holding(catalogue, homes);
+    }
+
+    /// Those of these generations that do not match the manifest right now.
+    pub(super) fn damaged(&mut self, generations: impl Iterator<Item = u32>) -> Vec<u32> {
         let is_damaged = |&generation: &u32| {
             !self.store.is_intact(generation, &mut self.scratch).expect("memory does not fail")
         };
-        (0..generations).filter(is_damaged).collect()
+        generations.filter(is_damaged).collect()
     }
 
     fn dispatch(&mut self, now: Nanos) {

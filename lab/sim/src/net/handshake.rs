@@ -8,7 +8,7 @@ use std::time::Duration;
 use patchswarm_net::handshake::{ANSWERS_MAX, Calls, HANDSHAKE_MAX, Repeats, Step};
 use patchswarm_pacing::{Bucket, CALLER_REMEMBERED, HandshakePrice, PiledCalls};
 use patchswarm_protocol::{Input, LinkId, Time};
-use patchswarm_scenario::{PeerIndex, Role};
+use patchswarm_scenario::{PeerIndex, Release, Role};
 use patchswarm_trust::PeerId;
 
 use super::connect::{Handshake, Route};
@@ -52,6 +52,11 @@ impl Opening {
 }
 
 impl Net {
+    /// It calls under the name of the first, and answers under all.
+    pub(crate) fn set_releases(&mut self, releases: &[Release]) {
+        releases.clone_into(&mut self.releases);
+    }
+
     pub(super) fn call(
         &mut self,
         id: LinkId,
@@ -72,7 +77,8 @@ impl Net {
             Link { relayed: relay.is_some(), own, ..Link::new(State::Calling, peer, host, now) };
         self.links.insert(id, link);
         let (caller, step) = (own.unwrap_or(self.identity), (Step::UnprovedCall, 0));
-        let call = Call { step, caller, callee: peer, callers_link: id, relay };
+        let call =
+            Call { step, caller, callee: peer, callers_link: id, relay, release: self.releases[0] };
         self.opening.ours.insert(id, Box::new(Caller::Calling(call, calls)));
         self.repeat(id, now);
     }
@@ -119,6 +125,11 @@ impl Net {
             self.transmit(from, cookie, wire_len(Step::Cookie, false), 0, now);
         } else if self.opening.theirs.contains_key(&(from, call.callers_link)) {
             self.send_answer(from, &call, now);
+        } else if !self.releases.contains(&call.release) {
+            let refusal =
+                Body::OnLink(call.callers_link, Ack::default(), Signal::Refusal(self.desk));
+            self.set_home_of(from, call.relay);
+            self.transmit(from, refusal, wire_len(Step::Cookie, call.relay.is_some()), 0, now);
         } else if self.has_uplink_for_caller(from, now) {
             self.opening.theirs.insert((from, call.callers_link), None);
             self.handshakes.push_back((now, Handshake::Answer(from, call)));
@@ -199,8 +210,14 @@ impl Net {
                     self.end_other_dials(peer, now);
                 }
             }
+            (Some(Caller::Calling(..)), &Signal::Refusal(ledger)) => {
+                self.offered = self.offered.max(ledger);
+                self.forget(id);
+                self.end_dial_turn(id, now);
+                return false;
+            }
             (Some(Caller::Calling(..)), _) => return false,
-            (_, Signal::Cookie(_) | Signal::Answer(..)) => {}
+            (_, Signal::Cookie(_) | Signal::Answer(..) | Signal::Refusal(_)) => {}
             (Some(Caller::Finishing(_)), _) => self.opening.forget(id),
             // A real callee drops what overtakes a lost last flight, and the caller sends both again.
             // Here no timer would find such a loss, so the packet stands for its repeat.

@@ -23,6 +23,11 @@ impl Net {
         self.links.get(&link).and_then(|link| link.own).unwrap_or(self.identity)
     }
 
+    /// The key at its other end.
+    pub(crate) fn peer_key(&self, link: LinkId) -> Option<PeerId> {
+        self.links.get(&link).map(|link| link.peer)
+    }
+
     pub(crate) fn stray_calls(&self) -> u64 {
         self.many_keys.as_ref().map_or(0, |many| many.strays)
     }

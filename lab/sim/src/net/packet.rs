@@ -4,7 +4,7 @@ use patchswarm_net::handshake::Step;
 use patchswarm_pacing::Cap;
 use patchswarm_protocol::LinkId;
 use patchswarm_protocol::wire::{Lane, Message};
-use patchswarm_scenario::PeerIndex;
+use patchswarm_scenario::{PeerIndex, Release};
 use patchswarm_trust::PeerId;
 
 use crate::time::Nanos;
@@ -55,6 +55,8 @@ pub(super) struct Call {
     pub(super) callers_link: LinkId,
     /// The origin whose relay carries it, if any.
     pub(super) relay: Option<u32>,
+    /// Under whose name it calls.
+    pub(super) release: Release,
 }
 
 pub(super) enum Signal {
@@ -62,6 +64,8 @@ pub(super) enum Signal {
     Cookie(u8),
     /// The second flight, with the callee's number for the link, and likewise a count.
     Answer(LinkId, u8),
+    /// In place of the answer: the callee does not hold the release. An origin's desk gives the number of its ledger.
+    Refusal(Option<u32>),
     /// The third flight.
     Finish,
     Chunk(Chunk),

@@ -47,6 +47,21 @@ pub(super) fn copies_s(plan: &Plan) -> f64 {
     walled_in.iter().map(time_s).fold(0.0, f64::max)
 }
 
+/// Whether every scored player ends up in reach of a whole group of honest sources that stay, and can be dialled.
+pub(super) fn all_reach_a_source(plan: &Plan) -> bool {
+    let (fates, all) = (fates(plan), Vec::from_iter(0..plan.peers.len()));
+    let groups = all.chunk_by(|&a, &b| plan.peers[a].group == plan.peers[b].group);
+    plan.scored().all(|player| {
+        let serves = |&it: &PeerIndex| {
+            let (peer, fate) = (&plan.peers[it], fates[it]);
+            (peer.role != Role::Player && peer.honest() && peer.nat == Nat::None)
+                && (fate.running && plan.clock_in_bounds(fate.clock_error_us))
+                && plan.uncut(player, it, plan.deadline_us)
+        };
+        groups.clone().any(|group| group.iter().all(serves))
+    })
+}
+
 fn fates(plan: &Plan) -> Vec<Fate> {
     let fate = |clock_error_us| Fate { running: false, rotted: false, clock_error_us };
     let mut fates: Vec<_> = plan.peers.iter().map(|peer| fate(peer.clock_offset_us)).collect();

@@ -4,6 +4,7 @@
 mod believable;
 mod fair;
 mod faults;
+mod hotfixes;
 mod lines;
 mod summary;
 mod swarm;
@@ -76,6 +77,11 @@ pub struct Variant {
     /// With --random, add withdrawals, true and forged, and players who change their games
     #[arg(long, conflicts_with_all = ["scenario", "believable"])]
     withdrawals: bool,
+    // Gains promise 9, and a game's swarm. Off because a plain patch has a swarm of another kind. Turn it on after
+    // changing what a node does with its releases. See journal/hotfixes-in-the-lab.md.
+    /// With --random, put the game on a channel, with promotions, rollouts, betas and rollbacks
+    #[arg(long, conflicts_with_all = ["scenario", "believable", "withdrawals", "mirrors"])]
+    hotfixes: bool,
     // Gains players who call no origin, which takes a long list. Turn it on after changing
     // `protocol::mesh`. See journal/a-list-of-seeders.md.
     /// With --random, have sixteen times as many seeders, up to 48 in a group, and list them
@@ -128,6 +134,11 @@ pub fn scenario_with_withdrawals(seed: u64) -> Scenario {
     Variant { withdrawals: true, ..Variant::default() }.scenario(seed)
 }
 
+/// The scenario that belongs to `seed` with `--hotfixes`.
+pub fn scenario_with_hotfixes(seed: u64) -> Scenario {
+    Variant { hotfixes: true, ..Variant::default() }.scenario(seed)
+}
+
 /// The scenario that belongs to `seed` with `--paced`.
 pub fn scenario_with_a_pace(seed: u64) -> Scenario {
     Variant { paced: true, ..Variant::default() }.scenario(seed)
@@ -154,7 +165,8 @@ impl Variant {
             let family = if self.wider { Family::Wider } else { Family::First };
             return believable::scenario(seed, family);
         }
-        let attacks = if self.attacks.is_empty() { swarm::DRAWN_ATTACKS } else { &self.attacks };
+        let usual = if self.hotfixes { hotfixes::attacks() } else { swarm::DRAWN_ATTACKS.into() };
+        let attacks = if self.attacks.is_empty() { &usual } else { &self.attacks };
         let mut dice = Dice(crate::launch::rng(seed, "scenario"));
         loop {
             let (mut scenario, busy_s) = swarm::draw(&mut dice, seed, attacks);
@@ -165,7 +177,9 @@ impl Variant {
             }
             faults::add(&mut dice, &mut scenario, busy_s);
             let plan = Plan::draw(&scenario);
-            if fair::promises_apply(&plan, self.rotting_carriers, self.wrong_origins) {
+            let has_a_game = !self.hotfixes || plan.patch_bytes > 0;
+            if has_a_game && fair::promises_apply(&plan, self.rotting_carriers, self.wrong_origins)
+            {
                 scenario.deadline_s = deadline_s(&scenario, &plan);
                 scenario.correct_clocks = self.correct_clocks;
                 time_servers::add(&mut scenario, self.time_service, busy_s);
@@ -180,6 +194,9 @@ impl Variant {
                 }
                 if self.withdrawals {
                     withdrawals::add(&mut scenario, busy_s);
+                }
+                if self.hotfixes {
+                    hotfixes::add(&mut scenario, busy_s);
                 }
                 if self.real_lines {
                     lines::add(&mut scenario, busy_s);
@@ -217,6 +234,7 @@ impl Variant {
         line.extend(self.wrong_origins.then_some(" --wrong-origins"));
         line.extend(self.long_list.then_some(" --long-list"));
         line.extend(self.withdrawals.then_some(" --withdrawals"));
+        line.extend(self.hotfixes.then_some(" --hotfixes"));
         line.extend(self.paced.then_some(" --paced"));
         line.extend(self.time_service.then_some(" --time-service"));
         line.extend(self.correct_clocks.then_some(" --correct-clocks"));

@@ -69,6 +69,7 @@ impl Summary {
             ("clocks_too_close", report.clocks.too_close.len()),
             ("clocks_no_true_time", report.clocks.no_true_time.len()),
         ];
+        let turns = report.channel.as_ref().map_or(&[][..], |it| &it.turns);
         let totals = [
             ("launches", 1),
             ("players_scored", report.players_scored as u64),
@@ -93,6 +94,8 @@ impl Summary {
             ("commits_by_store", report.withdrawal.commits_by_store),
             ("commits_unaware", report.withdrawal.commits_unaware),
             ("saves_unaware", report.withdrawal.saves_unaware),
+            ("turns", turns.len() as u64),
+            ("followed_a_turn", turns.iter().map(|it| it.followed as u64).sum()),
             ("lone_origin_confirmed", report.withdrawal.excused_nobody_to_ask),
         ];
         let attacks = scenario.groups.iter().filter_map(|group| group.attack);

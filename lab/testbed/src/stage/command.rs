@@ -102,7 +102,8 @@ impl Stage<'_> {
             Role::Mirror => unreachable!("mirrors are not among the peers"),
             Role::Player if self.plan.has_installs() => {
                 self.add_download(peer, command.arg("update").arg(manifest).arg("--install"));
-                command.args(self.plan.channel.then_some("--product=lab"));
+                command
+                    .args(["--product=lab", "--keep-current"].iter().filter(|_| self.plan.channel));
             }
             Role::Player => {
                 self.add_download(peer, command.arg("get").arg(manifest).arg("--output"))

@@ -33,6 +33,11 @@ impl Flow<'_> {
         }
     }
 
+    /// An object that was closed for another release's sake may be wanted again, and its blocks found again.
+    pub(in crate::local) fn change_lead(&mut self) {
+        self.earlier.blocks.extend(self.received.values().map(Received::name));
+    }
+
     /// The bad blocks that a run which starts at `next` must judge, as if they had arrived then.
     pub(in crate::local) fn outlasting(&self, next: Time) -> Vec<Received> {
         let mut slots = BTreeMap::<u32, usize>::new();
@@ -86,7 +91,7 @@ impl Flow<'_> {
     /// counts as received now, and needs a request of an earlier run. Otherwise a peer could call any
     /// block a leftover.
     pub(super) fn find_again(&mut self, out: &mut Findings, block: &Received) {
-        if !self.restarted {
+        if !self.restarted && !self.earlier.blocks.contains(&block.name()) {
             out.breach(Promise::Record, block.arrived, "its first run has a leftover");
         }
         if self.earlier.blocks.insert(block.name()) {
