@@ -15,3 +15,7 @@ All kinds ran in one launch of `bench/loop/run.py`, on four busy cores, once.
 | **25 ms** | **2.67** | 178 | **7.45** | 343 |
 
 Median waits were within 0.3 s of each other, and uploads within 2%.
+
+## What the simulator's naps found
+
+The simulator had no naps at all. With them, [audits were charged for each one](bugs/audits-were-charged-for-the-loops-naps.md), as they had always been on real machines.

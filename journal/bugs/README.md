@@ -600,6 +600,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Any device in the home could hang a player that maps a port](a-device-hung-a-player.md) | A5 | mended |
 | S2 | [Any device in the home could make a player that maps a port take all memory](a-device-filled-a-player.md) | A4 | mended |
 | S2 | [Asking again and again for a short log filled a source's control lane](repeated-requests-for-a-log.md) | K13 | mended |
+| S2 | [Audits were charged for the loop's naps](audits-were-charged-for-the-loops-naps.md) | new | mended |
 | S2 | [Beside a following origin, a lost delta stalled an update for ever](beside-a-following-origin-a-lost-delta-stalls-for-ever.md) | new | mended |
 | S2 | [Beside three origins that could not hear it, a witness asked no seeder](a-third-origin-kept-audits-from-the-seeders.md) | new | mended |
 | S2 | [Blocks that took over five seconds each were all thrown away, and slower senders were banned](slow-blocks-thrown-away.md) | L5 | mended |

@@ -179,6 +179,10 @@ impl Lines {
         change(&mut lock(&self.periods).rhythm);
     }
 
+    pub(crate) fn hurry(&self, now: Instant) {
+        lock(&self.periods).hurry(now);
+    }
+
     /// A loop that lets packets gather calls this as it wakes. Returns how long until it should wake again,
     /// at the least. The pacers save up for that long.
     pub(crate) fn next_period(&self, now: Instant) -> Duration {

@@ -43,6 +43,10 @@ impl Periods {
         }
     }
 
+    pub(crate) fn hurry(&mut self, now: Instant) {
+        self.rhythm.hurry(self.seconds(now));
+    }
+
     fn seconds(&self, now: Instant) -> f64 {
         (now - self.started).as_secs_f64()
     }

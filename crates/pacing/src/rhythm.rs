@@ -6,7 +6,7 @@
 
 /// The longest period. Its bytes stand in the home's queue for this long, on top of the queue that we aim for.
 pub const PERIOD_MAX: f64 = 0.025;
-/// The longest period in playing mode, and while packets come with no arrival times. The pacer always saves up this much.
+/// The longest period in playing mode, in a hurry, and while packets come with no arrival times. The pacer always saves up this much.
 pub const PERIOD_SHORT: f64 = 0.010;
 /// The shortest period.
 const PERIOD_MIN: f64 = 0.001;
@@ -14,12 +14,13 @@ const PERIOD_MIN: f64 = 0.001;
 const WORTH_WAKING: f64 = 300e3;
 /// Or once they fill this share of a socket's buffer. The system's own records take as much again.
 const BUFFER_SHARE: f64 = 0.3;
-/// A key waits for half a period at each hop, so a key interval has at least this many periods.
-const PERIODS_PER_KEY: f64 = 40.0;
+/// A key waits for half a period at each hop, so a key interval has at least this many periods: usually, and in a hurry.
+const PERIODS_PER_KEY: (f64, f64) = (40.0, 200.0);
 /// A peer's start is a chain of about ten short exchanges, each of which would wait for a whole period.
 const AWAKE_AT_FIRST: f64 = 0.3;
-/// The period stays short for so long after a packet with no arrival time.
+/// The period stays short for so long after a packet with no arrival time, and after a hurry.
 const UNDATED_MEMORY: f64 = 2.0;
+const HURRY_MEMORY: f64 = 0.25;
 /// The share of the recent rate that is remembered from one period to the next.
 const RATE_KEPT: f64 = 0.9;
 
@@ -28,10 +29,10 @@ const RATE_KEPT: f64 = 0.9;
 pub struct Rhythm {
     /// The most bytes in a period, either way.
     bytes_max: f64,
-    /// The longest period that the key interval allows.
-    period_max: f64,
+    key_interval: f64,
     is_playing: bool,
-    undated_at: f64,
+    undated_until: f64,
+    hurried_until: f64,
     woke_at: f64,
     /// Bytes a second in the busier direction, at its recent peak.
     rate: f64,
@@ -41,9 +42,10 @@ impl Default for Rhythm {
     fn default() -> Self {
         Self {
             bytes_max: WORTH_WAKING,
-            period_max: PERIOD_MAX,
+            key_interval: f64::INFINITY,
             is_playing: false,
-            undated_at: f64::MIN,
+            undated_until: 0.0,
+            hurried_until: 0.0,
             woke_at: 0.0,
             rate: 0.0,
         }
@@ -58,7 +60,7 @@ impl Rhythm {
 
     /// Keys come this often. Of several intervals, the shortest counts.
     pub fn add_key_interval(&mut self, interval: f64) {
-        self.period_max = self.period_max.min(interval / PERIODS_PER_KEY);
+        self.key_interval = self.key_interval.min(interval);
     }
 
     /// Whether a game's packets share the line, which long bursts would hold up.
@@ -68,7 +70,12 @@ impl Rhythm {
 
     /// A packet has come, and nobody knows when. A long period would hide the queues that it has met.
     pub fn on_undated(&mut self, now: f64) {
-        self.undated_at = now;
+        self.undated_until = now + UNDATED_MEMORY;
+    }
+
+    /// The peer is in an exchange of many steps, each of which waits for the one before.
+    pub fn hurry(&mut self, now: f64) {
+        self.hurried_until = now + HURRY_MEMORY;
     }
 
     /// The loop has woken. Takes the bytes that have come and gone since it last did, and returns
@@ -77,10 +84,14 @@ impl Rhythm {
         let passed = (now - std::mem::replace(&mut self.woke_at, now)).max(PERIOD_MIN);
         // A rise counts at once, since a full socket loses packets.
         self.rate = (received.max(sent) as f64 / passed).max(RATE_KEPT * self.rate);
-        let longest = match self.is_playing || now - self.undated_at < UNDATED_MEMORY {
-            _ if now < AWAKE_AT_FIRST => PERIOD_MIN,
-            true => self.period_max.min(PERIOD_SHORT),
-            false => self.period_max,
+        let usual = PERIOD_MAX.min(self.key_interval / PERIODS_PER_KEY.0);
+        let longest = match () {
+            () if now < AWAKE_AT_FIRST => PERIOD_MIN,
+            () if now < self.hurried_until => {
+                PERIOD_SHORT.min(self.key_interval / PERIODS_PER_KEY.1)
+            }
+            () if self.is_playing || now < self.undated_until => usual.min(PERIOD_SHORT),
+            () => usual,
         };
         (self.bytes_max / self.rate).min(longest).max(PERIOD_MIN)
     }
@@ -125,8 +136,10 @@ mod tests {
     }
 
     #[test]
-    fn the_period_is_short_for_a_while_after_an_undated_packet() {
+    fn the_period_is_short_for_a_while_after_an_undated_packet_or_a_hurry() {
         assert_eq!([0.5, 1.5].map(|at| period_after(|it| it.on_undated(at))), [25.0, 10.0]);
+        assert_eq!([2.5, 2.9].map(|at| period_after(|it| it.hurry(at))), [25.0, 10.0]);
+        assert_eq!(period_after(|it| (it.add_key_interval(1.0), it.hurry(2.9)).0), 5.0);
     }
 
     #[test]

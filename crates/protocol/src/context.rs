@@ -117,11 +117,13 @@ impl Context {
     pub(crate) fn work(&mut self, task: Task) {
         let job = Job(Box::new(task), self.now);
         self.watchdog.began(job.writes());
+        self.workload.trials += usize::from(job.is_a_trial());
         self.outputs.push_back(Output::Work(job));
     }
 
     /// A job from [`Self::work`] has ended.
-    pub(crate) fn take_back(&mut self, Outcome(done, given_at): Outcome) -> Done {
+    pub(crate) fn take_back(&mut self, Outcome(done, given_at, was_a_trial): Outcome) -> Done {
+        self.workload.trials = self.workload.trials.saturating_sub(was_a_trial.into());
         self.watchdog.ended();
         if let Done::Blended(..) | Done::Reviewed(..) = *done {
             self.workload.audited(given_at, self.now, self.interval);

@@ -19,6 +19,12 @@ pub trait Machine {
     /// Takes one input. The driver then drains [`Machine::poll`].
     fn handle(&mut self, now: Now, input: Input);
 
+    /// The same for an input of a turn that ends with a call of [`Machine::handle`]. What follows from
+    /// it may wait until then, and be done once for the whole turn.
+    fn handle_among_others(&mut self, now: Now, input: Input) {
+        self.handle(now, input);
+    }
+
     /// The next thing to do. Outputs are carried out in order: an event is on record, and a memo
     /// is written, before any later message leaves.
     fn poll(&mut self) -> Option<Output>;

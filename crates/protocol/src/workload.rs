@@ -16,6 +16,8 @@ pub(crate) struct Workload {
     budget: Allowance,
     /// Jobs that overlap are charged once for the time that they share.
     charged_until: Time,
+    /// Unfinished jobs that are steps towards a proof.
+    pub(crate) trials: usize,
 }
 
 impl Workload {

@@ -21,14 +21,20 @@ use crate::sleeper::Sleeper;
 type Work = Pin<Box<dyn Future<Output = ()>>>;
 
 /// The timer of a future that [runs in the packet loop](crate::Network::run_in_loop). It needs no other thread.
-pub struct Alarm(Rc<Cell<Option<Instant>>>);
+pub struct Alarm(Rc<Setting>);
+
+#[derive(Default)]
+struct Setting {
+    time: Cell<Option<Instant>>,
+    is_impatient: Cell<bool>,
+}
 
 /// An owner on its way to the loop's thread, which its future never leaves.
 pub(super) struct Newcomer(Box<dyn FnOnce(Alarm) -> Work + Send>);
 
 pub(super) struct Owner {
     work: Work,
-    alarm: Rc<Cell<Option<Instant>>>,
+    alarm: Rc<Setting>,
     flags: Arc<Flags>,
     waker: Waker,
 }
@@ -41,6 +47,11 @@ struct Flags {
 }
 
 impl Alarm {
+    /// Has whatever wakes the owner end the loop's nap, even while it awaits [`Self::at`].
+    pub fn set_impatient(&mut self, is_impatient: bool) {
+        self.0.is_impatient.set(is_impatient);
+    }
+
     /// Ends at the loop's first wake-up after `time`, so the loop always gets to read and send first.
     ///
     /// While an owner awaits this, whatever else wakes it waits for the end of the loop's period. Any
@@ -52,7 +63,7 @@ impl Alarm {
                 self.0.set(None);
             }
         }
-        let set = Set(&self.0);
+        let set = Set(&self.0.time);
         set.0.set(Some(time));
         poll_fn(|_| if set.0.get().is_none() { Poll::Ready(()) } else { Poll::Pending }).await;
     }
@@ -88,7 +99,7 @@ impl Newcomer {
 impl Owner {
     pub(super) fn new(Newcomer(start): Newcomer, sleeper: Arc<Sleeper>) -> Self {
         let flags = Arc::new(Flags { is_woken: true.into(), is_resting: false.into(), sleeper });
-        let alarm = Rc::<Cell<_>>::default();
+        let alarm = Rc::<Setting>::default();
         Self { work: start(Alarm(alarm.clone())), alarm, waker: flags.clone().into(), flags }
     }
 
@@ -96,18 +107,22 @@ impl Owner {
     pub(super) fn take_turn(&mut self, now: Instant) -> Poll<()> {
         let is_due = self.alarm().is_some_and(|at| at <= now);
         if is_due {
-            self.alarm.set(None);
+            self.alarm.time.set(None);
         }
         if !(self.flags.is_woken.swap(false, SeqCst) || is_due) {
             return Poll::Pending;
         }
         let polled = self.work.as_mut().poll(&mut Context::from_waker(&self.waker));
-        self.flags.is_resting.store(self.alarm().is_some(), SeqCst);
+        self.flags.is_resting.store(self.is_resting(), SeqCst);
         polled
     }
 
     pub(super) fn alarm(&self) -> Option<Instant> {
-        self.alarm.get()
+        self.alarm.time.get()
+    }
+
+    fn is_resting(&self) -> bool {
+        self.alarm().is_some() && !self.alarm.is_impatient.get()
     }
 
     pub(super) fn is_woken(&self) -> bool {
@@ -116,7 +131,7 @@ impl Owner {
 
     /// Whether it can go on with a turn that it has begun. Its messages wait for the end of that.
     pub(super) fn is_in_a_hurry(&self) -> bool {
-        self.alarm().is_none() && self.is_woken()
+        !self.is_resting() && self.is_woken()
     }
 }
 

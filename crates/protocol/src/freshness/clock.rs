@@ -69,6 +69,11 @@ impl Clock {
             || (self.hears_only_abstentions(cx) && neighbours.dispute_ours(cx))
     }
 
+    /// When the clock next needs looking after. That is all the time while it is refused.
+    pub(crate) fn due_at(&self) -> Option<Time> {
+        if self.must_ask || self.is_refused() { Some(Time::ZERO) } else { self.ask_at }
+    }
+
     /// Whether to ask for a stamp before the next key.
     pub(crate) fn wants_stamp(&mut self, cx: &Context) -> bool {
         let is_due = self.ask_at.take_if(|at| *at <= cx.now).is_some();

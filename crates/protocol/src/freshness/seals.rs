@@ -345,6 +345,12 @@ impl Seals {
         Some(batch.sent_at)
     }
 
+    /// When [`Self::tick`] will find a batch late.
+    pub(crate) fn late_at(&self, cx: &Context) -> Option<Time> {
+        let is_awaited = |it: &&Batch| !it.overdue && it.answers.len() < it.parents.len().max(1);
+        self.batches.iter().find(is_awaited).map(|it| it.sent_at + self.patience(cx))
+    }
+
     pub(crate) fn tick(&mut self, cx: &Context, routes: &mut Routes) {
         let patience = self.patience(cx);
         let newest = self.sent_at;

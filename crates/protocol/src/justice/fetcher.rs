@@ -255,6 +255,11 @@ impl<K: Copy + Ord> Fetcher<K> {
             .collect()
     }
 
+    /// Whether something is to be asked of another neighbour, unless it comes in time.
+    pub(super) fn has_timers(&self) -> bool {
+        !self.timers.is_empty()
+    }
+
     /// Returns what silent neighbours owed. Those that have refused too much get another turn.
     pub(super) fn forget_silent(&mut self, cx: &Context) -> Vec<(LinkId, K)> {
         self.pool.recount(self.links.values_mut().map(Supplier::trim));

@@ -109,6 +109,10 @@ impl Inquiries {
         self.waiting.retain(|key, _| key.1 != link);
     }
 
+    pub(crate) fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         self.read.retain(|_, read| {
             read.retain(|it| cx.now - it.at < cx.interval * OPEN_MAX.1);

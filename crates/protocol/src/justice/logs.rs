@@ -268,6 +268,11 @@ impl Logs {
         }
     }
 
+    /// Whether news waits to be told, or a page is awaited.
+    pub(crate) fn is_under_way(&self) -> bool {
+        self.news.iter().any(|&(is_due, _)| is_due) || self.fetcher.has_timers()
+    }
+
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         self.fetcher.forget_silent(cx);
         self.tell_of_gaps(cx);

@@ -321,6 +321,15 @@ impl Proofs {
         }
     }
 
+    /// Whether a proof is awaited, or waits to be offered or sent.
+    pub(crate) fn is_under_way(&self) -> bool {
+        let is_quiet = self.wanted.is_empty()
+            && self.held_back.is_empty()
+            && self.put_off.is_empty()
+            && self.to_send.is_empty();
+        !is_quiet || self.has_news || self.has_offers
+    }
+
     /// Each wait here is longer while what it waits for is evidently on its way.
     pub(crate) fn tick(
         &mut self,

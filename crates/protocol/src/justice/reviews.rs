@@ -96,6 +96,10 @@ impl Reviews {
         self.waiting.remove(&link);
     }
 
+    pub(crate) fn has_waiting(&self) -> bool {
+        self.waiting.values().any(|queue| !queue.is_empty())
+    }
+
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         if cx.now - self.turns_since >= cx.interval {
             (self.turns, self.turns_since) = (BTreeMap::new(), cx.now);

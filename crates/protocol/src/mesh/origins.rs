@@ -110,7 +110,7 @@ impl Mesh {
     /// keep back the evidence. So it links to everyone in reach before it needs them.
     ///
     /// One that has found everyone full is no better off. It hears of no culprit until it has a neighbour.
-    pub(super) fn is_isolated(&self, cx: &Context) -> bool {
+    pub(crate) fn is_isolated(&self, cx: &Context) -> bool {
         let is_live_origin =
             |link: &Link| link.role == Some(Role::Origin) && link.is_live(cx) && !link.is_given_up;
         let origins = cx.manifest.terms().origins.iter();

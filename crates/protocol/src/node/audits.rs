@@ -33,16 +33,25 @@ impl Auditing {
 }
 
 impl Node {
+    /// Whether anything about a culprit waits for a time.
+    pub(super) fn has_evidence_in_hand(&self) -> bool {
+        self.evidence.is_under_way() || self.auditing.reviews.has_waiting()
+    }
+
     pub(super) fn tick_audits(&mut self) {
         let Self { cx, auditing, mesh, routes, download, .. } = self;
         let key_age = self.keyring.key_age(cx).unwrap_or(Duration::MAX);
         auditing.reviews.tick(cx);
         auditing.relay.tick(cx);
+        self.timers.block_overdue = self.gate.overdue_at(cx, &self.inventory, key_age);
         // While our own checks are unfinished, the verdicts that we lack may be late only by our own doing.
         if self.gate.is_checking() || !cx.workload.may_audit(cx.now, cx.interval) {
             return;
         }
-        let overdue = self.gate.overdue(cx, &self.inventory, key_age);
+        let overdue = match self.timers.block_overdue {
+            Some(at) if at < cx.now => self.gate.overdue(cx, &self.inventory, key_age),
+            _ => Default::default(),
+        };
         // A failed block is dear to pass on, and an audit finds a distant holder for a few bytes.
         let is_stuck = |&(held, since): &(&Held, Time)| {
             let holders = download.holders(held.header().generation());

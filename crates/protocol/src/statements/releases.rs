@@ -149,6 +149,11 @@ impl Releases {
         self.outputs.pop_front()
     }
 
+    /// Whether a question about any release awaits its answer.
+    pub(crate) fn is_hearing(&self) -> bool {
+        self.machines.iter().any(|it| it.hearing.is_some())
+    }
+
     pub(crate) fn wake_at(&self) -> Time {
         self.machines.iter().map(Statements::wake_at).fold(self.machines[0].wake_at(), Time::min)
     }

@@ -21,8 +21,8 @@ use crate::{Arrival, LinkId, Time};
 /// Work for a [`Store`], and when it was given out.
 pub struct Job(pub(crate) Box<Task>, pub(crate) Time);
 
-/// What came of a [`Job`], and when that was given out.
-pub struct Outcome(pub(crate) Box<Done>, pub(crate) Time);
+/// What came of a [`Job`], when that was given out, and whether it [was a trial](Job::is_a_trial).
+pub struct Outcome(pub(crate) Box<Done>, pub(crate) Time, pub(crate) bool);
 
 pub(crate) enum Task {
     /// Verify a neighbour's signature and, if the block was given a slot, write it there.
@@ -201,6 +201,20 @@ impl Job {
         }
     }
 
+    /// Whether it is a step from a doubtful block towards a proof.
+    pub(crate) fn is_a_trial(&self) -> bool {
+        use Task::{Blend, Compare, Convict, Judge, Refute, Review};
+        matches!(
+            *self.0,
+            Blend(_)
+                | Review { .. }
+                | Refute { .. }
+                | Compare { .. }
+                | Judge { .. }
+                | Convict { .. }
+        )
+    }
+
     /// Whether it may read or write the patch. Verifying a proof takes only the manifest.
     pub fn uses_the_patch(&self) -> bool {
         !matches!(*self.0, Task::Verify { .. })
@@ -225,6 +239,7 @@ impl Job {
 impl Store {
     /// Runs one job. An error is the disk's own, and the peer cannot go on after it.
     pub fn run(&self, job: Job, scratch: &mut Scratch) -> io::Result<Outcome> {
+        let is_a_trial = job.is_a_trial();
         let done = match *job.0 {
             Task::Receive { arrived, sender, slot } => Done::Received {
                 arrival: arrived.arrival(),
@@ -293,7 +308,7 @@ impl Store {
                 Done::Tagged { generation, pages: self.tag(generation, &keys, scratch)? }
             }
         };
-        Ok(Outcome(Box::new(done), job.1))
+        Ok(Outcome(Box::new(done), job.1, is_a_trial))
     }
 
     fn screen(&self, screening: Screening, scratch: &mut Scratch) -> io::Result<Done> {

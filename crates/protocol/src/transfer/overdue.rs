@@ -9,7 +9,7 @@ use super::partial::Waiting;
 use super::{BUDGET_MIB, Gate, Inventory};
 use crate::context::Context;
 use crate::store::Held;
-use crate::{Arrival, Event, Unjudged, Verdict};
+use crate::{Arrival, Event, Time, Unjudged, Verdict};
 
 /// Eighths of an interval after which a block is overdue. A key is due within eight. One that came just
 /// after the block may have been public, so then the next is needed. While none come, a block waits only
@@ -21,7 +21,33 @@ const PATIENCE_WITHOUT_KEYS: u32 = 2;
 /// Eighths of an interval after the last key, from which we take it that none come.
 const KEYLESS_AFTER: u32 = 10;
 
+/// How long a block may wait: before it has been tried against a key, and afterwards.
+fn patience(cx: &Context, key_age: Duration) -> [Duration; 2] {
+    let eighth = cx.interval / 8;
+    match key_age > eighth * KEYLESS_AFTER {
+        true => [eighth * PATIENCE_WITHOUT_KEYS; 2],
+        false => [eighth * PATIENCE, eighth * PATIENCE_ONCE_TRIED],
+    }
+}
+
 impl Gate {
+    /// When the first of the blocks that wait will be overdue, or was, unless keys stop coming.
+    pub(crate) fn overdue_at(
+        &self,
+        cx: &Context,
+        inventory: &Inventory,
+        key_age: Duration,
+    ) -> Option<Time> {
+        let (unvetted, mut oldest) =
+            (self.auditable(inventory).filter(|it| !it.is_vetted), [None; 2]);
+        for it in unvetted {
+            let oldest: &mut Option<Time> = &mut oldest[usize::from(it.was_tried())];
+            *oldest = Some(oldest.map_or(it.since, |since| since.min(it.since)));
+        }
+        let due = oldest.into_iter().zip(patience(cx, key_age));
+        due.filter_map(|(since, patience)| Some(since? + patience)).min()
+    }
+
     /// The generations in which a block is overdue, with all that wait there and whether each is.
     pub(crate) fn overdue<'a>(
         &'a self,
@@ -29,14 +55,9 @@ impl Gate {
         inventory: &'a Inventory,
         key_age: Duration,
     ) -> BTreeMap<u32, Vec<(&'a Held, bool)>> {
-        let eighth = cx.interval / 8;
+        let patience = patience(cx, key_age);
         let is_overdue = |it: &Waiting| {
-            let patience = match key_age > eighth * KEYLESS_AFTER {
-                true => PATIENCE_WITHOUT_KEYS,
-                false if it.tried > it.held.arrival() => PATIENCE_ONCE_TRIED,
-                false => PATIENCE,
-            };
-            cx.now - it.since > eighth * patience && !it.is_vetted
+            cx.now - it.since > patience[usize::from(it.was_tried())] && !it.is_vetted
         };
         let generation = |it: &Waiting| it.held.header().generation();
         let late = self.auditable(inventory).filter(|it| is_overdue(it)).map(generation);

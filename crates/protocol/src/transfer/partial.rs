@@ -45,6 +45,11 @@ pub(super) struct Waiting {
 }
 
 impl Waiting {
+    /// Whether it has met a key that came after it.
+    pub(super) fn was_tried(&self) -> bool {
+        self.tried > self.held.arrival()
+    }
+
     /// A block that has come back from a job without a verdict.
     pub(super) fn again(held: Held, now: Time) -> Self {
         let tried = held.arrival();

@@ -290,14 +290,18 @@ impl Driver {
             self.take_finished(finished).await?;
         }
         let mut inputs = std::mem::take(&mut self.inputs);
+        let has_inputs = !inputs.is_empty();
         for input in inputs.drain(..) {
-            self.machine.handle(now, input);
+            self.machine.handle_among_others(now, input);
             self.carry_out().await?;
         }
         self.inputs = inputs;
-        if self.machine.wake_at() <= now.monotonic {
+        if has_inputs || self.machine.wake_at() <= now.monotonic {
             self.machine.handle(now, Input::Woke);
             self.carry_out().await?;
+        }
+        if self.machine.node().is_in_a_hurry() {
+            self.links.network().hurry();
         }
         Ok(())
     }
@@ -508,6 +512,10 @@ impl Turns for Driver {
         };
         let deadline = self.machine.wake_at().min(self.next_tick);
         Ok((!has_ended).then(|| (now, deadline.min(now + stay.unwrap_or(TICK).min(TICK)))))
+    }
+
+    fn is_impatient(&self) -> bool {
+        self.machine.node().awaits_a_verdict()
     }
 
     async fn wait(&mut self) -> Result<(), Error> {

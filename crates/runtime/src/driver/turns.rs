@@ -16,10 +16,18 @@ pub(super) trait Turns {
     /// Waits for anything that needs a turn. Safe to cancel.
     async fn wait(&mut self) -> Result<(), Error>;
 
+    /// Whether its next input must not wait for the end of the loop's period.
+    fn is_impatient(&self) -> bool {
+        false
+    }
+
     /// The timer runs on the system's clock and deadlines on the peer's, which a test may shift.
     /// If it fires early, the turn finds nothing due and it is set again.
     async fn take_turns(&mut self, mut timer: Timer) -> Result<(), Error> {
         while let Some((now, deadline)) = self.turn().await? {
+            if let Timer::Loop(alarm) = &mut timer {
+                alarm.set_impatient(self.is_impatient());
+            }
             tokio::select! {
                 biased;
                 () = timer.until(Instant::now() + (deadline - now)) => {}

@@ -142,6 +142,10 @@ impl Processor {
         Some((slowed + (work as f64 - slowed * speed)) as Nanos)
     }
 
+    pub(super) fn is_starved(&self, now: Nanos) -> bool {
+        self.starved.iter().any(|(span, _)| span.contains(&now))
+    }
+
     fn workers_weight(&self) -> f64 {
         self.busy_workers as f64 * self.worker_weight
     }

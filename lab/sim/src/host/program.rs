@@ -25,6 +25,14 @@ impl Program {
         }
     }
 
+    /// See [`Machine::handle_among_others`].
+    pub(super) fn handle_among_others(&mut self, now: Now, input: Input, net: &Net) {
+        match self {
+            Self::Honest(node) => node.handle_among_others(now, input),
+            _ => self.handle(now, input, net),
+        }
+    }
+
     /// The next output. A program with many keys also says under which of them.
     pub(super) fn poll(&mut self) -> Option<(Option<PeerId>, Output)> {
         match self {

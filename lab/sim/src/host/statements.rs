@@ -126,7 +126,9 @@ impl Host {
             Some(Due::KeeperSynced(keeper)) => return self.keeper_synced(process, *keeper),
             None => return,
         };
-        process.net.inputs.push_back(Input::StatementsOf(release, heard));
+        // It counts as heard from now on, and the runtime too puts it at the head of a turn.
+        process.net.inputs.push_front(Input::StatementsOf(release, heard));
+        process.naps.until = self.now;
     }
 
     fn watch_the_store(
