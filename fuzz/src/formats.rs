@@ -3,7 +3,7 @@
 use std::fmt::{Debug, Display};
 use std::path::{Component, Path};
 use std::str::FromStr;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use ed25519_dalek::{Signer, SigningKey};
 use patchswarm_coding::Coefficients;
@@ -42,7 +42,7 @@ pub fn run(input: &[u8]) {
         [MANIFEST, bytes @ ..] => manifest(bytes),
         [SIGNED_MANIFEST, values, bytes @ ..] => signed_manifest(*values, bytes),
         [MESSAGE, frame @ ..] => {
-            [&LAUNCH.manifest, &RELEASE].into_iter().for_each(|it| message(it, frame))
+            [&*LAUNCH.manifest, &*RELEASE].into_iter().for_each(|it| message(it, frame))
         }
         [NOTE, bytes @ ..] => note(bytes),
         [EVIDENCE, bytes @ ..] => evidence(bytes),
@@ -108,7 +108,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let ticket = Ticket::issue(&RELEASE, &id(2), &identity(ADMISSION)).naming(&RELEASE);
     let (block, header) =
         Block::sign(&RELEASE, &identity(2), 0, Coefficients::unit(0), vec![1; 64].into());
-    let header = header.with_ticket(ticket.clone().into());
+    let header = header.with_ticket(Arc::new(ticket.clone()));
     let proof = Proof::build(&RELEASE, &header, &block.payload, OBJECT).unwrap().proof().clone();
     seeds.extend([tagged(EVIDENCE, proof.to_bytes()), tagged(KEY_TEXT, ticket.to_string())]);
     let releases = vec![Listed { ticket: Some(ticket), ..Listed::only(&RELEASE).remove(0) }];

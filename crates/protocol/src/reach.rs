@@ -92,6 +92,16 @@ impl Own {
         ticket.covers(&self.manifest).is_ok()
             || beside.is_some_and(|it| it.admits(&self.manifest, peer).is_ok())
     }
+
+    /// Whether this ticket fails only because no channel serves the release any more. Its holder may not know that yet.
+    fn has_left(&self, ticket: &Ticket) -> bool {
+        let (release, Some(ledger)) = (self.manifest.id(), self.manifest.ledger()) else {
+            return false;
+        };
+        ticket.covers(&self.manifest) == Err(VerifyError::TicketChannel)
+            && (self.manifest.is_stopped() || ledger.release(release).is_some())
+            && ledger.channels().all(|(_, it)| !it.serves(release))
+    }
 }
 
 impl Reaches {
@@ -108,7 +118,7 @@ impl Reaches {
         self.own.iter().map(|it| it.listed(true)).collect()
     }
 
-    /// Whether a verified ticket covers any release that its holder has in common with us. `None` if it has none.
+    /// Whether a verified ticket lets its holder in, for any release that it has in common with us. `None` if it has none.
     pub(crate) fn covers(
         &self,
         lead: &Manifest,
@@ -124,7 +134,11 @@ impl Reaches {
         let mut common =
             self.own.iter().filter(|it| find(theirs, it.manifest.id()).is_some()).peekable();
         common.peek()?;
-        Some(common.any(|own| ticket.is_none_or(|it| own.admits(peer, it, theirs))))
+        Some(
+            common.any(|own| {
+                ticket.is_none_or(|it| own.admits(peer, it, theirs) || own.has_left(it))
+            }),
+        )
     }
 
     /// The neighbour has been let in. It was `told` this in our hello. A review must follow.

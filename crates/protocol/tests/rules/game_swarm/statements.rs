@@ -5,7 +5,7 @@ use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Event, Input, Role};
 use patchswarm_trust::{Manifest, Statement};
 
-use super::rig::{LIVE, Swarm, object_of, release};
+use super::rig::{LIVE, Swarm, object_of, release, ticket};
 use super::trade::links_lost;
 use super::{ANN, BOB, SEEDER};
 use crate::rig::{INTERVAL, Name, ORIGIN, PUBLISHER, identity};
@@ -56,6 +56,25 @@ fn a_rollback_keeps_the_links_and_the_shared_objects_and_stops_the_rest() {
     assert!(is_confirmed(&mut swarm, ANN, &good) && !is_confirmed(&mut swarm, ANN, &bad));
     let received = swarm.peers[&ANN].received();
     assert!((0..4).all(|it| received.iter().filter(|&&one| one == object_of(it)).count() < 34));
+    assert_eq!(links_lost(&swarm, ANN), 0);
+}
+
+#[test]
+fn a_newcomer_from_a_stale_cache_hears_of_the_rollback_and_keeps_its_link() {
+    let (good, bad) = (release(0..3), release([20, 0]));
+    let mut swarm = Swarm::new(&good, 2);
+    swarm.promote(LIVE, &bad);
+    swarm.hold(ORIGIN, &bad);
+    swarm.start(ANN, Role::Player, &bad, |it| it.ticket = Some(ticket(ANN, Role::Player, &[LIVE])));
+    swarm.give(ANN, Input::AwaitSuccessor(INTERVAL * 9));
+    swarm.promote(LIVE, &good);
+    swarm.withdraw(&bad, "crashes");
+    swarm.link(ANN, ORIGIN);
+    swarm.run(2);
+    assert_eq!(swarm.peers[&ANN].count(|it| matches!(it, Event::ReleaseWithdrawn { .. })), 1);
+    assert_eq!(swarm.peers[&ANN].received(), []);
+    swarm.hold(ANN, &good);
+    assert!(swarm.run_until(9, |it| it.has_saved(ANN, &good)));
     assert_eq!(links_lost(&swarm, ANN), 0);
 }
 
