@@ -27,7 +27,7 @@ const OPTIONS = {
   ...all(count, "deadline_s least_bits_per_s disk_max_bytes"),
   // All are off by default. Beside each in bindings/c/src/options.rs is what it gains, why it is
   // off, when to turn it on, and its journal entry.
-  ...all(flag, "playing map_port correct_clock strict_clock repair allow_older replace quick"),
+  ...all(flag, "playing map_port correct_clock strict_clock repair allow_older replace quick keep_current"),
   ...all(flag, "trust_source"),
 };
 
@@ -117,6 +117,7 @@ class Job {
   setGoal = (deadlineS, leastBitsPerS) =>
     this.#steer("set_goal", count("a deadline", deadlineS), count("a rate", leastBitsPerS));
   setTicket = (ticket) => check(call("set_ticket", this.#job, text("a ticket", ticket)));
+  install = () => this.#steer("install");
   stop = () => this.#steer("stop");
   cancel = () => this.#steer("cancel");
   goOnUnconfirmed = () => this.#steer("go_on_unconfirmed");

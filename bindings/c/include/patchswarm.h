@@ -172,6 +172,8 @@ typedef struct PatchswarmOptions {
   // For an update: the player's account, so that all its installs are on one side of every rollout. The game's
   // folder remembers it. By default each install draws its own lot.
   const char *cohort;
+  // For an update that lingers: whether to install each later release, which is otherwise only downloaded.
+  bool keep_current;
 } PatchswarmOptions;
 
 // Something that has happened. A field that its kind does not name is zero or empty, never NULL.
@@ -317,6 +319,10 @@ void patchswarm_set_limits(const struct PatchswarmJob *job,
 
 // Turns playing mode on or off. In it the job spares the line, so that a game's ping stays low.
 void patchswarm_set_playing(const struct PatchswarmJob *job, bool playing);
+
+// Lets an update that lingers install what its channel gives now. Call it when the game is not running. The job then
+// tells of a save once more, and lingers on.
+void patchswarm_install(const struct PatchswarmJob *job);
 
 // Stops serving blocks to others, or starts again. The download goes on.
 void patchswarm_set_uploading(const struct PatchswarmJob *job, bool uploading);

@@ -38,6 +38,13 @@ pub extern "C" fn patchswarm_set_playing(job: Option<&Job>, playing: bool) {
     steer(job, |it| it.set_playing(playing));
 }
 
+/// Lets an update that lingers install what its channel gives now. Call it when the game is not running. The job then
+/// tells of a save once more, and lingers on.
+#[unsafe(no_mangle)]
+pub extern "C" fn patchswarm_install(job: Option<&Job>) {
+    steer(job, |it| it.install());
+}
+
 /// Stops serving blocks to others, or starts again. The download goes on.
 #[unsafe(no_mangle)]
 pub extern "C" fn patchswarm_set_uploading(job: Option<&Job>, uploading: bool) {

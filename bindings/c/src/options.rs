@@ -97,6 +97,9 @@ pub struct Options {
     /// For an update: the player's account, so that all its installs are on one side of every rollout. The game's
     /// folder remembers it. By default each install draws its own lot.
     pub cohort: *const c_char,
+    // Off by default: see the updater's `Options::keep_current`.
+    /// For an update that lingers: whether to install each later release, which is otherwise only downloaded.
+    pub keep_current: bool,
 }
 
 /// [`Options`], checked and copied.
@@ -113,6 +116,7 @@ pub(crate) struct Request {
     pub(crate) allow_older: bool,
     pub(crate) replace: bool,
     pub(crate) quick: bool,
+    pub(crate) keep_current: bool,
     pub(crate) parts: Option<Parts>,
     pub(crate) product: Option<String>,
     pub(crate) cohort: Option<String>,
@@ -168,6 +172,7 @@ impl Request {
                 allow_older: options.allow_older,
                 replace: options.replace,
                 quick: options.quick,
+                keep_current: options.keep_current,
                 parts: parsed("parts", options.parts, Code::Usage)?,
                 product: text::optional("product", options.product)?,
                 cohort: text::optional("cohort", options.cohort)?,

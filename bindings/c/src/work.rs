@@ -124,6 +124,7 @@ fn update_options(
         allow_older,
         replace,
         quick,
+        keep_current: request.keep_current,
         disk_max,
         began_at,
         peer,

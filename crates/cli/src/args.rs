@@ -63,7 +63,7 @@ pub(crate) struct SeedArgs {
     #[arg(long, value_name = "CHANNEL", num_args = 1..)]
     pub(crate) follow: Vec<PathBuf>,
     /// The folder for the releases of --follow, from which old ones are deleted
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["manifest", "also", "also_ticket", "record"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["manifest", "also", "also_ticket"])]
     pub(crate) store: Option<PathBuf>,
     /// The public folder of another release to serve, on the same port and within the same limits;
     /// may be repeated
@@ -340,6 +340,8 @@ impl PeerArgs {
             root: None,
             listen: self.listen,
             host: None,
+            swarms: None,
+            proofs_in: None,
             is_replaced: false,
             keeper: None,
             needs_confirmation: false,

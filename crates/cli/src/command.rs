@@ -9,7 +9,7 @@ use crate::args::{GetArgs, OriginArgs, PeerArgs, SeedArgs};
 use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
 use crate::service::ServeArgs;
-use crate::studio::keys::{GrantArgs, RevokeArgs};
+use crate::studio::keys::{AmnestyArgs, GrantArgs, RevokeArgs};
 use crate::studio::named::{InitArgs, ListArgs, PushArgs, RepairArgs, RollbackArgs};
 use crate::studio::service::{AccountArgs, LaunchArgs, SeedersArgs};
 use crate::studio::{
@@ -81,6 +81,8 @@ pub(crate) enum Command {
     Grant(GrantArgs),
     /// Stop a granted key, an origin's key or the admission key, and sign the live releases again
     Revoke(RevokeArgs),
+    /// Void the expulsions since a time, as after an origin has been broken into
+    Amnesty(AmnestyArgs),
     /// Mend a restored store or forked copies from the origins, or import an earlier patchswarm's channels
     Repair(RepairArgs),
     /// Print the peer key of a state folder, making one if need be

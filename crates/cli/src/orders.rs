@@ -28,6 +28,7 @@ enum Order {
     FetchProof { culprit: PeerId },
     SetTicket { ticket: String },
     GoOnUnconfirmed,
+    Install,
     Stop,
     Cancel,
 }
@@ -120,6 +121,7 @@ fn obey(line: &[u8], controls: &Controls) -> Result<Value, String> {
             controls.set_ticket(ticket.parse::<Ticket>().map_err(|error| error.to_string())?);
         }
         Order::GoOnUnconfirmed => controls.go_on_unconfirmed(),
+        Order::Install => controls.install(),
         Order::Stop => controls.stop(),
         Order::Cancel => controls.cancel(),
     }

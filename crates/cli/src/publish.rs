@@ -55,13 +55,12 @@ pub(crate) struct LaunchArgs {
 /// The swarm's terms, which `push` takes too.
 #[derive(Debug, Args)]
 pub(crate) struct SwarmArgs {
-    /// The time between key disclosures; a forger is expelled within two of these
-    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = humantime::parse_duration)]
-    pub(crate) key_interval: Duration,
-    /// How wrong a peer's clock may be before it is refused
-    #[arg(long, value_name = "TIME", default_value = "500ms")]
-    #[arg(value_parser = humantime::parse_duration)]
-    pub(crate) max_skew: Duration,
+    /// The time between key disclosures; a forger is expelled within two of these [default: 5s or, for a push, the base's]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub(crate) key_interval: Option<Duration>,
+    /// How wrong a peer's clock may be before it is refused [default: 500ms or, for a push, the base's]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub(crate) max_skew: Option<Duration>,
     // Gains a smaller bill: see docs/bill.md. Off because most players then wait until near the deadline.
     // Set one for a pre-load, or where only the hour matters. See journal/the-bill.md.
     /// When every player should have it, in UTC (2030-06-01T17:00:00Z) or from now (48h); until then the
@@ -106,8 +105,8 @@ impl LaunchArgs {
             mirrors: self.mirrors,
             out: self.out,
             open: self.open,
-            key_interval: self.swarm.key_interval,
-            max_skew: self.swarm.max_skew,
+            key_interval: self.swarm.key_interval.unwrap_or(LaunchOptions::KEY_INTERVAL),
+            max_skew: self.swarm.max_skew.unwrap_or(LaunchOptions::MAX_SKEW),
             deadline: self.swarm.deadline,
             block_len: self.swarm.block_len(),
             publisher_key: self.publisher_key,

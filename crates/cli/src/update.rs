@@ -44,6 +44,10 @@ pub(crate) struct UpdateArgs {
     /// How long to go on serving others once the game is ready; it may be played meanwhile
     #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
     linger: Duration,
+    // `Options::keep_current` says why this is off.
+    /// While lingering, install each later release of the channel, which is otherwise only downloaded
+    #[arg(long, requires = "linger", conflicts_with = "fetch_only")]
+    keep_current: bool,
     // Gains a way back from a bad release; nothing was measured. Off because anyone who can replay
     // an old signed manifest could otherwise undo a fix. Turn it on for the one run in which the
     // studio or the player means to go back. journal/updates.md has the updater's design, but no
@@ -182,6 +186,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
         product: args.product.clone(),
         cohort: args.cohort.clone(),
         linger,
+        keep_current: args.keep_current,
         allow_older,
         replace,
         quick,

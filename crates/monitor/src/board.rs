@@ -33,6 +33,7 @@ pub(crate) struct Board {
     pub(crate) failures: BTreeMap<u8, u32>,
     pub(crate) role: Role,
     state: PathBuf,
+    proofs_in: PathBuf,
     pub(crate) started_at: Instant,
     pub(crate) peer: Option<PeerId>,
     /// The latest, and when it came.
@@ -96,6 +97,7 @@ impl Board {
             failures: BTreeMap::new(),
             role: options.part.role(),
             state: options.state.clone(),
+            proofs_in: options.folder_of_proofs().unwrap_or(&options.state).into(),
             started_at: now,
             peer: None,
             status: None,
@@ -273,7 +275,7 @@ impl Board {
     /// Those of earlier runs. The peer has verified their proofs by the time it has started.
     fn recall_expulsions(&mut self) {
         if self.role == Role::Origin {
-            match patchswarm_runtime::proofs(&self.state, &self.manifest) {
+            match patchswarm_runtime::proofs(&self.proofs_in, &self.manifest) {
                 Ok(proofs) => proofs.iter().for_each(|(culprit, path)| self.list(*culprit, path)),
                 Err(error) => tracing::warn!(%error, "earlier expulsions are not listed"),
             }

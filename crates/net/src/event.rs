@@ -149,8 +149,8 @@ struct Swarm {
 /// Which calls a swarm takes.
 #[derive(Debug)]
 pub(crate) enum Takes {
-    /// Those that give this name.
-    Name(Vec<u8>),
+    /// Those that give one of these names. It calls under the first.
+    Names(Vec<Vec<u8>>),
     /// Those that no swarm takes by name, if theirs begins so.
     Others(Vec<u8>),
 }
@@ -162,7 +162,7 @@ impl Reporter {
 
     /// Adds a swarm, and returns its number.
     pub(crate) fn join(&self, alpn: Vec<u8>) -> (usize, Events) {
-        self.join_with(Takes::Name(alpn), None)
+        self.join_with(Takes::Names(vec![alpn]), None)
     }
 
     pub(crate) fn frame_max_of(&self, link: u64) -> Option<[usize; 3]> {
@@ -185,12 +185,20 @@ impl Reporter {
         self.swarms_mut().by_number.entry(swarm).and_modify(|it| it.takes = None);
     }
 
+    pub(crate) fn rename(&self, swarm: usize, alpns: Vec<Vec<u8>>) {
+        if let Some(takes) =
+            self.swarms_mut().by_number.get_mut(&swarm).and_then(|it| it.takes.as_mut())
+        {
+            *takes = Takes::Names(alpns);
+        }
+    }
+
     pub(crate) fn has_left(&self, swarm: usize) -> bool {
         self.swarms().by_number.get(&swarm).is_none_or(|it| it.takes.is_none())
     }
 
     pub(crate) fn alpns(&self) -> Vec<Vec<u8>> {
-        self.swarms().by_number.values().filter_map(Swarm::alpn).map(Vec::from).collect()
+        self.swarms().by_number.values().flat_map(Swarm::alpns).cloned().collect()
     }
 
     pub(crate) fn set_awaited(&self, alpns: Vec<Vec<u8>>) {
@@ -204,7 +212,7 @@ impl Reporter {
     }
 
     pub(crate) fn alpn_of(&self, swarm: usize) -> Option<Vec<u8>> {
-        self.swarms().by_number.get(&swarm)?.alpn().map(Vec::from)
+        self.swarms().by_number.get(&swarm)?.alpns().first().cloned()
     }
 
     pub(crate) fn takes_others(&self) -> bool {
@@ -216,7 +224,7 @@ impl Reporter {
         let swarms = &self.swarms().by_number;
         let by_start =
             |it: &Swarm| matches!(&it.takes, Some(Takes::Others(start)) if alpn.starts_with(start));
-        let by_name = swarms.iter().find(|(_, it)| it.alpn() == Some(alpn));
+        let by_name = swarms.iter().find(|(_, it)| it.alpns().iter().any(|it| it == alpn));
         by_name.or_else(|| swarms.iter().find(|(_, it)| by_start(it))).map(|(number, _)| *number)
     }
 
@@ -276,10 +284,10 @@ impl Reporter {
 }
 
 impl Swarm {
-    fn alpn(&self) -> Option<&[u8]> {
+    fn alpns(&self) -> &[Vec<u8>] {
         match &self.takes {
-            Some(Takes::Name(alpn)) => Some(alpn),
-            _ => None,
+            Some(Takes::Names(alpns)) => alpns,
+            _ => &[],
         }
     }
 }

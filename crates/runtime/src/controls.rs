@@ -43,6 +43,7 @@ pub(crate) struct Wishes {
     pub(crate) bytes_afterwards: u64,
     pub(crate) least_kbit: u32,
     pub(crate) unconfirmed: bool,
+    pub(crate) install: bool,
     pub(crate) leave: bool,
     pub(crate) stop: bool,
     pub(crate) discard: bool,
@@ -76,6 +77,7 @@ impl Controls {
             bytes_afterwards: 0,
             least_kbit: 0,
             unconfirmed: false,
+            install: false,
             leave: false,
             stop: false,
             discard: false,
@@ -163,6 +165,22 @@ impl Controls {
     /// Whether [that](Self::go_on_unconfirmed) has been asked for.
     pub fn goes_on_unconfirmed(&self) -> bool {
         self.wishes().unconfirmed
+    }
+
+    /// Lets an update that lingers change the game, and so install what its channel gives now. Call it when the game is
+    /// not running. The update then reports a save once more, and lingers on.
+    pub fn install(&self) {
+        self.0.send_modify(|wishes| wishes.install = true);
+    }
+
+    /// Whether [that](Self::install) has been asked for, and not yet been [taken](Self::take_order_to_install).
+    pub fn is_told_to_install(&self) -> bool {
+        self.wishes().install
+    }
+
+    /// The same, for the update that carries it out.
+    pub fn take_order_to_install(&self) -> bool {
+        self.0.send_if_modified(|wishes| std::mem::take(&mut wishes.install))
     }
 
     /// Gives an update the ticket for the next release, when its channel has gone on to that.

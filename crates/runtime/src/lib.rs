@@ -75,6 +75,7 @@ mod stall;
 mod start;
 mod state;
 mod statements;
+mod swarms;
 #[cfg_attr(not(feature = "time-servers"), path = "no_time_servers.rs")]
 mod time_servers;
 mod totals;
@@ -124,6 +125,7 @@ pub use state::{
 pub use statements::{
     Asker, NOTE, read_statements, read_with_servers, statement_location, withdrawal_location,
 };
+pub use swarms::Swarms;
 pub use time_servers::check_time_servers;
 pub use totals::Totals;
 pub use watched_file::{Sighting, WatchedFile};

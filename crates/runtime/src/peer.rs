@@ -5,13 +5,12 @@ use std::thread::{self, JoinHandle};
 
 use patchswarm_net::Network;
 use patchswarm_protocol::{Machine, Node, Now, Settings};
-use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
 use crate::opened::Build;
 use crate::report::Reports;
 use crate::start;
-use crate::{Code, Controls, Ending, Error, Options, Report, host, report_failure};
+use crate::{Code, Controls, Ending, Error, Options, Report, report_failure};
 
 /// A peer, running on threads of its own. Dropping it stops the peer and waits for that.
 #[derive(Debug)]
@@ -41,16 +40,8 @@ impl Peer {
             let _timers = crate::platform::FineTimers::start();
             let ((watcher, let_go), is_exiting) = (channel(), options.stop_on_signals);
             let player = options.is_a_lone_player().then(|| options.clone());
-            let run = |options| start::run(options, build, own_controls, sender, watcher);
-            let ending = match options.host.clone() {
-                Some(host) => host.runtime().block_on(run(options)),
-                None => {
-                    let runtime = runtime_for(&options).map_err(Error::System)?;
-                    let ending = runtime.block_on(run(options));
-                    runtime.shutdown_timeout(host::STRAGGLERS_MAX);
-                    ending
-                }
-            };
+            let run = start::run(options.clone(), build, own_controls, sender, watcher);
+            let ending = start::on_a_runtime(&options, run).and_then(|ending| ending);
             // A refused manifest may be a stranger's, and a folder in use has a peer that works.
             if let (Some(player), Err(error)) = (&player, &ending)
                 && !matches!(error.code(), Code::Manifest | Code::InUse)
@@ -101,8 +92,4 @@ impl Drop for Peer {
             thread.join().ok();
         }
     }
-}
-
-fn runtime_for(options: &Options) -> std::io::Result<Runtime> {
-    if options.runs_in_the_loop() { patchswarm_net::runtime() } else { host::network_threads() }
 }

@@ -206,6 +206,10 @@ pub(crate) struct Speedometer {
 }
 
 impl Speedometer {
+    pub(crate) fn since(start: Time) -> Self {
+        Self { last: (start, 0), ..Self::default() }
+    }
+
     pub(crate) fn status(&mut self, now: Time, totals: Totals, total: u64, at: Progress) -> Status {
         let received = totals.received_bytes + totals.mirror_bytes;
         let elapsed = now - self.last.0;

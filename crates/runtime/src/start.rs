@@ -10,20 +10,22 @@ use std::time::Duration;
 use patchswarm_protocol::statements::Why;
 use patchswarm_protocol::{Event, Progress, Settings, Stored};
 use patchswarm_trust::{CHAIN_LEN_MAX, Identity, Manifest, PeerId, Ticket, VerifyError};
+use tokio::sync::mpsc::UnboundedSender;
 
 use crate::clock::Clock;
 use crate::driver::{Driver, Links, Timer};
-use crate::opened::{Build, Opened};
+use crate::opened::{Build, OpenedNode, OpenedRelease, Reply};
 use crate::patch::{
     Attempt, Clear, Custody, Download, Found, GiveUp, ObjectDownload, Selected, Source,
 };
 use crate::record::Record;
 use crate::report::Reports;
 use crate::state::{Kept, Resume, State, is_any_unlisted};
+use crate::swarms::{Call, Entry, Inbox, Tenure};
 use crate::workers::joined;
 use crate::{
     Act, Cleared, Controls, Ending, Error, KeeperSetup, Keepers, Options, Part, Report, Tell,
-    ask_without_a_peer, platform,
+    ask_without_a_peer, host, platform,
 };
 
 const CHECKING_EVERY: Duration = Duration::from_secs(1);
@@ -43,43 +45,118 @@ pub(crate) async fn run(
             controls.stop();
         });
     }
-    // Off this thread, since it may hash a whole patch, and a signal must be heard meanwhile.
+    let mut build = Some(build);
+    loop {
+        let (reply, answer) = Reply::new();
+        let opened =
+            open_off_thread(&options, (&controls, &reports, reply), watcher.clone()).await?;
+        let Some((mut release, place)) = opened else { return Ok(Ending::Stopped) };
+        reports.tell_of_set_aside(release.custody.patch().aside.take_untold());
+        match place {
+            Place::In(node) => drop(node.send(Call::Join(release.into()))),
+            Place::Own(node) => {
+                release.options = with_a_keeper(release.options)?;
+                let build = build.take().expect("a node answers the release that has founded it");
+                match node.inbox.as_ref().map(|it| it.tenure.clone()) {
+                    Some(tenure) => found_a_node(release, *node, build, tenure)?,
+                    None => drive(release, *node, build).await,
+                }
+            }
+        }
+        if let Some(ended) = answer.await.expect("the node's thread has panicked") {
+            return ended;
+        }
+    }
+}
+
+/// The node that is to hold a release.
+enum Place {
+    Own(Box<OpenedNode>),
+    In(UnboundedSender<Call>),
+}
+
+/// Opening may hash a whole patch, and a signal must be heard meanwhile.
+async fn open_off_thread(
+    options: &Options,
+    (controls, reports, reply): (&Controls, &Reports, Reply),
+    watcher: Sender<Infallible>,
+) -> Result<Option<(OpenedRelease, Place)>, Error> {
     let (own_options, own_controls) = (options.clone(), controls.clone());
-    let hashed = Arc::new(AtomicU64::new(0));
-    let (own_hashed, asking) = (hashed.clone(), controls.clone());
+    let (hashed, owner) = (Arc::new(AtomicU64::new(0)), (controls.clone(), reports.clone(), reply));
+    let own_hashed = hashed.clone();
     // Hashing asks this before each generation, which is also how we learn how far it has come.
     let stopped = move || {
         own_hashed.fetch_add(1, Ordering::Relaxed);
         own_controls.is_stopped() || own_controls.wishes().leave
     };
-    let own_reports = reports.clone();
-    let tell = move |report| own_reports.send(report);
-    let opened = tokio::select! {
-        opened = tokio::task::spawn_blocking(move || open(&own_options, watcher, &stopped, &asking, &tell)) => opened,
-        never = report_checking(&options, &hashed, &reports) => match never {},
-    };
-    let Some(opened) = joined(opened)? else { return Ok(Ending::Stopped) };
-    reports.tell_of_set_aside(opened.custody.patch().aside.take_untold());
+    tokio::select! {
+        opened = tokio::task::spawn_blocking(move || open(&own_options, watcher, &stopped, owner)) => joined(opened),
+        never = report_checking(options, &hashed, reports) => match never {},
+    }
+}
 
-    let options = Options { manifest: Manifest::clone(&opened.settings.manifest), ..options };
-    let options = with_a_keeper(options)?;
+/// Drives a node that other releases may join, on a thread that outlasts this one's peer.
+fn found_a_node(
+    release: OpenedRelease,
+    node: OpenedNode,
+    build: Build,
+    tenure: Arc<Tenure>,
+) -> Result<(), Error> {
+    let run = move || {
+        let (_timers, options) = (platform::FineTimers::start(), release.options.clone());
+        let mut parts = Some((release, node));
+        let driven = on_a_runtime(&options, async {
+            let (release, node) = parts.take().expect("it is taken only here");
+            drive(release, node, build).await;
+        });
+        driven.err().zip(parts).into_iter().for_each(|(error, it)| it.0.reply.give(Err(error)));
+        // Only now are the port and the journals free.
+        drop(tenure);
+    };
+    std::thread::Builder::new().name("node".into()).spawn(run).map(drop).map_err(Error::System)
+}
+
+/// Runs `work` on the runtime of the peer's host, or on one of its own.
+pub(crate) fn on_a_runtime<T>(
+    options: &Options,
+    work: impl Future<Output = T>,
+) -> Result<T, Error> {
+    if let Some(host) = &options.host {
+        return Ok(host.runtime().block_on(work));
+    }
+    let runtime = if options.runs_in_the_loop() {
+        patchswarm_net::runtime()
+    } else {
+        host::network_threads()
+    };
+    let runtime = runtime.map_err(Error::System)?;
+    let done = runtime.block_on(work);
+    runtime.shutdown_timeout(host::STRAGGLERS_MAX);
+    Ok(done)
+}
+
+/// Returns once the node has ended, and has answered all its releases.
+async fn drive(release: OpenedRelease, node: OpenedNode, build: Build) {
+    let (options, settings) = (&release.options, &node.settings);
     let is_empty = options.manifest.layout().size() == 0;
-    let is_witness = || is_any_unlisted(opened.settings.convicted.iter(), &opened.settings.memos);
-    let is_done = matches!(opened.found, Found::Output(_))
+    let is_witness = || is_any_unlisted(settings.convicted.iter(), &settings.memos);
+    let is_done = matches!(release.found, Found::Output(_))
         && matches!(options.part, Part::Player { linger, .. } if is_empty || linger.is_zero());
     if is_done && (is_empty || !is_witness()) {
-        return end_offline(opened, &reports);
+        return end_offline(release, node);
     }
-    match Links::bind(&options, &opened.settings).await {
+    match Links::bind(options, settings).await {
         Err(error) if is_done => {
             tracing::warn!(%error, "a proof is left for the next run to hand over");
-            end_offline(opened, &reports)
+            end_offline(release, node);
         }
-        Err(error) => Err(error),
+        Err(error) => release.reply.give(Err(error)),
         Ok(links) => {
             let (network, is_in_loop) = (links.network().clone(), options.runs_in_the_loop());
             let drive = async move |timer| {
-                Driver::start(&options, opened, links, build, &controls, reports)?.run(timer).await
+                if let Some(driver) = Driver::start(release, node, links, build) {
+                    driver.run(timer).await;
+                }
             };
             match is_in_loop {
                 true => network.run_in_loop(|alarm| drive(Timer::Loop(alarm))).await,
@@ -120,36 +197,28 @@ fn open(
     options: &Options,
     watcher: Sender<Infallible>,
     stopped: GiveUp,
-    controls: &Controls,
-    tell: Tell,
-) -> Result<Option<Opened>, Error> {
+    (controls, reports, reply): (Controls, Reports, Reply),
+) -> Result<Option<(OpenedRelease, Place)>, Error> {
     ensure_usable(options)?;
-    let manifest = &options.manifest;
-    let state = Arc::new(State::open(options.place(&options.state), manifest)?.watched_by(watcher));
-    let options = &Options { manifest: state.amended_manifest()?, ..options.clone() };
-    let manifest = &options.manifest;
-    if let Part::Player { .. } = options.part
-        && let Err(withdrawn) = ensure_not_withdrawn(manifest, &state)
-    {
-        if let Err(error) = give_name_back(options, &state, stopped) {
-            tracing::warn!(%error, "the output did not get its name back");
-        }
-        return Err(withdrawn);
-    }
+    let (options, state) = open_state(options, watcher, stopped)?;
     let mut clock = Clock::new(options.clock_shift.as_deref())?;
-    ensure_unexpired(options, clock.read().now.wall_ms)?;
-    let (identity, ticket) = credentials(options, &state, controls)?;
-    let record = Record::open(options.record.as_deref())?;
-    let evidence = state.evidence()?;
-    let floods = evidence.recover()?;
-    let (journal, memos) = state.memos()?;
+    ensure_unexpired(&options, clock.read().now.wall_ms)?;
+    let (identity, ticket) = credentials(&options, &state, &controls)?;
+    // The journals take their room on the disk before the patch does.
+    let mut place = match options.swarms.as_ref().map(|it| it.enter(options.manifest.swarm())) {
+        Some(Entry::Guest(node)) => Place::In(node),
+        Some(Entry::Founder(inbox)) => {
+            open_node(&options, &state, (&identity, &ticket), clock, Some(inbox))?
+        }
+        None => open_node(&options, &state, (&identity, &ticket), clock, None)?,
+    };
     let is_confirmed = Cell::new(false);
     let clear = || {
-        let cleared = clear_without_a_peer(options, &state, controls, tell)?;
+        let cleared = clear_without_a_peer(&options, &state, &controls, &|it| reports.send(it))?;
         is_confirmed.set(cleared.as_ref().is_some_and(Cleared::is_confirmed));
         Ok(cleared)
     };
-    let opened = open_patch(options, &identity, &state, stopped, &clear)?;
+    let opened = open_patch(&options, &identity, &state, stopped, &clear)?;
     let Some((custody, stored, found)) = opened else { return Ok(None) };
     let must_ask = options.needs_confirmation && matches!(found, Found::Output(_));
     if must_ask && !is_confirmed.get() && clear()?.is_none() {
@@ -158,36 +227,102 @@ fn open(
     let stored =
         if stored == Stored::Nothing && state.has_labels() { Stored::OnlyLabels } else { stored };
 
-    let resume = resume_of(options, &state);
-    let waited = match stored {
-        Stored::Everything => Duration::ZERO,
-        Stored::Nothing | Stored::OnlyLabels | Stored::Unknown => {
-            resume.waited(clock.read().now.wall_ms)
+    let (resume, mut present) = (resume_of(&options, &state), None);
+    match (&mut place, &custody) {
+        (Place::Own(node), _) => {
+            let OpenedNode { settings, clock, .. } = &mut **node;
+            settings.selection = custody.patch().selected.as_ref().map(Selected::selection);
+            settings.stored = stored;
+            settings.contacts = [options.contacts.as_slice(), &resume.contacts].concat();
+            settings.unproven_contacts = resume.unproven.min(resume.contacts.len());
+            if stored != Stored::Everything {
+                settings.waited = resume.waited(clock.read().now.wall_ms);
+            }
         }
-    };
-    let settings = Settings {
-        manifest: Arc::new(manifest.clone()),
-        identity,
-        role: options.part.role(),
-        ticket,
-        selection: custody.patch().selected.as_ref().map(Selected::selection),
+        (Place::In(_), Custody::Objects(download)) => present = Some(download.objects_present()?),
+        (Place::In(_), _) => {}
+    }
+    let is_confirmed = is_confirmed.get();
+    let release = OpenedRelease {
+        options,
+        state,
+        custody,
+        found,
         stored,
+        ticket,
+        is_confirmed,
+        present,
+        controls,
+        reports,
+        reply,
+    };
+    Ok(Some((release, place)))
+}
+
+/// Also returns the options under what the folder has kept. They have [swarms](Options::swarms) only if the release can
+/// share a node.
+fn open_state(
+    options: &Options,
+    watcher: Sender<Infallible>,
+    stopped: GiveUp,
+) -> Result<(Options, Arc<State>), Error> {
+    let state = State::open(options.place(&options.state), &options.manifest)?.watched_by(watcher);
+    let manifest = state.amended_manifest()?;
+    // A server has a withdrawn release only to say so, which takes no part in a swarm.
+    let swarms = options
+        .swarms
+        .clone()
+        .filter(|_| manifest.has_game_swarm() && manifest.withdrawal().is_none());
+    let state = Arc::new(match options.folder_of_proofs() {
+        Some(top) => state.under(&manifest).keeping_culprits_in(top, swarms.is_some()),
+        None => state.under(&manifest),
+    });
+    let options = Options { manifest, swarms, ..options.clone() };
+    if let Part::Player { .. } = options.part
+        && let Err(withdrawn) = ensure_not_withdrawn(&options.manifest, &state)
+    {
+        if let Err(error) = give_name_back(&options, &state, stopped) {
+            tracing::warn!(%error, "the output did not get its name back");
+        }
+        return Err(withdrawn);
+    }
+    Ok((options, state))
+}
+
+/// Its settings say nothing yet of what is on the disk, or of whom the last run knew.
+fn open_node(
+    options: &Options,
+    state: &State,
+    (identity, ticket): (&Identity, &Option<Ticket>),
+    clock: Clock,
+    inbox: Option<Inbox>,
+) -> Result<Place, Error> {
+    let record = Record::open(options.record.as_deref())?;
+    let evidence = state.evidence()?;
+    let floods = evidence.recover()?;
+    let (journal, memos) = state.memos()?;
+    let settings = Settings {
+        manifest: Arc::new(options.manifest.clone()),
+        identity: identity.clone(),
+        role: options.part.role(),
+        ticket: ticket.clone(),
+        selection: None,
+        stored: Stored::Unknown,
         convicted: evidence.culprits()?,
         convicted_late: evidence.late().culprits_by_age()?,
         memos,
-        contacts: [options.contacts.as_slice(), &resume.contacts].concat(),
+        contacts: Vec::new(),
         register: Default::default(),
-        unproven_contacts: resume.unproven.min(resume.contacts.len()),
+        unproven_contacts: 0,
         places: options.places(),
-        waited,
+        waited: Duration::ZERO,
         linger: options.part.linger(),
-        block_cost: manifest.layout().block_len(),
+        block_cost: options.manifest.layout().block_len(),
         chain_len: CHAIN_LEN_MAX,
         seed: rand::random(),
     };
     let kept = Kept { evidence, floods, memos: journal };
-    let is_confirmed = is_confirmed.get();
-    Ok(Some(Opened { settings, state, kept, custody, found, is_confirmed, clock, record }))
+    Ok(Place::Own(Box::new(OpenedNode { settings, kept, clock, record, inbox })))
 }
 
 /// An update that knows no seeder begins with those of its last release, and tidies up after older ones.
@@ -367,9 +502,15 @@ fn open_patch(
 }
 
 /// For a player that has nothing to fetch and will serve nobody.
-fn end_offline(opened: Opened, reports: &Reports) -> Result<Ending, Error> {
-    let Opened { settings, custody, found, is_confirmed, mut clock, mut record, .. } = opened;
-    if let (Custody::Download(download), Found::Output(verified)) = (&custody, found)
+fn end_offline(release: OpenedRelease, node: OpenedNode) {
+    let ended = save_offline(&release, node);
+    release.reply.give(ended);
+}
+
+fn save_offline(release: &OpenedRelease, node: OpenedNode) -> Result<Ending, Error> {
+    let OpenedRelease { custody, found, is_confirmed, reports, .. } = release;
+    let OpenedNode { settings, mut clock, mut record, .. } = node;
+    if let (Custody::Download(download), &Found::Output(verified)) = (custody, found)
         && !download.hand_over(verified)?
     {
         return Err(Error::OutputChanged(download.output().into()));
@@ -384,6 +525,6 @@ fn end_offline(opened: Opened, reports: &Reports) -> Result<Ending, Error> {
     record.add(t_us, Event::Saved { received_bytes: 0 });
     record.add(t_us, Event::Sample { received_bytes: 0, progress });
     record.flush()?;
-    reports.send(Report::Saved { swarm_bytes: 0, mirror_bytes: 0, confirmed: is_confirmed });
+    reports.send(Report::Saved { swarm_bytes: 0, mirror_bytes: 0, confirmed: *is_confirmed });
     Ok(Ending::Saved)
 }

@@ -44,6 +44,8 @@ struct Shared {
 struct Queue {
     /// By priority, then by number.
     jobs: BTreeMap<(u8, u64), Job>,
+    /// Where the jobs that begin from now on are run.
+    store: Option<Arc<Store>>,
     submitted: u64,
     sleepers: usize,
     closed: bool,
@@ -70,14 +72,15 @@ impl Workers {
         let queues =
             repeat_n(readers.clone(), reader_count).chain(repeat_n(writers.clone(), writer_count));
         let mut workers = Self { readers, writers, outcomes, threads: Vec::new() };
+        workers.set_store(store);
         for shared in queues {
-            let (store, sender) = (store.clone(), sender.clone());
+            let sender = sender.clone();
             let work = move || {
                 if role != Role::Player {
                     platform::lower_thread_priority(SOURCE_WORKERS_YIELD);
                 }
                 let (mut scratch, mut had_place) = (Scratch::default(), false);
-                while let Some(job) = shared.take(had_place) {
+                while let Some((job, store)) = shared.take(had_place) {
                     had_place = needs_place(&job);
                     let run = AssertUnwindSafe(|| store.run(job, &mut scratch));
                     sender.send(panic::catch_unwind(run)).ok();
@@ -86,6 +89,10 @@ impl Workers {
             workers.threads.push(thread::Builder::new().name("worker".into()).spawn(work)?);
         }
         Ok(workers)
+    }
+
+    pub(crate) fn set_store(&self, store: &Arc<Store>) {
+        [&self.readers, &self.writers].iter().for_each(|it| it.lock().store = Some(store.clone()));
     }
 
     /// Empties `jobs` into the queues.
@@ -156,7 +163,7 @@ impl Shared {
         self.wake_one_if_needed(queue);
     }
 
-    fn take(&self, had_place: bool) -> Option<Job> {
+    fn take(&self, had_place: bool) -> Option<(Job, Arc<Store>)> {
         let mut queue = self.lock();
         queue.places += usize::from(had_place);
         while !queue.closed {
@@ -164,8 +171,9 @@ impl Shared {
                 && let Some((_, job)) = queue.jobs.pop_first()
             {
                 queue.places -= usize::from(needs_place(&job));
+                let store = queue.store.clone().expect("it is set before any thread starts");
                 self.wake_one_if_needed(queue);
-                return Some(job);
+                return Some((job, store));
             }
             queue.sleepers += 1;
             queue = self.changed.wait(queue).unwrap_or_else(PoisonError::into_inner);

@@ -196,6 +196,12 @@ impl<'a> Server<'a> {
         lock(&self.failure).take().map_or(Ok(()), Err)
     }
 
+    /// Completes a release's options, and gives it a place on the dashboard.
+    pub(crate) fn watch(&self, options: &mut Options) {
+        options.proofs_in = Some(self.state.clone());
+        self.monitor.watch(options);
+    }
+
     /// Runs a release's peer until it ends. Each report is shown once `observe` has seen it, and the release's own
     /// `site` once the peer has started.
     pub(crate) fn run_peer(

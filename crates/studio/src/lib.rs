@@ -57,7 +57,9 @@ pub use publish::{Published, publish};
 pub use release::{Delta, Dropped, RecipeOptions, ReleaseOptions, Released, Summary, release};
 pub use renew::{RenewOptions, Renewal, renew, renew_in_store};
 pub use repair::{RepairOptions, Repaired, repair};
-pub use revoke::{Distrusted, Reissued, RevokeOptions, Revoked, revoke, revoke_derived_keys};
+pub use revoke::{
+    Distrusted, Reissued, RevokeOptions, Revoked, amnesty, revoke, revoke_derived_keys,
+};
 pub use seeder_list::{ListedSeeders, list_seeders, parse_key_and_address};
 pub use subject::{Chosen, Report, Selection, Upload};
 pub use telling::{Announcement, Told};

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::num::NonZero;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
@@ -16,6 +16,7 @@ use patchswarm_trust::{Manifest, UnlockKey};
 
 use crate::install::{Cleared, Download, News, POLL, Pace, Supply};
 use crate::origins::is_superseded;
+use crate::session::Session;
 use crate::{Error, Report};
 
 /// For so many key intervals nobody must have offered a block before another route is tried. That outlasts the
@@ -27,8 +28,13 @@ const STARVED_ALONE_AFTER: u32 = 4;
 
 pub(crate) struct Swarm<'a> {
     options: runtime::Options,
+    /// The folder of objects.
+    objects: PathBuf,
+    pub(crate) session: &'a Session,
+    /// The generations that the next peer serves besides its download.
+    kept: Vec<u32>,
     /// Whether the peer stays once the game is ready.
-    lingers: bool,
+    pub(crate) lingers: bool,
     /// Whether the next peer is a pre-load's, which stays for the key.
     pub(crate) awaits_key: bool,
     is_ready: bool,
@@ -122,15 +128,23 @@ struct Running {
     thread: JoinHandle<Result<Ending, runtime::Error>>,
 }
 
-impl Swarm<'_> {
-    pub(crate) fn new(options: runtime::Options, lingers: bool, pace: Pace) -> Self {
+impl<'a> Swarm<'a> {
+    pub(crate) fn new(
+        options: runtime::Options,
+        objects: PathBuf,
+        session: &'a Session,
+        pace: Pace,
+    ) -> Self {
         let (is_ready, received, mirror_reasons) = Default::default();
         let heard =
             Heard { key_interval: options.manifest.terms().key_interval, ..Heard::default() };
         let ask_for = Duration::MAX;
         Self {
             options,
-            lingers,
+            objects,
+            session,
+            kept: Vec::new(),
+            lingers: false,
             awaits_key: false,
             is_ready,
             ask_for,
@@ -154,6 +168,17 @@ impl Swarm<'_> {
         self.running.as_ref().is_some_and(|running| !running.thread.is_finished())
     }
 
+    /// The release, under all that has been heard.
+    pub(crate) fn heard(&self) -> Box<Manifest> {
+        self.options.manifest.clone().into()
+    }
+
+    /// Starts a peer for what is on the disk.
+    pub(crate) fn serve(&mut self, download: &Download) -> Result<(), Error> {
+        self.step_aside()?;
+        self.start(download, &self.objects.clone())
+    }
+
     /// Nothing more will be asked, so a peer that may upload no more need not stay.
     pub(crate) fn note_ready(&mut self) {
         self.is_ready = true;
@@ -165,6 +190,7 @@ impl Swarm<'_> {
         // In this order, since the peer offers a ledger before it reports it.
         let superseded = self.heard.superseded.get().cloned();
         self.follow(self.running.as_ref().and_then(|it| it.asker.take_manifest()))?;
+        self.session.hold_the_rest_of(&self.options.manifest);
         superseded.map_or(Ok(()), |it| Err(Error::Superseded(it)))
     }
 
@@ -185,6 +211,9 @@ impl Swarm<'_> {
 
     /// The peer asks if it is running, so that there is one socket, and neighbours carry the answer.
     fn ask(&mut self, act: Act, patience: Duration) -> Result<Cleared, Error> {
+        if self.running.is_none() && self.session.swarms.is_running() {
+            self.serve(&Download::empty(&self.options.manifest))?;
+        }
         let (since, controls) = (Instant::now(), &self.pace.controls);
         let heard = self.heard.clone();
         *heard.unconfirmed() = None;
@@ -204,6 +233,8 @@ impl Swarm<'_> {
                 heard.note(&report);
                 tell(Report::Peer(Box::new(report)));
             };
+            // It may have the port.
+            self.session.swarms.close();
             let manifest;
             (manifest, cleared) =
                 runtime::ask_without_a_peer(&self.options, act, (controls, &tell, &give_up))?;
@@ -224,11 +255,12 @@ impl Swarm<'_> {
 
     /// Runs a peer that wants no blocks, if an earlier run has left a proof that no origin may have.
     /// [`Self::finish`] then waits out its stay as a witness.
-    pub(crate) fn testify(&mut self, output: &Path) -> Result<(), Error> {
+    pub(crate) fn testify(&mut self) -> Result<(), Error> {
         let state = self.options.place(&self.options.state);
-        if self.running.is_none() && runtime::holds_unlisted_proof(state, &self.options.manifest)? {
+        let is_idle = self.running.is_none() && !self.session.swarms.is_running();
+        if is_idle && runtime::holds_unlisted_proof(state, &self.options.manifest)? {
             self.heard.has_reported.store(false, Ordering::Relaxed);
-            self.start(&Download::empty(&self.options.manifest), output)?;
+            self.serve(&Download::empty(&self.options.manifest))?;
             // A peer that is told to leave while it starts does not stay.
             while self.is_running() && !self.heard.has_reported.load(Ordering::Relaxed) {
                 thread::sleep(POLL);
@@ -239,10 +271,28 @@ impl Swarm<'_> {
 
     /// Ends the peer, and says why if it had failed. Only the user's stop cuts short its stay as a witness.
     pub(crate) fn finish(&mut self) -> Result<(), Error> {
-        let Some(Running { controls, thread, asker, .. }) = self.running.take() else {
-            return Ok(());
-        };
-        controls.leave();
+        self.running.iter().for_each(|it| it.controls.leave());
+        let ended = self.join();
+        self.session.swarms.close();
+        ended
+    }
+
+    /// Ends the peer, but leaves its links and its trade to the next one, if it came by a channel and has disk to spare.
+    pub(crate) fn step_aside(&mut self) -> Result<(), Error> {
+        match &self.running {
+            Some(it) if it.is_short_of_disk || !self.may_share_a_node() => return self.finish(),
+            running => running.iter().for_each(|it| it.controls.stop()),
+        }
+        self.join()
+    }
+
+    fn may_share_a_node(&self) -> bool {
+        let manifest = &self.options.manifest;
+        manifest.followed().is_some() && manifest.layout().has_objects()
+    }
+
+    fn join(&mut self) -> Result<(), Error> {
+        let Some(Running { thread, asker, .. }) = self.running.take() else { return Ok(()) };
         let ended = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         ended.map_err(Error::from).and(self.follow(asker.take_manifest()))
     }
@@ -265,12 +315,20 @@ fn bytes_in(report: &runtime::Report) -> Option<(u64, u64)> {
     }
 }
 
+fn selection_of(download: &Download) -> Selected {
+    let payload = NonZero::<u8>::MIN.saturating_add(download.payload as u8);
+    let selected = Selected::new(payload, download.generations.clone());
+    match download.held_max {
+        Some(held_max) => selected.holding_at_most(held_max),
+        None => selected,
+    }
+}
+
 impl Supply for Swarm<'_> {
     fn start(&mut self, download: &Download, output: &Path) -> Result<(), Error> {
-        let payload = NonZero::<u8>::MIN.saturating_add(download.payload as u8);
-        let mut selected = Selected::new(payload, download.generations.clone());
-        if let Some(held_max) = download.held_max {
-            selected = selected.holding_at_most(held_max);
+        let selected = selection_of(download).keeping(std::mem::take(&mut self.kept));
+        if !self.may_share_a_node() {
+            self.session.swarms.close();
         }
         // We end it ourselves, since lingering counts from the commit and not from the download.
         let linger = if self.lingers || self.awaits_key { Duration::MAX } else { Duration::ZERO };
@@ -281,6 +339,7 @@ impl Supply for Swarm<'_> {
             part: Part::Player { output: output.into(), linger, repair: true },
             selected: Some(selected.clone()),
             stop_on_signals: false,
+            swarms: self.may_share_a_node().then(|| self.session.swarms.clone()),
             ..self.options.clone()
         })?;
         let (controls, pace) = (peer.controls().clone(), self.pace.clone());
@@ -355,7 +414,7 @@ impl Supply for Swarm<'_> {
                 Ok(_) => {}
                 Err(RecvTimeoutError::Timeout) => break,
                 Err(RecvTimeoutError::Disconnected) => {
-                    return self.finish().and(Err(Error::Stopped));
+                    return self.join().and(Err(Error::Stopped));
                 }
             }
         }
@@ -409,6 +468,11 @@ impl Supply for Swarm<'_> {
         if self.has_asked { Ok(()) } else { self.ask(Act::Keep, Duration::ZERO).map(drop) }
     }
 
+    fn carry_on(&mut self, kept: &[u32]) {
+        self.step_aside().ok();
+        self.kept = kept.into();
+    }
+
     /// Whatever ended this peer will end the next too, if it matters.
     fn end(&mut self) {
         self.finish().ok();
@@ -435,7 +499,8 @@ mod tests {
         let mut options = options(folder.path());
         // It ends before it calls anybody.
         options.publisher = Some(Identity::from_bytes(&[2; 32]).id());
-        let mut swarm = Swarm::new(options, false, Pace::unwatched());
+        let session = Session::new(Duration::ZERO, &Pace::unwatched());
+        let mut swarm = Swarm::new(options, folder.path().into(), &session, Pace::unwatched());
         let download = Download::empty(&swarm.options.manifest);
         swarm.pace.controls.cancel();
         swarm.start(&download, &folder.path().join("payload")).unwrap();

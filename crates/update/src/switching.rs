@@ -156,7 +156,7 @@ fn tell_of_a_wait(cause: &dyn std::fmt::Display, pace: &Pace) {
 }
 
 /// Keeps telling `watch` how long the `work` has taken. Without a thread for that, the work is done all the same.
-fn watched<T>(work: impl FnOnce() -> T, mut watch: impl FnMut(Duration) + Send) -> T {
+pub(crate) fn watched<T>(work: impl FnOnce() -> T, mut watch: impl FnMut(Duration) + Send) -> T {
     let ((alive, ended), since) = (mpsc::channel::<()>(), Instant::now());
     let keep_watching = move || {
         while ended.recv_timeout(POLL) == Err(RecvTimeoutError::Timeout) {

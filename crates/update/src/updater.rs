@@ -14,11 +14,13 @@ use tokio::sync::mpsc;
 use crate::format::OWN_FOLDER;
 use crate::heartbeat::Heartbeat;
 use crate::install::{
-    Choice, Disk, Download, Job, POLL, Pace, Profile, Request, Supply, WebPlace, Wishes,
-    finish_mixed, keep_seed, kept_manifest, memory_of, remember,
+    Choice, Disk, Download, Job, Pace, Profile, Request, Supply, WebPlace, Wishes, finish_mixed,
+    keep_seed, kept_manifest, memory_of, remember,
 };
+use crate::lingering::{self, Served};
 use crate::origins::{self, ensure_unexpired};
 use crate::preload::preload;
+use crate::session::Session;
 use crate::swarm::Swarm;
 use crate::waits::Stopwatch;
 use crate::{Condition, Error, Installed, Parts, Release, Report, installed, switching};
@@ -42,6 +44,11 @@ pub struct Options {
     pub cohort: Option<String>,
     /// How long to go on serving the download once the game is ready.
     pub linger: Duration,
+    // Gains a hotfix with no step of the launcher's. Off because the game may be running by then, and not every system
+    // shows that. Turn it on where nobody plays during the linger. See journal/following-a-channel.md.
+    /// Whether to install what the channel goes on to while the update lingers. By default that is only fetched, until
+    /// the [order to install](Controls::install) it.
+    pub keep_current: bool,
     // Gains a way back from a bad release; not measured. Off because a replayed manifest could undo
     // a fix. Turn it on for the one run that is meant to go back. journal/updates.md has the
     // updater's design, but no entry weighs this switch.
@@ -100,6 +107,7 @@ impl Options {
             product: None,
             cohort: None,
             linger: Duration::ZERO,
+            keep_current: false,
             allow_older: false,
             unconfirmed: false,
             ask_for: Duration::MAX,
@@ -226,7 +234,6 @@ fn backlog_max(report: &Report) -> usize {
     }
 }
 
-/// Updates to one release after another, for as long as the channel goes on before the game is ready.
 fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
     options.peer.check()?;
     // A failure here is met again, by the update that finishes a half updated game in spite of it.
@@ -238,16 +245,28 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
         Err(error) if options.fetch_only || error.is_interruption() => return Err(error),
         Err(error) => return Err(finish_despite(error, &options.install, options.disk_max, pace)),
     }
+    let session = Session::new(options.linger, pace);
+    let served = converge(&mut options, pace, &session)?;
+    lingering::follow(served, options, pace, &session)
+}
+
+/// Updates to one release after another, for as long as the channel goes on before the game is ready. The `options`
+/// are left with the last.
+pub(crate) fn converge(
+    options: &mut Options,
+    pace: &Pace,
+    session: &Session,
+) -> Result<Served, Error> {
     // The channel has gone back to the installed release, which needs a ticket only if something is to be fetched.
     let mut has_skipped_a_ticket = false;
     loop {
         // What was heard of one release does not hold for the next.
         let (_heartbeat, pace) =
             &Heartbeat::start(&Pace::new(pace.controls.clone(), pace.tell.clone()))?;
-        let (error, manifest) = match update_or_finish(&options, pace) {
-            Ok(served) => return served,
+        let (error, manifest) = match update_or_finish(options, pace, session) {
+            Ok(served) => return Ok(served),
             Err(error) => {
-                (overtaken(&error, &options, pace).unwrap_or(error), &options.peer.manifest)
+                (overtaken(&error, options, pace).unwrap_or(error), &options.peer.manifest)
             }
         };
         let playable = pace.playable.get();
@@ -329,19 +348,16 @@ fn is_half_updated_to(install: &Path, release: patchswarm_trust::PatchId) -> boo
     found.is_some_and(|it| it.release == release && it.condition == Condition::HalfUpdated)
 }
 
-/// How the serving has ended that follows an update's success.
-type Served = Result<(), Error>;
-
 /// Whatever becomes of the release that is offered, a game that was a mix of two versions ends whole.
 ///
 /// A URL may give what is refused, such as an older release, while the game is half updated to the one
 /// that it gave before. The update then goes on with that one, as if the URL gave nothing.
-fn update_or_finish(options: &Options, pace: &Pace) -> Result<Served, Error> {
+fn update_or_finish(options: &Options, pace: &Pace, session: &Session) -> Result<Served, Error> {
     // Read first, since the record drops it once the game is whole.
     let kept = options.peer.location.as_ref().map(|it| kept_manifest(&options.install, it));
     let mut updated = remember_pin(&options.install, options.peer.publisher)
         .and_then(|()| ensure_unexpired(&options.peer, &pace.controls))
-        .and_then(|()| update(options, pace));
+        .and_then(|()| update(options, pace, session));
     if let Err(error) = &updated
         && matches!(
             error,
@@ -359,9 +375,9 @@ fn update_or_finish(options: &Options, pace: &Pace) -> Result<Served, Error> {
         let kept = Options { peer, ..options.clone() };
         updated = match error {
             Error::SealedMidway { .. } => {
-                finish_first(kept, pace).and_then(|()| update(options, pace))
+                finish_first(kept, pace, session).and_then(|()| update(options, pace, session))
             }
-            _ => update(&kept, pace),
+            _ => update(&kept, pace, session),
         };
     }
     match updated {
@@ -414,7 +430,7 @@ fn finish_despite<E: From<Error>>(
 }
 
 /// Ends a begun update that needs the network, since the wait for a key may take days.
-fn finish_first(kept: Options, pace: &Pace) -> Result<(), Error> {
+fn finish_first(kept: Options, pace: &Pace, session: &Session) -> Result<(), Error> {
     let tell = pace.tell.clone();
     let all_but_the_save = move |report| match report {
         Report::Saved { .. } | Report::Playable { .. } => {}
@@ -423,7 +439,7 @@ fn finish_first(kept: Options, pace: &Pace) -> Result<(), Error> {
     let reporter = pace.reporter.clone();
     let mut pace = Pace::new(pace.controls.clone(), Arc::new(all_but_the_save));
     pace.reporter = reporter;
-    match update(&Options { linger: Duration::ZERO, parts: None, ..kept }, &pace) {
+    match update(&Options { linger: Duration::ZERO, parts: None, ..kept }, &pace, session) {
         // It is refused only if it had not touched the game, and it is then taken off the record.
         Ok(_) | Err(Error::Superseded(_) | Error::Runtime(runtime::Error::Withdrawn(_))) => Ok(()),
         Err(error) => Err(error),
@@ -441,7 +457,7 @@ pub(crate) fn check_meant(options: &Options) -> Result<(), Error> {
     crate::release::ensure_product(offered.product(), options.product.as_deref())
 }
 
-fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
+fn update(options: &Options, pace: &Pace, session: &Session) -> Result<Served, Error> {
     let Options { install, linger, peer, .. } = options;
     check_meant(options)?;
     let (_lock, disk) = lock(install)?;
@@ -467,8 +483,9 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
         release = Choice::read(&disk)?.open(&manifest)?;
     }
     let remember = |heard: &_| remember(&disk, heard);
-    let mut swarm = Swarm::new(peer, !linger.is_zero(), pace.clone());
-    (swarm.ask_for, swarm.remember) = (options.ask_for, &remember);
+    let mut swarm = Swarm::new(peer, Download::folder(&disk), session, pace.clone());
+    (swarm.lingers, swarm.ask_for, swarm.remember) =
+        (!linger.is_zero(), options.ask_for, &remember);
 
     let updated = work(&disk, &mut release, (options, &wishes), &mut swarm, pace);
     let updated = updated.map_err(Error::told_as_in_use);
@@ -479,45 +496,69 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
         updated if pace.playable.get().is_some() => updated,
         _ => swarm.ensure_live().and(updated),
     };
-    let mut served = Ok(());
+    let mut served = Ok(None);
     if updated.is_ok() {
         tell_of_success(&release, options.fetch_only, &swarm, pace);
-        served = serve(release.manifest(), &disk, &mut swarm, *linger, pace);
+        served = lingering::serve(&disk, &mut swarm, options, pace);
     }
-    let ended = swarm.finish();
+    let may_switch = |error: &Error| {
+        matches!(error, Error::Superseded(_)) || error.code() == runtime::Code::Withdrawn
+    };
+    let goes_on = matches!(served, Ok(Some(_)));
+    let ended = match goes_on
+        || session.is_in_the_background()
+        || updated.as_ref().is_err_and(may_switch)
+    {
+        true => swarm.step_aside(),
+        false => swarm.finish(),
+    };
+    if goes_on {
+        return Ok(served);
+    }
     // Or the studio would count each run that fails before its download as another player.
     if is_open && updated.as_ref().is_err_and(Error::is_for_the_studio) {
         runtime::settle_identity(state).ok();
     }
-    let clear_away = || crate::install::clear_away(&disk, Some(release.manifest()));
+    tidy_up(&disk, release.manifest(), options, &updated, pace)?;
+    updated?;
+    Ok(match served.and(ended) {
+        // The peer was there only to ask, and this came too late to keep the release out.
+        Err(error) if error.code() == runtime::Code::Withdrawn && linger.is_zero() => Ok(None),
+        Err(error) if error.code() != runtime::Code::Withdrawn => {
+            tracing::warn!(%error, "the game is ready, but is not served to others");
+            Ok(None)
+        }
+        ended => ended.map(|()| None),
+    })
+}
+
+/// Deletes what an update that has ended so has no more use for.
+fn tidy_up(
+    disk: &Disk,
+    manifest: &Manifest,
+    options: &Options,
+    updated: &Result<(), Error>,
+    pace: &Pace,
+) -> Result<(), Error> {
+    let clear_away = || crate::install::clear_away(disk, Some(manifest));
     if !options.fetch_only && matches!(updated, Ok(()) | Err(Error::BehindLink { .. })) {
         // The game is ready all the same, and the next run tries again.
         clear_away().inspect_err(|error| tracing::warn!("{error}")).ok();
     } else if pace.controls.is_cancelled() && updated.is_err() {
         // An earlier fetch that has ended is not this one's to delete.
-        let is_spared =
-            options.fetch_only && crate::install::is_fetched(&disk, release.manifest())?;
-        let own = Some(release.manifest()).filter(|_| !is_spared);
-        let is_cleared = crate::install::clear_cancelled(&disk, own, options.fetch_only)?;
+        let is_spared = options.fetch_only && crate::install::is_fetched(disk, manifest)?;
+        let own = Some(manifest).filter(|_| !is_spared);
+        let is_cleared = crate::install::clear_cancelled(disk, own, options.fetch_only)?;
         if matches!(updated, Err(Error::Stopped)) {
-            ensure_nothing_kept(&disk, is_cleared)?;
+            ensure_nothing_kept(disk, is_cleared)?;
         }
     }
     if updated.as_ref().is_err_and(|it| it.code() == runtime::Code::Withdrawn)
-        && let Err(error) = crate::install::unreserve(&disk, release.manifest())
+        && let Err(error) = crate::install::unreserve(disk, manifest)
     {
         tracing::warn!(%error, "the download of the withdrawn release is kept");
     }
-    updated?;
-    Ok(match served.and(ended) {
-        // The peer was there only to ask, and this came too late to keep the release out.
-        Err(error) if error.code() == runtime::Code::Withdrawn && linger.is_zero() => Ok(()),
-        Err(error) if error.code() != runtime::Code::Withdrawn => {
-            tracing::warn!(%error, "the game is ready, but is not served to others");
-            Ok(())
-        }
-        ended => ended,
-    })
+    Ok(())
 }
 
 fn tell_of_success(release: &Release, fetch_only: bool, swarm: &Swarm, pace: &Pace) {
@@ -569,51 +610,6 @@ fn work(
     }
 }
 
-/// A peer that has failed, as on a passing fault of the disk, is started again after each of these.
-const RESTART_PAUSES_S: [u64; 4] = [0, 1, 2, 4];
-
-/// The download is a file of its own, so the game can run meanwhile.
-fn serve(
-    manifest: &Manifest,
-    disk: &Disk,
-    swarm: &mut Swarm,
-    linger: Duration,
-    pace: &Pace,
-) -> Result<(), Error> {
-    let since = Instant::now();
-    swarm.note_ready();
-    if linger.is_zero() {
-        return swarm.testify(&Download::folder(disk));
-    }
-    let lasts = || since.elapsed() < linger && !pace.controls.is_stopped();
-    let wait_while = |condition: &dyn Fn() -> bool| {
-        while lasts() && condition() {
-            thread::sleep(POLL);
-        }
-    };
-    let mut serve_once = || {
-        if !swarm.is_running() {
-            let Some(download) = Download::leftover(disk, manifest)? else {
-                (pace.tell)(Report::NothingToShare);
-                return swarm.testify(&Download::folder(disk));
-            };
-            swarm.finish()?;
-            swarm.start(&download, &Download::folder(disk))?;
-        }
-        wait_while(&|| swarm.is_running());
-        swarm.finish()
-    };
-    let mut served: Result<(), Error> = serve_once();
-    for pause in RESTART_PAUSES_S.map(Duration::from_secs) {
-        if served.as_ref().is_err_and(|it| it.code() != runtime::Code::Withdrawn) {
-            let failed_at = Instant::now();
-            wait_while(&|| failed_at.elapsed() < pause);
-            served = if lasts() { serve_once() } else { served };
-        }
-    }
-    served
-}
-
 /// The first thing that an update does, so that the pin outlasts whatever becomes of the run.
 pub(crate) fn remember_pin(install: &Path, pinned: Option<runtime::PeerId>) -> Result<(), Error> {
     match pinned {
@@ -659,7 +655,7 @@ fn kept_within(disk: &Disk, install: &Path, peer: &runtime::Options) -> runtime:
     runtime::Options { state, root: Some(disk.place(&own)), ..peer.clone() }
 }
 
-fn lock(install: &Path) -> Result<(Lock, Disk), Error> {
+pub(crate) fn lock(install: &Path) -> Result<(Lock, Disk), Error> {
     let take = || {
         files::create_folder(install)?;
         // The way to the game may lead through links. But whoever owns its folder could swap ours.

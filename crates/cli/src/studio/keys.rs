@@ -1,6 +1,7 @@
-//! `grant` and `revoke`.
+//! `grant`, `revoke` and `amnesty`.
 
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use clap::Args;
 use patchswarm_runtime::files;
@@ -55,6 +56,58 @@ pub(crate) struct RevokeArgs {
     /// Print one line of JSON, for a script
     #[arg(long)]
     pub(crate) json: bool,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct AmnestyArgs {
+    /// A channel or a manifest of the game; leave it out for a game in a store
+    manifest: Option<PathBuf>,
+    /// From when on expulsions are void, in UTC (2030-06-01T17:00:00Z) or before now (48h)
+    #[arg(long, value_name = "WHEN", value_parser = parse_past)]
+    since: u64,
+    /// An origin at an address that the ledger lacks; may be repeated
+    #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse_peer)]
+    peers: Vec<Origin>,
+    /// The settings of a game in a store [default: patchswarm.toml]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The key that owns the game
+    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
+    publisher_key: PathBuf,
+    /// Print one line of JSON, for a script
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
+/// Returns a Unix time in milliseconds.
+fn parse_past(text: &str) -> Result<u64, &'static str> {
+    let since_1970 = |it: SystemTime| it.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    let now = since_1970(SystemTime::now());
+    let dated = humantime::parse_rfc3339_weak(text).ok().map(since_1970);
+    match dated.or_else(|| Some(now.saturating_sub(humantime::parse_duration(text).ok()?))) {
+        Some(time) if time <= now => Ok(time.as_millis() as u64),
+        Some(_) => Err("that time has not come yet"),
+        None => {
+            Err("give a time in UTC, such as 2030-06-01T17:00:00Z, or one before now, such as 48h")
+        }
+    }
+}
+
+pub(crate) fn amnesty(args: AmnestyArgs) -> Result<(), Failure> {
+    crate::log::install_for_warnings();
+    let AmnestyArgs { manifest: given, since, peers, config, publisher_key, json } = args;
+    let options = RevokeOptions { given, config, publisher_key, peers, ..RevokeOptions::default() };
+    let done = patchswarm_studio::amnesty(since, &options)?;
+    if !json {
+        answer(format_args!(
+            "pardoned   whoever has been expelled since {}",
+            super::named::time(since)
+        ))?;
+        print_written(&done.written);
+    } else if done.failure.is_none() {
+        answer(json!({ "event": "pardoned", "since_ms": since }))?;
+    }
+    finish(done.failure)
 }
 
 pub(crate) fn grant(args: &GrantArgs) -> Result<(), Failure> {

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use patchswarm_coding::Coefficients;
-use patchswarm_runtime::files;
+use patchswarm_runtime::{files, load_manifest};
 use patchswarm_trust::{Block, Identity, Manifest, Proof, Ticket};
 
 use crate::harness::{Launch, MIB};
@@ -21,8 +21,9 @@ pub(crate) fn convict(launch: &Launch) -> (String, String) {
 
 /// The same for a new key, and the release that was made in the folder `out`.
 pub(crate) fn convict_in_release(launch: &Launch, out: &str, state: &str) {
+    // With its ledger, which dates the block.
     let manifest =
-        files::read_manifest(&launch.path(&format!("{out}/public/release.manifest"))).unwrap();
+        load_manifest(&launch.path(&format!("{out}/public/release.manifest")), None).unwrap();
     let bytes =
         launch.read(&format!("{out}/public/objects/{}", manifest.object(0).unwrap().path()));
     keep_proof_for((manifest, &bytes, out), launch, &Identity::generate(&mut rand::rng()), state);
@@ -33,7 +34,8 @@ pub(crate) fn keep_proof(launch: &Launch, cheat: &Identity, state: &str) -> Stri
     keep_proof_for((manifest, &launch.bytes, "pub"), launch, cheat, state)
 }
 
-fn keep_proof_for(
+/// Takes the bytes of the manifest's first generation, and the folder that has the admission key.
+pub(crate) fn keep_proof_for(
     (manifest, bytes, out): (Manifest, &[u8], &str),
     launch: &Launch,
     cheat: &Identity,
@@ -45,10 +47,20 @@ fn keep_proof_for(
     let header = header.with_ticket(Arc::new(Ticket::issue(&manifest, &cheat.id(), &admission)));
     let conviction = Proof::build(&manifest, &header, &block.payload, bytes).unwrap();
 
-    let path = format!("{state}/evidence/{}.{:.16}.proof", cheat.id(), manifest.id());
+    let path = format!("{state}/evidence/{}", name_of_proof(cheat, &manifest));
     fs::create_dir_all(launch.path(state).join("evidence")).unwrap();
     launch.write(&path, conviction.proof().to_bytes());
     path
+}
+
+/// A release's proof holds for its whole game, and is named for that.
+pub(crate) fn name_of_proof(cheat: &Identity, manifest: &Manifest) -> String {
+    let game = manifest.terms().game.as_ref().filter(|_| manifest.has_game_swarm());
+    format!(
+        "{}.{:.16}.proof",
+        cheat.id(),
+        game.map_or(manifest.id(), |it| patchswarm_trust::PatchId(it.id().0))
+    )
 }
 
 #[test]

@@ -47,6 +47,7 @@ impl Site {
         text.lines().find_map(|line| line.strip_prefix(&start)?.parse().ok())
     }
 
+    #[track_caller]
     pub(crate) fn wait_until(&self, holds: impl Fn(&Self) -> bool) {
         let deadline = Instant::now() + PATIENCE;
         while !holds(self) {

@@ -39,8 +39,10 @@ fn as_publisher(release: &str) -> String {
 /// Puts a proof against a new key into the origin's state folder.
 fn convict_somebody_in(launch: &Launch, release: &str) {
     let manifest = launch.path(&format!("{release}/public/release.manifest"));
-    let (manifest, cheat) =
-        (files::read_manifest(&manifest).unwrap(), Identity::from_bytes(&[9; 32]));
+    let (manifest, cheat) = (
+        patchswarm_runtime::load_manifest(&manifest, None).unwrap(),
+        Identity::from_bytes(&[9; 32]),
+    );
     let layout = manifest.layout();
     let payload = vec![0; layout.block_len_of(0)].into();
     let (block, header) = Block::sign(&manifest, &cheat, 0, Coefficients::unit(0), payload);
@@ -50,8 +52,10 @@ fn convict_somebody_in(launch: &Launch, release: &str) {
         launch.read(&format!("{release}/public/objects/{}", manifest.object(0).unwrap().path()));
     let conviction = Proof::build(&manifest, &header, &block.payload, &truth[..layout.file_len(0)]);
     fs::create_dir_all(launch.path("pub2/origin-0.key.state/evidence")).unwrap();
-    let name =
-        format!("pub2/origin-0.key.state/evidence/{}.{:.16}.proof", cheat.id(), manifest.id());
+    let name = format!(
+        "pub2/origin-0.key.state/evidence/{}",
+        crate::evidence::name_of_proof(&cheat, &manifest)
+    );
     launch.write(&name, conviction.unwrap().proof().to_bytes());
 }
 

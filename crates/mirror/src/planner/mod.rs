@@ -130,6 +130,11 @@ impl Planner {
         }
     }
 
+    /// For a node whose catalogue has grown.
+    pub fn set_layout(&mut self, layout: &Layout) {
+        self.layout = layout.clone();
+    }
+
     /// Replaces the list of mirrors. What is known of those that stay is kept.
     pub fn set_mirrors(&mut self, urls: &[String]) {
         self.mirrors.retain(|url, _| urls.contains(url));

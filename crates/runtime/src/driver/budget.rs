@@ -12,8 +12,8 @@ use crate::controls::Wishes;
 
 /// What the peer has sent, and whether that has ended its uploads.
 pub(super) struct Budget {
-    /// In earlier runs.
-    sent_before: u64,
+    /// In earlier runs, and what the node's links had sent when this one began.
+    sent_before: (u64, u64),
     limit: Option<u64>,
     pub(super) is_spent: bool,
     /// The fastest that the download has been, in bits a second.
@@ -24,21 +24,26 @@ pub(super) struct Budget {
 }
 
 impl Budget {
-    pub(super) fn new(sent_before: u64) -> Self {
+    pub(super) fn new() -> Self {
         let (probes, counted) = (MirrorProbes::default(), (Instant::now(), 0));
-        Self { sent_before, limit: None, is_spent: false, best_rate: 0, probes, counted }
+        Self { sent_before: (0, 0), limit: None, is_spent: false, best_rate: 0, probes, counted }
+    }
+
+    /// Each release has the whole budget.
+    pub(super) fn begin(&mut self, in_earlier_runs: u64, on_the_links: u64) {
+        (self.sent_before, self.is_spent) = ((in_earlier_runs, on_the_links), false);
     }
 }
 
 impl Driver {
     /// The bytes of every message sent for this patch, in this run and earlier ones.
     pub(super) fn sent_in_all(&self) -> u64 {
-        self.budget.sent_before.saturating_add(self.links.sent())
+        self.budget.sent_before.0.saturating_add(self.links.sent() - self.budget.sent_before.1)
     }
 
     /// Tells the machine what the owner's wishes and the budget allow.
     pub(super) fn allow(&mut self) -> Input {
-        let wishes @ Wishes { uploading, manners, .. } = *self.wishes.borrow();
+        let wishes @ Wishes { uploading, manners, .. } = self.wishes();
         let trades = wishes.trades();
         self.budget.limit = manners.upload_budget;
         let (sent_bytes, is_spent) = (self.sent_in_all(), self.has_reached_budget());
@@ -68,7 +73,7 @@ impl Driver {
     /// TCP ignores the queue that it builds, so in playing mode mirrors need a limit even on a
     /// downlink that the swarm has never filled and measured.
     pub(super) fn limit_mirrors(&self) {
-        let Wishes { limits, manners, .. } = *self.wishes.borrow();
+        let Wishes { limits, manners, .. } = self.wishes();
         let guess = self.budget.probes.limit(self.budget.best_rate);
         let playing = self.links.network().downlink_ceiling().or(guess).filter(|_| manners.playing);
         self.mirrors.throttle.set_limit(limits.down.into_iter().chain(playing).min());

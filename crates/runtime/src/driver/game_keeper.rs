@@ -4,7 +4,7 @@ use std::future::pending;
 
 use patchswarm_protocol::Input;
 use patchswarm_protocol::statements::Heard;
-use patchswarm_trust::{Ledger, Manifest};
+use patchswarm_trust::{Ledger, Manifest, PatchId};
 use tokio::sync::watch;
 
 use crate::GameKeeper;
@@ -20,13 +20,24 @@ impl KeeperLink {
 
     /// Call this after a turn's inputs are gathered. Whatever has come since the keeper gave a receipt is then
     /// stamped by the ledger of that receipt, or a later one.
-    pub(super) fn put_news_first(&mut self, inputs: &mut Vec<Input>) {
+    pub(super) fn put_news_first(
+        &mut self,
+        releases: impl Iterator<Item = PatchId>,
+        inputs: &mut Vec<Input>,
+    ) {
         if let Some((_, view)) = &mut self.0
             && view.has_changed().unwrap_or_default()
         {
             let KeeperView { memory, is_sure } = view.borrow_and_update().clone();
-            inputs.insert(0, Input::Statements(Heard::Keeper { memory, is_sure }));
+            let tell =
+                |it| Input::StatementsOf(it, Heard::Keeper { memory: memory.clone(), is_sure });
+            inputs.splice(..0, releases.map(tell));
         }
+    }
+
+    /// For a release that has just joined.
+    pub(super) fn repeat_the_news(&mut self) {
+        self.0.iter_mut().for_each(|(_, view)| view.mark_changed());
     }
 
     /// Waits for news. Safe to cancel.

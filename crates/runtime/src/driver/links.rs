@@ -134,6 +134,11 @@ impl Links {
         self.manifest = manifest;
     }
 
+    /// Answers calls for all these releases, and dials for the first.
+    pub(super) fn set_releases<'a>(&self, manifests: impl Iterator<Item = &'a Manifest>) {
+        self.network.set_names(manifests.map(wire::alpn).collect());
+    }
+
     pub(super) fn local_addr(&self) -> SocketAddr {
         self.network.local_addr()
     }
@@ -260,6 +265,13 @@ impl Links {
     pub(super) fn ban_from_relay(&self, culprit: PeerId) {
         if let Some(banned) = &self.banned_from_relay {
             banned.write().unwrap_or_else(PoisonError::into_inner).insert(culprit);
+        }
+    }
+
+    pub(super) fn admit_to_relay(&self, pardoned: &[PeerId]) {
+        if let Some(banned) = &self.banned_from_relay {
+            let mut banned = banned.write().unwrap_or_else(PoisonError::into_inner);
+            pardoned.iter().for_each(|it| _ = banned.remove(it));
         }
     }
 

@@ -10,7 +10,7 @@ use patchswarm_mirror::{
 };
 use patchswarm_protocol::statements::Heard;
 use patchswarm_protocol::{Input, Node, Time};
-use patchswarm_trust::{Generation, Manifest};
+use patchswarm_trust::{Catalogue, Generation, Manifest};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::joined;
@@ -21,7 +21,9 @@ use crate::{Options, Report};
 const PLAN_EVERY: Duration = Duration::from_millis(50);
 
 pub(super) struct Mirrors {
-    manifest: Manifest,
+    /// The node's releases, the lead first.
+    manifests: Vec<Manifest>,
+    catalogue: Catalogue,
     /// The user's own, which no statement replaces.
     own_urls: Vec<String>,
     planner: Planner,
@@ -48,7 +50,8 @@ pub(super) type Fetched = (Fetch, Result<Generation, FetchError>);
 impl Mirrors {
     pub(super) fn new(options: &Options, now: Time) -> Self {
         let mut mirrors = Self {
-            manifest: options.manifest.clone(),
+            manifests: vec![options.manifest.clone()],
+            catalogue: Catalogue::new(&options.manifest),
             own_urls: options.mirrors.clone(),
             planner: Planner::new(&options.manifest, now, rand::random()),
             plan_at: now,
@@ -76,6 +79,13 @@ impl Mirrors {
         self.planner.set_mirrors(&urls);
         self.inputs.push(Input::Mirrors(!urls.is_empty()));
         self.known.retain(|url, _| urls.contains(url));
+    }
+
+    /// The node's releases have changed. The mirrors are those of the first.
+    pub(super) fn hold(&mut self, catalogue: &Catalogue, manifests: Vec<Manifest>) {
+        self.planner.set_layout(catalogue.manifest().layout());
+        self.set_urls(&manifests[0].terms().mirrors);
+        (self.catalogue, self.manifests) = (catalogue.clone(), manifests);
     }
 
     pub(super) fn stop(&mut self) {
@@ -148,7 +158,10 @@ impl Mirrors {
         self.hear_mirrors();
         match &result {
             Ok(_) => {
-                self.inputs.push(Input::Statements(Heard::Used(fetch.url.clone())));
+                self.inputs.push(Input::StatementsOf(
+                    self.manifests[0].id(),
+                    Heard::Used(fetch.url.clone()),
+                ));
                 self.told_failures.remove(&fetch.url);
             }
             Err(error) => {
@@ -160,7 +173,7 @@ impl Mirrors {
                 }
             }
         }
-        result.ok().map(Input::Import)
+        result.ok()?.renumbered(self.catalogue.manifest(), fetch.generation).map(Input::Import)
     }
 
     /// Takes note of what the running fetches have learnt.
@@ -178,20 +191,24 @@ impl Mirrors {
 
     fn start(&mut self, fetch: Fetch) {
         // A game with no origins has no other source, so there is nothing to explain.
-        let reason = self.planner.reason().filter(|_| !self.manifest.terms().origins.is_empty());
+        let reason =
+            self.planner.reason().filter(|_| !self.manifests[0].terms().origins.is_empty());
         if let Some(reason) = reason.filter(|it| !self.told_reasons.contains(it)) {
             self.told_reasons.push(reason);
             self.news.push(Report::MirrorUsed { reason });
         }
-        let (client, manifest) = (self.client.clone(), self.manifest.clone());
-        let (throttle, key) = (self.throttle.clone(), fetch.clone());
+        let listed = |it: &Manifest| {
+            Some((it.clone(), self.catalogue.generation(it.id(), fetch.generation)?))
+        };
+        let Some((manifest, generation)) = self.manifests.iter().find_map(listed) else {
+            return self.planner.finished(self.plan_at, &fetch, true);
+        };
+        let (client, throttle, key) = (self.client.clone(), self.throttle.clone(), fetch.clone());
         let new = || Arc::new(Mirror::new(&fetch.url));
         let mirror = self.known.entry(fetch.url.clone()).or_insert_with(new).clone();
         let task = self.tasks.spawn(async move {
             let result = match client.get().await {
-                Ok(client) => {
-                    client.generation(&manifest, &mirror, fetch.generation, &throttle).await
-                }
+                Ok(client) => client.generation(&manifest, &mirror, generation, &throttle).await,
                 Err(error) => Err(error),
             };
             (fetch, result)

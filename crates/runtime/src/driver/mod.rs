@@ -11,6 +11,7 @@ mod chore;
 mod farewell;
 mod frames;
 mod game_keeper;
+mod holding;
 mod keeper;
 mod kept_statements;
 mod leaving;
@@ -18,11 +19,14 @@ mod links;
 mod memos;
 mod mirror_probes;
 mod mirrors;
+mod notes;
 mod outputs;
 mod own_address;
 mod port_faults;
 mod proof_reads;
 mod proofs;
+mod release;
+mod reporting;
 mod saving;
 mod seeders;
 mod stalls;
@@ -30,39 +34,35 @@ mod statements;
 mod time_service;
 mod turns;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use patchswarm_protocol::statements::{Heard, Place};
-use patchswarm_protocol::store::{Job, Outcome};
-use patchswarm_protocol::{
-    Afterwards, BUSY_LINKS, Event, Goal, Input, Machine, Role, Stored, Surroundings, Time,
-};
-use patchswarm_trust::PeerId;
-use tokio::sync::watch;
+use patchswarm_protocol::statements::Heard;
+use patchswarm_protocol::store::{Job, Outcome, Store};
+use patchswarm_protocol::{Afterwards, BUSY_LINKS, Goal, Input, Machine, Role, Surroundings, Time};
+use patchswarm_trust::{PatchId, PeerId};
+use tokio::task::JoinSet;
 
 use crate::clock::{Clock, Reading};
 use crate::controls::Wishes;
 use crate::files::FileContext;
-use crate::opened::{Build, Opened};
+use crate::opened::{Build, OpenedNode, OpenedRelease};
 use crate::record::Record;
-use crate::report::{Reports, Speedometer};
-use crate::statements::{Asker, Lookups};
 use crate::time_servers::TimeServers;
 use crate::workers::{Workers, joined};
-use crate::{Controls, Ending, Error, Options, Report, Status, Totals};
+use crate::{Controls, Error, Options, Report, Totals};
 use budget::Budget;
 pub use caller::{ask_without_a_peer, exchange_statements};
 pub use farewell::report_failure;
 use game_keeper::KeeperLink;
+use holding::Sharing;
 use keeper::Keeper;
 use leaving::Leaving;
 pub(crate) use links::Links;
 pub use links::open_port;
 use mirrors::Mirrors;
-use saving::{Finished, Saving};
-use stalls::{Situation, Stalls};
-use statements::{Confirmation, Stage};
+use release::{Release, Stir};
 pub(crate) use turns::Timer;
 use turns::Turns;
 
@@ -74,40 +74,38 @@ const BATCH_MAX: usize = 128;
 
 pub(crate) struct Driver {
     machine: Box<dyn Machine>,
+    /// Those that the node holds, the lead first. Only a node that is [shared](Self::sharing) has several.
+    releases: Vec<Release>,
+    /// The one that the node began with, which its orders do not name.
+    first: PatchId,
+    sharing: Option<Sharing>,
+    /// The peers that are closing their files while the node goes on.
+    departures: JoinSet<()>,
     links: Links,
     mirrors: Mirrors,
     /// The goal and what follows the download, as the node was last told them.
     goal: Option<(Goal, Instant)>,
+    store: Arc<Store>,
+    /// The first release's file or folder, which a failed job's error names.
+    path: std::path::PathBuf,
     workers: Workers,
-    saving: Saving,
     keeper: Keeper,
     clock: Clock,
     time_servers: TimeServers,
     /// What was last reported, at an origin that has no time servers.
     own_clock_is_synchronised: Option<bool>,
     record: Record,
-    reports: Reports,
-    controls: Controls,
-    wishes: watch::Receiver<Wishes>,
     role: Role,
-    /// See [`Options::is_a_lone_player`].
-    is_a_lone_player: bool,
     budget: Budget,
-    lookups: Lookups,
-    /// Those that have yet to [start](Self::start_looks). The machine has one at most for each place.
-    waiting_looks: VecDeque<Place>,
-    asker: Asker,
-    confirmation: Confirmation,
     game_keeper: KeeperLink,
-    stage: Stage,
-    stalls: Stalls,
     own_address: own_address::OwnAddress,
     /// As last reported.
     port_faults: Vec<crate::PortFault>,
-    speedometer: Speedometer,
+    /// The events since the lead was last [credited](Self::credit_the_lead), and the bytes until then.
     totals: Totals,
-    /// A resumed download has yet to find all that it had.
-    is_recounting: bool,
+    credited: [u64; 3],
+    /// The wait before this run, and when this run began.
+    waited: (Duration, Time),
     /// What the machine was last told in [`Input::ReadyLinks`].
     ready_links: usize,
     /// And in [`Input::SendRoom`].
@@ -116,14 +114,12 @@ pub(crate) struct Driver {
     census_at_ms: u64,
     /// The last that were reported.
     surroundings: Option<Surroundings>,
-    linger: Duration,
+    /// The reports that still hold, for a peer that joins.
+    standing: Vec<Report>,
     /// The present turn's time.
     at: Reading,
     next_tick: Time,
-    /// A save or a check that has ended since the last turn.
-    finished: Option<Finished>,
-    /// When the output was saved.
-    saved_at: Option<Time>,
+    /// For a node that has no peer left.
     leaving: Leaving,
     /// Origins turn us away at every dial, but the user is told once.
     turned_away: bool,
@@ -136,90 +132,78 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
+    /// `None` if it has failed, and has told the release's peer so.
     pub(crate) fn start(
-        options: &Options,
-        opened: Opened,
+        release: OpenedRelease,
+        node: OpenedNode,
         links: Links,
         build: Build,
-        controls: &Controls,
-        reports: Reports,
-    ) -> Result<Self, Error> {
-        let Opened { settings, state, kept, custody, found, is_confirmed, mut clock, record } =
-            opened;
-        let workers = Workers::start(&custody.patch().store, settings.role);
-        let at = clock.read();
-        let budget = Budget::new(state.resume().sent_bytes);
-        let keeper = Keeper::new(state, kept, custody.patch(), &settings, at.now);
-        let (peer, role, listen) = (settings.identity.id(), settings.role, links.local_addr());
-        let is_resumed = role == Role::Player
-            && settings.stored == Stored::Unknown
-            && options.selected.is_none();
-        let rotten = custody.rotten_at_start().to_vec();
-        let mirrors = Mirrors::new(options, at.now.monotonic);
-        let asker = options.asker.clone().unwrap_or_default();
+    ) -> Option<Self> {
+        let OpenedNode { settings, kept, mut clock, record, inbox } = node;
+        let (options, patch, role) =
+            (release.options.clone(), release.custody.patch().clone(), settings.role);
+        let workers = Workers::start(&patch.store, role).map_err(Error::System);
+        let (workers, time_servers) =
+            match workers.and_then(|it| Ok((it, time_service::time_servers(&options)?))) {
+                Ok(started) => started,
+                Err(error) => {
+                    release.reply.give(Err(error));
+                    return None;
+                }
+            };
+        let (at, waited, keeper) = (clock.read(), settings.waited, Keeper::new(kept, &settings));
+        let (machine, mirrors) =
+            (build(settings, at.now, links.network()), Mirrors::new(&options, at.now.monotonic));
+        let numbering = machine.node().catalogue().numberings()[0].clone();
         let mut driver = Self {
-            workers: workers.map_err(Error::System)?,
-            lookups: Lookups::new(mirrors.client.clone(), links.manifest().clone()),
-            waiting_looks: VecDeque::new(),
+            releases: vec![Release::new(
+                options.manifest.clone(),
+                numbering,
+                mirrors.client.clone(),
+            )],
+            first: options.manifest.id(),
+            sharing: inbox.map(Sharing::new),
+            departures: JoinSet::new(),
+            machine,
+            links,
             mirrors,
             goal: None,
-            saving: Saving::new(custody, settings.stored, found, asker.clone()),
-            asker,
-            confirmation: Confirmation::new(options, is_confirmed),
-            game_keeper: KeeperLink::new(options.keeper.clone()),
-            machine: build(settings, at.now, links.network()),
-            links,
+            path: patch.file.name().into(),
+            store: patch.store,
+            workers,
             keeper,
             clock,
-            time_servers: time_service::time_servers(options)?,
+            time_servers,
             own_clock_is_synchronised: None,
             record,
-            reports,
-            controls: controls.clone(),
-            wishes: controls.watch(),
             role,
-            is_a_lone_player: options.is_a_lone_player(),
-            budget,
-            stage: Stage::default(),
+            budget: Budget::new(),
+            game_keeper: KeeperLink::new(options.keeper.clone()),
             own_address: Default::default(),
             port_faults: Vec::new(),
-            stalls: Stalls::new(at.now.monotonic),
-            speedometer: Speedometer::default(),
             totals: Totals::default(),
-            is_recounting: is_resumed,
+            credited: [0; 3],
+            waited: (waited, at.now.monotonic),
             ready_links: 0,
             send_room: usize::MAX,
             census_at_ms: 0,
             surroundings: None,
-            linger: if options.asker.is_some() { Duration::MAX } else { options.part.linger() },
+            standing: Vec::new(),
             at,
             next_tick: at.now.monotonic + TICK,
-            finished: None,
-            saved_at: None,
             leaving: Leaving::default(),
             turned_away: false,
             untold: BTreeSet::new(),
-            inputs: [
-                // Before the first links open, or all of them would be asked at once.
-                Some(Input::DownlinkLimit(options.limits.down)),
-                options.surveys.then_some(Input::StartSurveys),
-            ]
-            .into_iter()
-            .flatten()
-            .chain(rotten.iter().filter(|_| role != Role::Player).copied().map(Input::Doubt))
-            .collect(),
+            // Before the first links open, or all of them would be asked at once.
+            inputs: vec![Input::DownlinkLimit(options.limits.down)],
             jobs: Vec::new(),
-            news: vec![Report::Started { peer, role, listen }],
+            news: Vec::new(),
         };
-        driver.tell_of_the_system(options);
-        driver.brief_statements(options);
-        driver.tell_of_rot(rotten);
-        Ok(driver)
-    }
-
-    fn tell_of_rot(&mut self, rotten: Vec<u32>) {
-        self.totals.generations_damaged = rotten.len() as u64;
-        self.news.extend(rotten.into_iter().map(|generation| Report::Damaged { generation }));
+        driver.inputs.extend(options.surveys.then_some(Input::StartSurveys));
+        driver.await_successors();
+        driver.seat(0, release);
+        driver.tell_of_the_system(&options);
+        Some(driver)
     }
 
     fn tell_of_the_system(&mut self, options: &Options) {
@@ -228,36 +212,48 @@ impl Driver {
         self.inputs.extend(own.map(Input::OwnAddress));
     }
 
-    pub(crate) async fn run(mut self, timer: Timer) -> Result<Ending, Error> {
+    /// Returns once every peer has been told how it has ended. A failure of the node is the lead's, and stops the others.
+    pub(crate) async fn run(mut self, timer: Timer) {
         let served = self.take_turns(timer).await;
-        let withdrawal = self.links.manifest().withdrawal().map(String::from);
-        self.saving.give_up();
+        self.sharing.iter_mut().for_each(Sharing::close);
         self.at = self.clock.read();
-        self.sample();
-        // An update counts the bytes of a peer that it gives up.
-        if self.saved_at.is_none() && self.saving.patch().selected.is_some() {
-            let last = self.news.drain(..).filter(|it| matches!(it, Report::Progress(_)));
-            last.for_each(|report| self.reports.send(report));
-        }
+        self.record_a_sample();
+        let (count, withdrawal) =
+            (self.releases.len(), |it: &Release| it.manifest.withdrawal().map(String::from));
+        let take = |at| Some((self.take_peer(at)?, withdrawal(&self.releases[at])));
+        let mut peers = Vec::from_iter((0..count).filter_map(take));
         let recorded = self.record.flush();
-        let contacts = self.machine.node().contacts_to_keep();
-        self.keeper.sent_bytes = self.sent_in_all();
-        let ((), kept) =
-            tokio::join!(self.links.shutdown(), self.keeper.finish(contacts, self.at.now));
-        drop(self.workers);
-        self.keeper.memos.flush().await.into_iter().for_each(|report| self.reports.send(report));
-        self.reports.tell_of_set_aside(self.saving.patch().aside.take_untold());
-        served.and(recorded).and(kept)?;
-        let closed = self.saving.close(self.wishes.borrow().discard, withdrawal.is_some());
-        let ending = if self.saved_at.is_some() { Ending::Saved } else { Ending::Stopped };
-        match withdrawal.filter(|_| self.role == Role::Player) {
-            Some(reason) => Err(Error::Withdrawn(reason)),
-            None => closed.map(|()| ending),
+        let (contacts, now) = (self.machine.node().contacts_to_keep(), self.at.now);
+        let keep_notes = async {
+            for (peer, _) in &mut peers {
+                let kept = peer.notes.finish(contacts.clone(), now).await;
+                kept.unwrap_or_else(|error| peer.fail(error));
+            }
+        };
+        let ((), (), kept) = tokio::join!(self.links.shutdown(), keep_notes, self.keeper.finish());
+        self.news = self.keeper.memos.flush().await;
+        let failure = served.and(recorded).and(kept).err();
+        match peers.first_mut() {
+            Some((lead, _)) => {
+                self.news.drain(..).for_each(|report| lead.reports.send(report));
+                lead.failure = failure.or(lead.failure.take());
+            }
+            None => {
+                self.deliver_news();
+                failure.inspect(|error| tracing::warn!(%error, "nothing is traded until the next download begins"));
+            }
         }
+        // No job may run once a peer has ended.
+        drop((self.workers, self.store, self.releases));
+        for (peer, withdrawal) in peers {
+            peer.end(withdrawal, self.role).await;
+        }
+        self.departures.join_all().await;
     }
 
     /// Runs the machine on all that has come.
     async fn feed(&mut self) -> Result<(), Error> {
+        self.take_call().await?;
         let enough = if self.role == Role::Player { BUSY_LINKS.0 } else { usize::MAX };
         let ready_links = self.links.network().ready_links().min(enough);
         if std::mem::replace(&mut self.ready_links, ready_links) != ready_links {
@@ -265,15 +261,19 @@ impl Driver {
         }
         // A player's few links never come near the transport's budget.
         if self.role != Role::Player {
-            let room = self.links.network().send_room() / self.saving.patch().layout.block_len();
+            let room =
+                self.links.network().send_room() / self.links.manifest().layout().block_len();
             if std::mem::replace(&mut self.send_room, room) != room {
                 self.inputs.push(Input::SendRoom(room));
             }
         }
         self.links.gather(&mut self.inputs);
-        self.game_keeper.put_news_first(&mut self.inputs);
+        self.game_keeper.put_news_first(self.releases.iter().map(Release::id), &mut self.inputs);
         self.inputs.iter().for_each(|it| self.own_address.note(it));
-        self.inputs.extend(self.keeper.statements.take_news().map(Input::Statements));
+        for Release { manifest, peer, .. } in &mut self.releases {
+            let news = peer.as_mut().and_then(|it| it.notes.statements.take_news());
+            self.inputs.extend(news.map(|it| Input::StatementsOf(manifest.id(), it)));
+        }
         for _ in 0..BATCH_MAX {
             let Some(outcome) = self.workers.try_finished() else { break };
             self.take_outcome(outcome)?;
@@ -286,8 +286,8 @@ impl Driver {
         self.deliver_read_proofs();
         self.carry_out().await?;
         self.declare_expulsions();
-        if let Some(finished) = self.finished.take() {
-            self.take_finished(finished).await?;
+        for at in 0..self.releases.len() {
+            self.take_finished(at).await?;
         }
         let mut inputs = std::mem::take(&mut self.inputs);
         let has_inputs = !inputs.is_empty();
@@ -295,6 +295,7 @@ impl Driver {
             self.machine.handle_among_others(now, input);
             self.carry_out().await?;
         }
+        inputs.append(&mut self.inputs);
         self.inputs = inputs;
         if has_inputs || self.machine.wake_at() <= now.monotonic {
             self.machine.handle(now, Input::Woke);
@@ -316,39 +317,53 @@ impl Driver {
             self.mind_time_service();
             self.probe_mirrors();
             self.limit_mirrors();
-            self.watch_for_stall();
+            self.watch_for_stalls();
             self.sample();
             self.inputs.push(Input::UplinkSpeed(self.links.network().uplink_speed()));
-            self.inputs.push(Input::DownlinkLimit(self.wishes.borrow().limits.down));
+            self.inputs.push(Input::DownlinkLimit(self.wishes().limits.down));
             self.inputs.extend(self.links.network().downlink_speed().map(Input::DownlinkSpeed));
             self.inputs.push(Input::SlowDownlink(self.links.network().slow_downlink()));
             if self.role == Role::Seeder {
                 let links = self.machine.node().progress().links as usize;
                 self.inputs.push(self.links.places(links, TICK));
             }
-            self.saving.tick(self.machine.node());
+            self.tick_peers();
             self.expect_the_end();
-            self.keeper.sent_bytes = self.sent_in_all();
-            self.keeper.tick(now, || self.machine.node().contacts_to_keep());
+            self.keeper.tick();
             self.inputs.extend(self.keeper.proofs.scrub().await.map(Input::ProofLost));
+            self.tidy_releases().await?;
         }
-        let must_wait = |job: &mut Job| self.saving.awaits_clearance && job.uses_the_patch();
+        let awaits_clearance =
+            self.releases[0].peer.as_ref().is_some_and(|it| it.saving.awaits_clearance);
+        let must_wait = |job: &mut Job| awaits_clearance && job.uses_the_patch();
         let waiting = Vec::from_iter(self.jobs.extract_if(.., must_wait));
         self.workers.submit(&mut self.jobs);
         self.jobs.extend(waiting);
         Ok(())
     }
 
+    fn tick_peers(&mut self) {
+        let (now, node, sent_bytes) = (self.at.now, self.machine.node(), self.sent_in_all());
+        for Release { peer, numbering, withdrawn_at, .. } in &mut self.releases {
+            match peer {
+                Some(peer) if withdrawn_at.is_some() => peer.notes.statements.tick(now.monotonic),
+                Some(peer) => {
+                    peer.saving.tick(node, numbering);
+                    peer.notes.sent_bytes = sent_bytes;
+                    peer.notes.tick(now, || node.contacts_to_keep());
+                }
+                None => {}
+            }
+        }
+    }
+
     async fn flush(&mut self) -> Result<(), Error> {
         self.start_looks();
-        self.keeper.proof_reads.flush();
-        self.keeper.proofs.flush().await;
-        self.keeper.late_proofs.flush().await;
+        self.keeper.flush().await;
         self.news.extend(self.keeper.memos.flush().await);
         self.record.flush()?;
         self.links.flush();
-        self.reports.tell_of_set_aside(self.saving.patch().aside.take_untold());
-        self.news.drain(..).for_each(|report| self.reports.send(report));
+        self.deliver_news();
         Ok(())
     }
 
@@ -367,14 +382,31 @@ impl Driver {
         if self.machine.node().is_withdrawn() {
             return Ok(());
         }
-        let outcome = outcome.to("read or write", self.saving.patch().file.name())?;
+        let outcome = outcome.to("read or write", &self.path)?;
         self.inputs.push(Input::Done(outcome));
         Ok(())
     }
 
+    /// Those of the lead's peer or, while a player has none, its own.
+    fn controls(&self) -> Option<&Controls> {
+        let lead = self.releases.iter().find_map(|it| Some(&it.peer.as_ref()?.controls));
+        lead.or_else(|| Some(&self.player()?.controls))
+    }
+
+    fn wishes(&self) -> Wishes {
+        let wishes = self.controls().map_or_else(|| Controls::default().wishes(), Controls::wishes);
+        Wishes {
+            leave: wishes.leave || self.sharing.as_ref().is_some_and(|it| it.is_closing),
+            ..wishes
+        }
+    }
+
     fn take_wishes(&mut self) {
-        let Wishes { limits, manners, goal, unconfirmed, .. } = *self.wishes.borrow_and_update();
-        self.inputs.extend(unconfirmed.then_some(Input::Statements(Heard::GoOnUnconfirmed)));
+        let Wishes { limits, manners, goal, unconfirmed, least_kbit, .. } = self.wishes();
+        let (lead, controls) =
+            (self.releases[0].id(), self.controls().cloned().unwrap_or_default());
+        self.inputs
+            .extend(unconfirmed.then_some(Input::StatementsOf(lead, Heard::GoOnUnconfirmed)));
         self.links.network().set_limits(limits.up, limits.down);
         self.links.network().set_playing(manners.playing);
         if self.goal.replace(goal) != Some(goal) {
@@ -387,98 +419,43 @@ impl Driver {
         let allow = self.allow();
         self.inputs.push(allow);
         if self.role != Role::Player {
-            self.inputs.push(Input::LeastSpeed(self.wishes.borrow().least_kbit));
-            self.inputs.extend(self.controls.seeders().map(Input::Seeders));
+            self.inputs.push(Input::LeastSpeed(least_kbit));
+            self.inputs.extend(controls.seeders().map(Input::Seeders));
         }
-        self.inputs.extend(self.controls.take_wanted_proofs().into_iter().map(Input::FetchProof));
+        self.inputs.extend(controls.take_wanted_proofs().into_iter().map(Input::FetchProof));
     }
 
     /// What a restart finds on the disk says nothing of how fast the rest will come.
     fn expect_the_end(&mut self) {
         let node = self.machine.node();
-        if self.role == Role::Player && self.saved_at.is_none() && node.unread_bytes() == 0 {
+        if let Some(peer) = self.releases[0].peer.as_mut().filter(|it| it.saved_at.is_none())
+            && self.role == Role::Player
+            && node.unread_bytes() == 0
+        {
             let missing =
-                self.saving.patch().wanted_bytes().saturating_sub(node.progress().held_bytes());
-            self.saving.expect_the_end(missing);
+                peer.saving.patch().wanted_bytes().saturating_sub(node.progress().held_bytes());
+            peer.saving.expect_the_end(missing);
             self.tell_of_afterwards();
         }
     }
 
     fn tell_of_afterwards(&mut self) {
-        let Wishes { time_afterwards, bytes_afterwards: bytes, .. } = *self.wishes.borrow();
-        let time = time_afterwards.unwrap_or_default().saturating_add(self.saving.hashing_time);
+        let Wishes { time_afterwards, bytes_afterwards: bytes, .. } = self.wishes();
+        let hashing = self.releases[0].peer.as_ref().map(|it| it.saving.hashing_time);
+        let time = time_afterwards.unwrap_or_default().saturating_add(hashing.unwrap_or_default());
         self.inputs.push(Input::Afterwards(Afterwards { time, bytes }));
     }
 
-    fn watch_for_stall(&mut self) {
-        let progress = self.machine.node().progress();
-        let lacks_blocks = progress.verified_bytes < self.saving.patch().wanted_bytes();
-        let is_waiting = match self.role {
-            Role::Origin => false,
-            Role::Seeder => lacks_blocks || progress.refused || progress.links == 0,
-            Role::Player => self.saved_at.is_none() && (lacks_blocks || progress.refused),
-        };
-        let situation = Situation {
-            now: self.at.now.monotonic,
-            progress,
-            is_waiting: !self.mirrors.has_delivered()
-                && is_waiting
-                && self.wishes.borrow().trades(),
-            turned_away: self.turned_away,
-            terms: self.links.manifest().terms(),
-        };
-        self.news.extend(self.stalls.tick(&situation, self.links.network()));
-        if let (Some(selected), Some(_)) = (&self.saving.patch().selected, self.stalls.current()) {
-            selected.set_offered(self.machine.node().offered());
+    fn take_stir(&mut self, at: usize, stir: Stir) {
+        match stir {
+            Stir::Heard(heard) => {
+                self.releases[at].peer.iter_mut().for_each(|it| it.notes.statements.mend(&heard));
+                self.inputs.push(Input::StatementsOf(self.releases[at].id(), *heard));
+            }
+            Stir::Question(question) => self.ask(at, question),
+            Stir::Wishes => self.take_wishes(),
+            Stir::Chore => {}
         }
-    }
-
-    fn sample(&mut self) {
-        let (received_bytes, progress) = (self.links.received(), self.machine.node().progress());
-        let mirror_bytes = self.mirrors.throttle.mirror_bytes();
-        let sample = Event::Sample { received_bytes: received_bytes + mirror_bytes, progress };
-        self.record.add(self.at.true_us, sample);
-        if let Some(control) = self.links.take_control() {
-            self.record.add(self.at.true_us, control);
-        }
-        if self.role != Role::Player {
-            self.record.add(self.at.true_us, self.links.take_served());
-        }
-        let (now, size) = (self.at.now.monotonic, self.saving.patch().wanted_bytes());
-        let totals =
-            Totals { received_bytes, mirror_bytes, sent_bytes: self.links.sent(), ..self.totals };
-        let status = self.speedometer.status(now, totals, size, progress);
-        self.budget.best_rate = self.budget.best_rate.max(status.bytes_per_s * 8);
-        let unread = if self.is_recounting { self.machine.node().unread_bytes() } else { 0 };
-        self.is_recounting = unread > 0;
-        self.news.push(if self.is_recounting && !self.saving.awaits_clearance {
-            Report::Checking { done_bytes: size.saturating_sub(unread), total_bytes: size }
-        } else {
-            let port_links = self.links.network().port_links();
-            let (stalled, region) = (self.stalls.current(), self.machine.node().region());
-            Report::Progress(Status { stalled, port_links, region, ..status })
-        });
-        if let Some(census) = self.machine.node().census()
-            && std::mem::replace(&mut self.census_at_ms, census.at_ms) != census.at_ms
-        {
-            self.news.push(Report::Census(census.clone()));
-        }
-        self.mind_port();
-        let surroundings = self.machine.node().surroundings().map(|it| Surroundings {
-            is_unreached: self.own_address.tick(self.links.manifest(), self.links.network(), now),
-            ..it
-        });
-        if surroundings != self.surroundings {
-            self.surroundings = surroundings.clone();
-            self.news.extend(surroundings.map(Report::Surroundings));
-        }
-    }
-
-    /// How much longer a player that has saved serves others. A spent budget ends that.
-    fn linger_left(&self) -> Option<Duration> {
-        let saved_at = self.saved_at.filter(|_| !self.asker.keeps_the_peer())?;
-        let linger = if self.budget.is_spent { Duration::ZERO } else { self.linger };
-        Some(linger.saturating_sub(self.at.now.monotonic - saved_at))
     }
 }
 
@@ -486,32 +463,22 @@ impl Turns for Driver {
     async fn turn(&mut self) -> Result<Option<(Time, Time)>, Error> {
         self.feed().await?;
         let now = self.at.now.monotonic;
-        if self.machine.node().is_withdrawn() {
-            self.keeper.statements.tick(now);
-            if self.next_tick <= now {
-                self.next_tick = now + TICK;
-                // A player stays for some seconds, to tell its neighbours.
-                if self.role == Role::Player {
-                    self.sample();
-                }
-            }
-        } else {
+        if !self.machine.node().is_withdrawn() {
             self.work().await?;
+        } else if self.next_tick <= now {
+            self.next_tick = now + TICK;
+            self.tick_peers();
+            // A player stays for some seconds, to tell its neighbours.
+            if self.role == Role::Player {
+                self.sample();
+            }
+            self.tidy_releases().await?;
         }
         self.flush().await?;
 
-        let Wishes { stop, leave, .. } = *self.wishes.borrow();
-        let linger = if leave { Some(Duration::ZERO) } else { self.linger_left() };
-        let as_witness = || self.machine.node().stay_as_witness();
-        let stay = linger.map(|linger| self.leaving.stay(now, linger, as_witness));
-        let (has_ended, stay) = match self.stage {
-            Stage::Running | Stage::Asked(_) => (stop || stay == Some(Duration::ZERO), stay),
-            Stage::Withdrawing => (false, None),
-            Stage::Withdrawn => (stop || leave, None),
-            Stage::Leaving => (true, None),
-        };
+        let stay = self.see_off_peers().await?;
         let deadline = self.machine.wake_at().min(self.next_tick);
-        Ok((!has_ended).then(|| (now, deadline.min(now + stay.unwrap_or(TICK).min(TICK)))))
+        Ok((!stay.is_zero()).then(|| (now, deadline.min(now + stay.min(TICK)))))
     }
 
     fn is_impatient(&self) -> bool {
@@ -526,18 +493,11 @@ impl Turns for Driver {
                 let now = self.at.now.monotonic;
                 self.inputs.extend(fetched.and_then(|it| self.mirrors.take(now, it)));
             }
-            heard = self.lookups.next() => {
-                self.keeper.statements.mend(&heard);
-                self.inputs.push(Input::Statements(heard));
-            }
+            (at, stir) = Release::first_stirred(&mut self.releases) => self.take_stir(at, stir),
+            () = Sharing::stirred(self.sharing.as_mut()) => self.take_wishes(),
             () = self.game_keeper.changed() => {}
             Some(answer) = self.time_servers.answer() => self.inputs.push(answer),
-            question = self.asker.question() => self.ask(question),
-            result = self.saving.finished(), if !self.machine.node().is_withdrawn() => {
-                self.finished = Some(result?);
-            }
-            result = self.keeper.finished() => result?,
-            Ok(()) = self.wishes.changed() => self.take_wishes(),
+            result = self.keeper.finished() => self.inputs.extend(result?),
         }
         Ok(())
     }

@@ -2,12 +2,13 @@
 
 use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Event, Input, Output};
-use patchswarm_trust::Conviction;
+use patchswarm_trust::{Conviction, Generation};
 
 use super::Driver;
 use super::proof_reads::{Delivery, Found};
+use super::release::Release;
 use super::saving::Finished;
-use crate::{Error, Report, platform};
+use crate::{Error, Report, Totals, platform};
 
 impl Driver {
     pub(super) async fn carry_out(&mut self) -> Result<(), Error> {
@@ -45,15 +46,35 @@ impl Driver {
                     self.keeper.late_proofs.discard(culprit).await;
                 }
                 Output::Remember(memo) => self.keeper.memos.remember(memo),
-                Output::KeepTicket(ticket) => self.keeper.keep_ticket(ticket).await,
-                Output::Save if self.saved_at.is_some() => {
-                    self.machine.handle(self.at.now, Input::SaveEnded { damaged: Vec::new() });
+                Output::KeepTicket(ticket) => {
+                    if let Some(peer) = &mut self.releases[0].peer {
+                        peer.notes.keep_ticket(ticket).await;
+                    }
                 }
-                Output::Save => self.saving.ask(),
-                Output::Free(generation) => self.saving.free(generation).await,
-                Output::Unsave => self.saving.unsave().await?,
-                Output::Statements(order) | Output::StatementsOf(_, order) => self.obey(order)?,
-                Output::ReviewProofs(_) => self.inputs.push(Input::ProofsVoided(Vec::new())),
+                Output::Save => match &mut self.releases[0].peer {
+                    Some(peer) if peer.saved_at.is_none() => peer.saving.ask(),
+                    Some(_) => {
+                        self.machine.handle(self.at.now, Input::SaveEnded { damaged: Vec::new() })
+                    }
+                    // The next peer's download is asked for anew.
+                    None => {}
+                },
+                Output::Free(number) => {
+                    let Release { peer, numbering, .. } = &self.releases[0];
+                    if let Some((peer, generation)) =
+                        peer.as_ref().zip(numbering.generation(number))
+                    {
+                        peer.saving.free(generation).await;
+                    }
+                }
+                Output::Unsave => {
+                    if let Some(peer) = &mut self.releases[0].peer {
+                        peer.saving.unsave().await?;
+                    }
+                }
+                Output::Statements(order) => self.obey(self.first, order)?,
+                Output::StatementsOf(release, order) => self.obey(release, order)?,
+                Output::ReviewProofs(manifest) => self.keeper.to_review = Some(manifest),
                 Output::Event(event) => self.note(event).await?,
             }
         }
@@ -89,49 +110,81 @@ impl Driver {
         }
     }
 
-    pub(super) async fn take_finished(&mut self, finished: Finished) -> Result<(), Error> {
+    /// For the release at this place, if a save or a check of its has ended.
+    pub(super) async fn take_finished(&mut self, at: usize) -> Result<(), Error> {
+        let Some(finished) = self.releases[at].peer.as_mut().and_then(|it| it.finished.take())
+        else {
+            return Ok(());
+        };
+        self.credit_the_lead();
+        let Release { peer: Some(peer), numbering, .. } = &mut self.releases[at] else {
+            return Ok(());
+        };
+        let numbers = |generations: Vec<u32>| {
+            Vec::from_iter(generations.into_iter().filter_map(|it| numbering.number(it)))
+        };
         let damaged = match finished {
             Finished::Saved(verified) => {
-                if !self.saving.stands(verified).await? {
+                if !peer.saving.stands(verified).await? {
                     return Ok(());
                 }
-                self.saved_at = Some(self.at.now.monotonic);
-                let (swarm_bytes, mirror_bytes) =
-                    (self.links.received(), self.mirrors.throttle.mirror_bytes());
-                let received_bytes = swarm_bytes + mirror_bytes;
+                peer.saved_at = Some(self.at.now.monotonic);
+                let received_bytes = self.links.received() + self.mirrors.throttle.mirror_bytes();
                 self.record.add(self.at.true_us, Event::Saved { received_bytes });
-                let confirmed = self.confirmation.is_given;
-                self.news.push(Report::Saved { swarm_bytes, mirror_bytes, confirmed });
+                let (Totals { received_bytes: swarm_bytes, mirror_bytes, .. }, confirmed) =
+                    (peer.totals, peer.confirmation.is_given);
+                peer.news.push(Report::Saved { swarm_bytes, mirror_bytes, confirmed });
                 Vec::new()
             }
-            Finished::MayOverwrite(cleared) => return self.saving.begin_overwriting(cleared).await,
+            Finished::MayOverwrite(cleared) => return peer.saving.begin_overwriting(cleared).await,
             Finished::Repaired => {
-                self.news.push(Report::Matched);
+                peer.news.push(Report::Matched);
                 Vec::new()
             }
             Finished::Checked(damaged) => {
                 match damaged.is_empty() {
-                    true => self.news.push(Report::Matched),
-                    false => self.inputs.push(Input::SaveEnded { damaged }),
+                    true => peer.news.push(Report::Matched),
+                    false => self.inputs.push(Input::SaveEnded { damaged: numbers(damaged) }),
                 }
                 return Ok(());
             }
             Finished::ToFree(generations) => {
-                self.inputs.extend(generations.into_iter().map(Input::Free));
+                self.inputs.extend(numbers(generations).into_iter().map(Input::Free));
                 return Ok(());
             }
             Finished::Readable(generations) => {
-                self.inputs.extend(generations.into_iter().map(Input::Import));
+                let catalogue = self.machine.node().catalogue().manifest();
+                let renumbered = |it: Generation| {
+                    numbering.number(it.index()).and_then(|number| it.renumbered(catalogue, number))
+                };
+                self.inputs
+                    .extend(generations.into_iter().filter_map(renumbered).map(Input::Import));
                 return Ok(());
             }
-            Finished::Damaged(generations) => generations,
+            Finished::Damaged(generations) => numbers(generations),
             Finished::Nothing => return Ok(()),
         };
         // Ahead of this turn's other inputs, any of which could lead to an `Unsave`.
-        if self.saving.take_question() {
+        if peer.saving.take_question() {
             self.machine.handle(self.at.now, Input::SaveEnded { damaged });
         }
         self.carry_out().await
+    }
+
+    /// Tells each peer whose release lists this object.
+    async fn note_damage(&mut self, number: u32) -> Result<(), Error> {
+        for Release { peer, numbering, .. } in self.releases.iter_mut().filter(|it| it.stands()) {
+            let Some((peer, generation)) = peer.as_mut().zip(numbering.generation(number)) else {
+                continue;
+            };
+            if peer.saving.allow_repair().await? {
+                peer.stalls.note_damage();
+                peer.news.push(Report::Damaged { generation });
+            } else {
+                peer.news.push(Report::Changed { generation });
+            }
+        }
+        Ok(())
     }
 
     /// Like a save, an expulsion is declared only once no power cut can undo it.
@@ -159,30 +212,39 @@ impl Driver {
             Event::Refused { error_ms } => Some(Report::Refused { error_ms }),
             Event::Doubted { error_ms } => Some(Report::Doubted { error_ms }),
             Event::Abstaining { is_abstaining } => Some(Report::Abstaining { is_abstaining }),
-            Event::Whole { generation } => {
-                self.saving.note_whole(generation);
-                let selected = self.saving.patch().selected.as_ref();
-                selected
-                    .is_some_and(|it| it.has(generation))
-                    .then_some(Report::Decoded { generation })
+            Event::Whole { generation: number } => {
+                for Release { peer, numbering, .. } in &mut self.releases {
+                    peer.iter_mut()
+                        .zip(numbering.generation(number))
+                        .for_each(|(peer, it)| peer.note_whole(it));
+                }
+                None
             }
             Event::Corrected { by_ms } => Some(Report::Corrected { by_ms }),
             Event::Imported { .. } => {
                 self.mirrors.hurry();
                 None
             }
+            Event::ReleaseWithdrawn { release } => {
+                self.find(release).into_iter().for_each(|at| self.stop_work(at));
+                if self.sharing.is_some() {
+                    self.rehouse();
+                }
+                None
+            }
             Event::Withdrawn => {
-                self.stop_work();
+                (0..self.releases.len()).for_each(|at| self.stop_work(at));
+                self.mirrors.stop();
+                self.make_way_for_another_node();
+                None
+            }
+            Event::Pardoned { ref culprits } => {
+                tracing::info!(count = culprits.len(), "the ledger has voided expulsions");
+                self.links.admit_to_relay(culprits);
                 None
             }
             Event::Admitted => Some(Report::Admitted),
-            Event::Damaged { generation } => Some(match self.saving.allow_repair().await? {
-                true => {
-                    self.stalls.note_damage();
-                    Report::Damaged { generation }
-                }
-                false => Report::Changed { generation },
-            }),
+            Event::Damaged { generation } => self.note_damage(generation).await.map(|()| None)?,
             Event::TurnedAway { expelled } if !self.turned_away => {
                 self.turned_away = true;
                 Some(Report::TurnedAway { expelled })

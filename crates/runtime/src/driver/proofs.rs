@@ -3,12 +3,12 @@
 //! A disk that is full, failing or stalled stops nobody. The proof then waits in memory, from where it is handed
 //! out, and is not declared synced until a later try has succeeded.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::sync::Arc;
 
 use patchswarm_protocol::Role;
-use patchswarm_trust::{Conviction, PeerId, Proof};
+use patchswarm_trust::{Conviction, Manifest, PeerId, Proof};
 
 use super::chore::Chore;
 use crate::Error;
@@ -121,13 +121,32 @@ impl Proofs {
 
     /// A file that cannot be deleted now is dropped again after the next start.
     pub(super) async fn discard(&mut self, culprit: PeerId) {
-        self.held.remove(&culprit);
-        for batch in [&mut self.unwritten, &mut self.refused, &mut self.unsynced] {
-            batch.retain(|it| it.culprit() != culprit);
-        }
-        self.inherited.retain(|&it| it != culprit);
-        self.discarded.push(culprit);
+        self.forget(&[culprit].into());
         self.write().await;
+    }
+
+    /// Discards the proofs that are void under this manifest: those `on_disk`, and any in memory. Returns their culprits.
+    pub(super) fn discard_void(
+        &mut self,
+        on_disk: Vec<PeerId>,
+        manifest: &Manifest,
+    ) -> BTreeSet<PeerId> {
+        let held =
+            self.held.values().filter(|it| it.proof().is_void(manifest)).map(|it| it.culprit());
+        let culprits = BTreeSet::from_iter(held.chain(on_disk));
+        self.room = self.room.saturating_add(culprits.len());
+        self.forget(&culprits);
+        culprits
+    }
+
+    fn forget(&mut self, culprits: &BTreeSet<PeerId>) {
+        culprits.iter().for_each(|it| drop(self.held.remove(it)));
+        for batch in [&mut self.unwritten, &mut self.refused, &mut self.unsynced] {
+            batch.retain(|it| !culprits.contains(&it.culprit()));
+        }
+        self.inherited.retain(|it| !culprits.contains(it));
+        self.on_disk.retain(|it| !culprits.contains(it));
+        self.discarded.extend(culprits);
     }
 
     /// The proof, if it is in memory.

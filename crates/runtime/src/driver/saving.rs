@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use patchswarm_protocol::statements::{Act, Cleared};
 use patchswarm_protocol::{Node, Stored};
-use patchswarm_trust::Generation;
+use patchswarm_trust::{Generation, Numbering};
 use tokio::task::JoinHandle;
 
 use super::chore::off_thread;
@@ -118,7 +118,7 @@ impl Saving {
 
     /// Only players ask to save, but a repaired file needs trimming and syncing too. The machine
     /// is answered as if it had asked, and so learns of any damage that it has not come across.
-    pub(super) fn tick(&mut self, node: &Node) {
+    pub(super) fn tick(&mut self, node: &Node, numbering: &Numbering) {
         let source = match self.custody.clone() {
             Custody::Download(download) => {
                 if download.can_be_replaced() && self.place_check.is_none() {
@@ -130,14 +130,16 @@ impl Saving {
             Custody::Source(source) => source,
         };
         if self.source_tick.is_none() && self.repairing {
-            let lacking = node.importable().map(|(generation, _)| generation);
+            let lacking = node.importable().filter_map(|(number, _)| numbering.generation(number));
             let (later, earlier): (Vec<_>, Vec<_>) =
                 lacking.partition(|&generation| generation >= self.read_again_from);
             let next = Vec::from_iter(later.into_iter().chain(earlier).take(READ_AGAIN_MAX));
             self.read_again_from = next.last().map_or(0, |last| last + 1);
             self.source_tick = Some(Background::start(move |give_up| source.tick(&next, give_up)));
         }
-        if self.repairing && node.progress().verified_bytes == self.patch().layout.size() {
+        if self.repairing
+            && node.progress_of(numbering.release()).verified_bytes == self.patch().layout.size()
+        {
             self.repairing = false;
             self.ask();
         }
@@ -264,13 +266,17 @@ impl Saving {
         self.early_hashing = None;
     }
 
-    /// To be called once no job runs any more.
+    /// To be called once no job runs any more, or the node goes on with other releases.
     pub(super) fn close(&self, discard: bool, is_withdrawn: bool) -> Result<(), Error> {
         match &self.custody {
             Custody::Download(download) if discard => download.cancel(),
             Custody::Download(download) if is_withdrawn => download.put_back(),
             Custody::Objects(download) if discard => download.cancel(),
-            Custody::Download(_) | Custody::Objects(_) => Ok(()),
+            Custody::Download(_) => Ok(()),
+            Custody::Objects(download) => {
+                download.make_way();
+                Ok(())
+            }
             Custody::Source(source) => {
                 source.close();
                 Ok(())

@@ -4,9 +4,10 @@ use std::sync::mpsc::Sender;
 
 use patchswarm_protocol::statements::{Act, Cleared, Heard, Order, Place, Why};
 use patchswarm_protocol::{Input, Role};
-use patchswarm_trust::Manifest;
+use patchswarm_trust::{Manifest, PatchId};
 
 use super::Driver;
+use super::release::Release;
 use crate::statements::{Question, damage_at, superseded, unconfirmed};
 use crate::{Error, Options, Report};
 
@@ -37,114 +38,149 @@ impl Confirmation {
 }
 
 impl Driver {
-    pub(super) fn ask(&mut self, (act, answer): Question) {
-        if !self.machine.node().is_withdrawn() {
-            self.stage = Stage::Asked(answer);
-            let act = if self.confirmation.is_needed { Act::Commit } else { act };
-            self.inputs.push(Input::Statements(Heard::Question(act)));
+    pub(super) fn ask(&mut self, at: usize, (act, answer): Question) {
+        let (id, stands) = (self.releases[at].id(), self.releases[at].stands());
+        if let Some(peer) = self.releases[at].peer.as_mut().filter(|_| stands) {
+            peer.stage = Stage::Asked(answer);
+            let act = if peer.confirmation.is_needed { Act::Commit } else { act };
+            self.inputs.push(Input::StatementsOf(id, Heard::Question(act)));
         }
     }
 
-    pub(super) fn obey(&mut self, order: Order) -> Result<(), Error> {
+    pub(super) fn obey(&mut self, id: PatchId, order: Order) -> Result<(), Error> {
+        let Some(at) = self.find(id) else { return Ok(()) };
+        let release = &mut self.releases[at];
+        // The lead hears of all that matters to a release that nobody fetches.
+        let looks = at == 0 || release.peer.is_some();
         match order {
-            Order::Fetch(place) if url_of(&place).is_none() => self.lookups.fetch(place),
-            Order::Fetch(place) => self.waiting_looks.push_back(place),
-            Order::LookUp(origin) => self.lookups.look_up(origin, self.links.local_addr()),
+            Order::Fetch(_) | Order::LookUp(_) if !looks => {}
+            Order::Fetch(place) if url_of(&place).is_none() => release.lookups.fetch(place),
+            Order::Fetch(place) => release.waiting_looks.push_back(place),
+            Order::LookUp(origin) => release.lookups.look_up(origin, self.links.local_addr()),
             Order::Keep(manifest) => {
                 self.game_keeper.keep_withdrawal_of(&manifest);
-                self.keeper.statements.keep(manifest);
-            }
-            Order::Offer { ledger, is_trusted } => self.game_keeper.offer(&ledger, is_trusted),
-            Order::Changed(manifest) => self.change(manifest),
-            Order::Withdrawn => {
-                let reason = self.links.manifest().withdrawal().unwrap_or_default().into();
-                self.news.push(Report::Withdrawn { reason });
-                self.stage = Stage::Withdrawn;
-            }
-            Order::Leave => self.stage = Stage::Leaving,
-            Order::Cleared(cleared) if cleared.has_expired() && self.needs_a_live_release() => {
-                return Err(Error::ChannelExpired);
-            }
-            Order::Cleared(cleared) => {
-                self.confirmation.is_given = cleared.is_confirmed();
-                if let Stage::Asked(answer) = std::mem::take(&mut self.stage) {
-                    answer.send(cleared).ok();
+                match &mut release.peer {
+                    Some(peer) => peer.notes.statements.keep(manifest),
+                    None => {
+                        release.missed.unkept = Some(manifest);
+                        self.inputs.push(Input::StatementsOf(id, Heard::NotKept));
+                    }
                 }
             }
-            Order::Unconfirmed(Why::Expired) if self.needs_a_live_release() => {
-                return Err(Error::ChannelExpired);
+            Order::Offer { ledger, is_trusted } => self.game_keeper.offer(&ledger, is_trusted),
+            Order::Changed(manifest) => self.change(at, manifest),
+            Order::Superseded(by) if release.peer.is_none() => {
+                release.missed.superseded = Some(superseded(by))
             }
-            Order::Unconfirmed(why) => {
-                let is_other = self.links.has_met_an_origin_of_another_version();
-                self.news.push(unconfirmed(why, self.links.manifest(), is_other))
-            }
-            Order::Superseded(by) if self.needs_a_live_release() => {
-                let live = by.release;
-                self.news.drain(..).chain([superseded(by)]).for_each(|it| self.reports.send(it));
-                return Err(Error::Superseded(live));
-            }
-            Order::Superseded(by) => self.news.push(superseded(by)),
             Order::Doubtful(place) => {
                 let error = damage_at(&place);
                 tracing::warn!(%error, "this may be a withdrawal; an origin that has it beside its manifest confirms no update");
             }
-            Order::Halt(place) => return Err(damage_at(&place)),
-            Order::Exchanged(_) => {}
+            order => return self.tell_the_peer(at, order),
         }
         Ok(())
     }
 
-    /// Whoever gave a channel wants what that names, and the servers may soon drop any other release.
-    fn needs_a_live_release(&self) -> bool {
-        self.is_a_lone_player && self.saved_at.is_none() && !self.machine.node().is_withdrawn()
+    fn tell_the_peer(&mut self, at: usize, order: Order) -> Result<(), Error> {
+        let (stands, is_alone) = (self.releases[at].stands(), self.releases.len() == 1);
+        let Release { peer: Some(peer), manifest, .. } = &mut self.releases[at] else {
+            return Ok(());
+        };
+        // Whoever gave a channel wants what that names, and the servers may soon drop any other release.
+        let needs_a_live_release = peer.is_a_lone_player && peer.saved_at.is_none() && stands;
+        match order {
+            Order::Withdrawn => {
+                peer.news.push(Report::Withdrawn {
+                    reason: manifest.withdrawal().unwrap_or_default().into(),
+                });
+                peer.stage = Stage::Withdrawn;
+            }
+            Order::Leave => peer.stage = Stage::Leaving,
+            Order::Cleared(cleared) if cleared.has_expired() && needs_a_live_release => {
+                return Err(Error::ChannelExpired);
+            }
+            Order::Cleared(cleared) => {
+                peer.confirmation.is_given = cleared.is_confirmed();
+                if let Stage::Asked(answer) = std::mem::take(&mut peer.stage) {
+                    answer.send(cleared).ok();
+                }
+            }
+            Order::Unconfirmed(Why::Expired) if needs_a_live_release => {
+                return Err(Error::ChannelExpired);
+            }
+            Order::Unconfirmed(why) => {
+                let is_other = self.links.has_met_an_origin_of_another_version();
+                peer.news.push(unconfirmed(why, manifest, is_other))
+            }
+            Order::Superseded(by) => {
+                let live = by.release;
+                peer.news.push(superseded(by));
+                if needs_a_live_release {
+                    self.deliver_news();
+                    return Err(Error::Superseded(live));
+                }
+            }
+            Order::Halt(place) if is_alone => return Err(damage_at(&place)),
+            Order::Halt(place) => peer.fail(damage_at(&place)),
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Under a low limit, a player's routine looks at the web take turns. A question's never wait.
     pub(super) fn start_looks(&mut self) {
         let throttle = &self.mirrors.throttle;
-        let is_urgent = self.role != Role::Player || !matches!(self.stage, Stage::Running);
-        while (is_urgent || throttle.has_room_to_look())
-            && let Some(place) = self.waiting_looks.pop_front()
-        {
-            // A release's withdrawal has a second file.
-            let has_two = self.links.manifest().index().is_some()
-                && matches!(place, Place::Site(_) | Place::Mirror(_));
-            (0..=u8::from(has_two))
-                .filter_map(|_| url_of(&place))
-                .for_each(|url| throttle.count_look(url));
-            self.lookups.fetch(place);
+        for release in &mut self.releases {
+            let is_asking =
+                release.peer.as_ref().is_some_and(|it| !matches!(it.stage, Stage::Running));
+            while (self.role != Role::Player || is_asking || throttle.has_room_to_look())
+                && let Some(place) = release.waiting_looks.pop_front()
+            {
+                // A release's withdrawal has a second file.
+                let has_two = release.manifest.index().is_some()
+                    && matches!(place, Place::Site(_) | Place::Mirror(_));
+                (0..=u8::from(has_two))
+                    .filter_map(|_| url_of(&place))
+                    .for_each(|url| throttle.count_look(url));
+                release.lookups.fetch(place);
+            }
         }
     }
 
-    /// Gives the machine what an origin's word depends on, before its first link.
-    pub(super) fn brief_statements(&mut self, options: &Options) {
-        self.keeper.statements.keeps_the_memory = options.keeper.is_none();
-        self.inputs.extend(options.is_replaced.then_some(Input::Statements(Heard::Replaced)));
+    /// The release at this place is withdrawn.
+    pub(super) fn stop_work(&mut self, at: usize) {
+        let release = &mut self.releases[at];
+        if release.stands() {
+            release.withdrawn_at = Some(self.at.now.monotonic);
+            if let Some(peer) = &mut release.peer {
+                peer.saving.give_up();
+                peer.stage = Stage::Withdrawing;
+            }
+        }
     }
 
-    pub(super) fn stop_work(&mut self) {
-        self.saving.give_up();
-        self.mirrors.stop();
-        self.stage = Stage::Withdrawing;
-    }
-
-    fn change(&mut self, manifest: Manifest) {
-        let (former, terms) = (self.links.manifest(), manifest.terms());
-        self.mirrors.set_urls(&terms.mirrors);
+    fn change(&mut self, at: usize, manifest: Manifest) {
+        if at == 0 {
+            self.mirrors.set_urls(&manifest.terms().mirrors);
+            self.links.set_manifest(manifest.clone());
+        }
+        self.sharing.iter().for_each(|it| it.swarms().note_withdrawal(&manifest));
+        let former = std::mem::replace(&mut self.releases[at].manifest, manifest.clone());
+        let Some(peer) = &mut self.releases[at].peer else { return };
+        let terms = manifest.terms();
         if (&terms.origins, &terms.mirrors) != (&former.terms().origins, &former.terms().mirrors) {
             let origins = terms.origins.iter().map(|it| it.address.clone()).collect();
             let (serial, mirrors) = (serial_of_servers(&manifest), terms.mirrors.clone());
-            self.news.push(Report::Amended { serial, origins, mirrors });
+            peer.news.push(Report::Amended { serial, origins, mirrors });
         }
         let unlocking = manifest
             .unlocking()
             .filter(|it| former.unlocking().is_none_or(|was| was.key != it.key));
-        self.news.extend(unlocking.map(|it| Report::Unlocked {
+        peer.news.extend(unlocking.map(|it| Report::Unlocked {
             key: it.key,
             at_ms: Some(it.at_ms).filter(|&ms| ms > 0),
         }));
-        self.asker.offer_manifest(manifest.clone());
-        self.links.set_manifest(manifest);
+        peer.asker.offer_manifest(manifest);
     }
 }
 

@@ -29,7 +29,7 @@ mod write_back;
 
 use std::sync::Arc;
 
-use patchswarm_protocol::store::{Disk, Store};
+use patchswarm_protocol::store::{Disk, Home, Store};
 use patchswarm_trust::{Identity, Layout, Manifest};
 
 pub(crate) use aside::Aside;
@@ -52,6 +52,8 @@ use crate::EarlyReads;
 pub(crate) struct Patch {
     pub(crate) file: Arc<dyn Storage>,
     pub(crate) store: Arc<Store>,
+    /// How a store that has further releases reaches this one.
+    pub(crate) home: Home,
     pub(crate) layout: Layout,
     /// Present if only some generations are wanted.
     pub(crate) selected: Option<Selected>,
@@ -98,6 +100,7 @@ impl Patch {
         ));
         let disk = Arc::new(early::Voiding { disk, early: early.clone(), layout: layout.clone() });
         let disk = Arc::new(WriteBack::new(Arc::new(patient::Patient(disk))));
+        let home = Home { release: manifest.id(), disk: disk.clone(), labels: labels.clone() };
         let mut store = Store::new(shared, identity.clone(), disk, &mut rand::rng());
         if let Some(labels) = labels {
             store = store.with_labels(labels);
@@ -105,6 +108,7 @@ impl Patch {
         Self {
             file,
             store: Arc::new(store),
+            home,
             layout: manifest.layout().clone(),
             selected: None,
             aside,

@@ -20,6 +20,7 @@ pub struct Selected {
     payload: NonZero<u8>,
     generations: Arc<[u32]>,
     held_max: Option<NonZero<u32>>,
+    kept: Arc<[u32]>,
     shared: Arc<Shared>,
 }
 
@@ -37,12 +38,24 @@ impl Selected {
     pub fn new(payload: NonZero<u8>, mut generations: Vec<u32>) -> Self {
         generations.sort_unstable();
         generations.dedup();
-        Self { payload, generations: generations.into(), held_max: None, shared: Arc::default() }
+        Self {
+            payload,
+            generations: generations.into(),
+            held_max: None,
+            kept: Arc::default(),
+            shared: Arc::default(),
+        }
     }
 
     /// With so many generations on the disk, the download waits until one is [freed](Self::free).
     pub fn holding_at_most(self, generations: NonZero<u32>) -> Self {
         Self { held_max: Some(generations), ..self }
+    }
+
+    /// These further generations are in the folder. They are served, and never fetched or saved.
+    pub fn keeping(self, mut generations: Vec<u32>) -> Self {
+        generations.retain(|&it| !self.has(it));
+        Self { kept: generations.into(), ..self }
     }
 
     /// Reads within one generation, at an offset of the patch.
@@ -86,7 +99,7 @@ impl Selected {
             payload: self.payload,
             generations,
             held_max: self.held_max,
-            kept: BTreeSet::new(),
+            kept: self.kept.iter().copied().collect(),
         }
     }
 
@@ -96,7 +109,7 @@ impl Selected {
         std::mem::take(&mut lock(&self.shared.to_free))
     }
 
-    pub(super) fn generations(&self) -> Arc<[u32]> {
+    pub(crate) fn generations(&self) -> Arc<[u32]> {
         self.generations.clone()
     }
 

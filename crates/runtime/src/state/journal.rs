@@ -75,6 +75,21 @@ impl<T: Serialize + DeserializeOwned> Journal<T> {
         Ok((Self { path, file, entries: PhantomData }, entries))
     }
 
+    /// The same, but the entries that are not `wanted` any more leave the file too, if there is room to write it anew.
+    pub(super) fn open_keeping(
+        path: Place,
+        wanted: impl Fn(&T) -> bool,
+    ) -> Result<(Self, Vec<T>), Error> {
+        let (journal, mut entries) = Self::open(path.clone())?;
+        if entries.iter().all(&wanted) {
+            return Ok((journal, entries));
+        }
+        drop(journal);
+        entries.retain(wanted);
+        files::write_durably(&path, &bytes_of(&entries), Readers::Anyone).ok();
+        Ok((Self::open(path)?.0, entries))
+    }
+
     /// From now on, so many bytes of entries can still be appended once the disk has filled.
     pub(super) fn keep_spare_room(&self, bytes: u64) {
         let mut tail = self.tail();
@@ -88,14 +103,7 @@ impl<T: Serialize + DeserializeOwned> Journal<T> {
     where
         T: 'a,
     {
-        let mut bytes = Vec::new();
-        for entry in entries {
-            let entry = postcard::to_stdvec(entry).expect("an entry is plain data");
-            bytes.extend((entry.len() as u32).to_le_bytes());
-            bytes.extend(&Digest::of(&entry).0[..CHECK_LEN]);
-            bytes.extend(entry);
-        }
-        let mut tail = self.tail();
+        let (bytes, mut tail) = (bytes_of(entries), self.tail());
         platform::write_all_at(&tail.file, &bytes, tail.len).to("write", &self.path)?;
         tail.len += bytes.len() as u64;
         tail.take_spare_room();
@@ -120,6 +128,17 @@ impl<T: Serialize + DeserializeOwned> Journal<T> {
     fn tail(&self) -> MutexGuard<'_, Tail> {
         self.file.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn bytes_of<'a, T: Serialize + 'a>(entries: impl IntoIterator<Item = &'a T>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for entry in entries {
+        let entry = postcard::to_stdvec(entry).expect("an entry is plain data");
+        bytes.extend((entry.len() as u32).to_le_bytes());
+        bytes.extend(&Digest::of(&entry).0[..CHECK_LEN]);
+        bytes.extend(entry);
+    }
+    bytes
 }
 
 /// The files of this journal that once could not be read, by their rising numbers.

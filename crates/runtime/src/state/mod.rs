@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::{self, FileContext, Lock, Place, Readers};
 use crate::{Error, platform};
+use evidence::Journals;
 pub(crate) use evidence::{Evidence, Kept};
 pub(crate) use journal::Journal;
 pub use moving::{claim_state, move_records, retire_state};
@@ -142,6 +143,9 @@ pub fn remembered_contacts(state: &Path, manifest: &Manifest) -> Vec<Contact> {
 /// A state folder that no other peer can open meanwhile.
 pub(crate) struct State {
     folder: Place,
+    /// The folder that has the proofs, which is this one unless a server has named another.
+    proofs_in: Place,
+    journals: Journals,
     manifest: Manifest,
     /// Held while writing, since two writers of one file would share a draft.
     lock: Mutex<Lock>,
@@ -169,6 +173,8 @@ impl State {
             tracing::warn!(%error, "what was sent and begun for the last patch will be forgotten");
         }
         Ok(Self {
+            proofs_in: folder.clone(),
+            journals: Journals::of_the_swarm(&folder, manifest),
             folder,
             manifest: manifest.clone(),
             lock: Mutex::new(lock),
@@ -178,9 +184,25 @@ impl State {
         })
     }
 
+    /// From now on it goes by this manifest, which is its own under a later ledger.
+    pub(crate) fn under(self, manifest: &Manifest) -> Self {
+        Self { manifest: manifest.clone(), ..self }
+    }
+
     /// The channel closes once nothing uses the folder any more.
     pub(crate) fn watched_by(self, watcher: Sender<Infallible>) -> Self {
         Self { _watcher: Some(watcher), ..self }
+    }
+
+    /// For one of a server's releases, whose proofs lie in the `top` folder with those of the game's others. So do the
+    /// journals, if the releases `share_a_node`.
+    pub(crate) fn keeping_culprits_in(mut self, top: &Path, share_a_node: bool) -> Self {
+        self.proofs_in = Place::named_folder(top);
+        self.journals = match share_a_node {
+            true => Journals::of_the_swarm(&self.proofs_in, &self.manifest),
+            false => Journals { folder: self.folder.clone(), name: self.manifest.id() },
+        };
+        self
     }
 
     /// For a folder that is copied along with a game. Its identity stays if the ticket is for that.
@@ -210,16 +232,17 @@ impl State {
 
     /// The origins' logs of culprits, and what has come of each suspension.
     pub(crate) fn memos(&self) -> Result<(Journal<Memo>, Vec<Memo>), Error> {
-        let path = self.folder.join(format!("culprits.{:.16}", self.manifest.id()));
-        room::hand_over(&self.folder, &path);
-        let (journal, memos) = Journal::open(path)?;
+        let (folder, path) = (&self.journals.folder, self.journals.path("culprits"));
+        room::hand_over(folder, &path);
+        let (journal, memos) =
+            Journal::open_keeping(path, |it: &Memo| !it.is_void(&self.manifest))?;
         journal.keep_spare_room(room::SPARE_ROOM);
-        room::reserve(&self.folder);
+        room::reserve(folder);
         Ok((journal, memos))
     }
 
     pub(crate) fn evidence(&self) -> Result<Evidence, Error> {
-        Evidence::at(&self.folder, &self.manifest).created()
+        Evidence::in_journals(&self.proofs_in, &self.journals, &self.manifest).created()
     }
 
     pub(crate) fn ticket(&self, peer: &PeerId) -> Option<Ticket> {

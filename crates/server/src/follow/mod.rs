@@ -17,7 +17,8 @@ use std::time::{Duration, Instant};
 
 use patchswarm_protocol::wire::Contact;
 use patchswarm_runtime::{
-    ChannelCopy, Controls, GameKeeper, LoneDesk, SourceKind, file_name_of, files, retire_state,
+    ChannelCopy, Controls, GameKeeper, LoneDesk, SourceKind, Swarms, file_name_of, files,
+    retire_state,
 };
 use patchswarm_trust::{ChannelState, PatchId};
 
@@ -56,6 +57,7 @@ struct Follower<'a> {
     /// See [`Self::recall_seeders`].
     seeders: Mutex<Vec<Contact>>,
     port: Mutex<Port>,
+    swarms: Swarms,
     deleting: Mutex<Deleting>,
 }
 
@@ -108,6 +110,7 @@ pub(crate) fn run(
         unloadable,
         seeders,
         port,
+        swarms: Swarms::of_a_server(),
         deleting,
     };
     follower.recall();
@@ -334,6 +337,8 @@ impl Catalog for Follower<'_> {
         {
             return self.server.fail(error);
         }
+        let states = Vec::from_iter(self.channels().values().filter_map(Channel::state));
+        self.swarms.prefer(states.iter().flat_map(ChannelState::served).collect());
         let listed = self.listed();
         let wanted = &listed | running;
         let mut deleting = lock(&self.deleting);

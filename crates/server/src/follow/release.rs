@@ -115,7 +115,7 @@ impl<'env> Attempt<'env> {
         }
         options.manifest = options.manifest.with_memory(&channel.keeper.memory());
         options.contacts.extend(follower.recall_seeders());
-        follower.server.monitor.watch(&options);
+        follower.server.watch(&mut options);
         let mut uptake =
             Uptake::new(self, copier, options.manifest.clone(), channel.keeper.clone());
         let observe = |report: &Report, peer: &Controls| uptake.observe(report, peer);
@@ -134,7 +134,11 @@ impl<'env> Attempt<'env> {
         let (location, loaded) = (&*channel.copy.location, Loaded { manifest, found_at: None });
         let patch = Patch { location, loaded, path, repair: false, state };
         let options = server::options(server.config, server.key.as_ref(), patch)?;
-        Ok(Options { keeper: Some(channel.keeper.clone()), ..options })
+        Ok(Options {
+            keeper: Some(channel.keeper.clone()),
+            swarms: Some(self.follower.swarms.clone()),
+            ..options
+        })
     }
 
     /// A kept manifest needs no web server. After a failure, a statement beside it may be what it lacks to start.

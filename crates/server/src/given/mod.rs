@@ -143,8 +143,8 @@ fn prepare(server: &Server, mut all: Vec<Options>) -> Result<Vec<GivenRelease>, 
         let host = Host::new(all.iter().map(|it| it.manifest.clone()).collect())?;
         all.iter_mut().for_each(|it| it.host = Some(host.clone()));
     }
-    let with_site = |(place, (options, keeper)): (_, (Options, _))| {
-        server.monitor.watch(&options);
+    let with_site = |(place, (mut options, keeper)): (_, (Options, _))| {
+        server.watch(&mut options);
         let site = server.config.http.serve(&server.monitor, Some(options.manifest.id()), place)?;
         Ok(GivenRelease { options, keeper, site })
     };

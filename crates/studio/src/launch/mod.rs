@@ -73,6 +73,11 @@ pub(crate) struct Subject<'a> {
 }
 
 impl LaunchOptions {
+    /// The usual [`Terms::key_interval`].
+    pub const KEY_INTERVAL: Duration = Duration::from_secs(5);
+    /// The usual [`Terms::max_skew`].
+    pub const MAX_SKEW: Duration = Duration::from_millis(500);
+
     /// Options with the usual terms, and new keys.
     pub fn new(origins: Vec<String>, out: PathBuf) -> Self {
         Self {
@@ -80,8 +85,8 @@ impl LaunchOptions {
             mirrors: Vec::new(),
             out,
             open: false,
-            key_interval: Duration::from_secs(5),
-            max_skew: Duration::from_millis(500),
+            key_interval: Self::KEY_INTERVAL,
+            max_skew: Self::MAX_SKEW,
             deadline: None,
             block_len: None,
             publisher_key: None,

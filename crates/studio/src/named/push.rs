@@ -19,7 +19,7 @@ use super::objects::{BaseObjects, Scratch};
 use super::promote::{Destination, Promoted, Promoting};
 use super::{NamedError, NamedStore, channel_file, channel_name, find_release, ways_back};
 use crate::change::{Delivery, Origins, Request, change_with};
-use crate::{Error, RecipeOptions, Summary, placing};
+use crate::{Error, LaunchOptions, RecipeOptions, Summary, placing};
 
 /// What to push, and where.
 #[derive(Clone, Debug)]
@@ -32,10 +32,10 @@ pub struct Push {
     pub block_len: Option<usize>,
     /// Web mirrors besides the store's own URL.
     pub mirrors: Vec<String>,
-    /// See [`Terms::key_interval`].
-    pub key_interval: Duration,
-    /// See [`Terms::max_skew`].
-    pub max_skew: Duration,
+    /// See [`Terms::key_interval`]. By default it is the base's, so that the two share a swarm.
+    pub key_interval: Option<Duration>,
+    /// See [`Terms::max_skew`]. Likewise.
+    pub max_skew: Option<Duration>,
     /// See [`Terms::deadline`].
     pub deadline: Option<Deadline>,
     /// The channel.
@@ -171,7 +171,7 @@ impl Job<'_> {
         let recipe = self.recipe(store, ledger, base, &scratch)?;
         let made = recipe.make(
             &scratch.objects(),
-            self.terms(store, ledger)?,
+            self.terms(store, ledger, &recipe)?,
             self.signer,
             self.watcher,
         )?;
@@ -212,7 +212,7 @@ impl Job<'_> {
         let made = Recipe { base_source, ..recipe.clone() }.make_way_back(
             (release, &earlier),
             &scratch.objects(),
-            Terms { deadline: None, ..self.terms(store, ledger)? },
+            Terms { deadline: None, ..self.terms(store, ledger, recipe)? },
             self.signer,
             self.watcher,
         )?;
@@ -265,7 +265,7 @@ impl Job<'_> {
         let release = recipe.base.as_ref().map(|it| it.release.clone()).expect("it was given one");
         let again = recipe.make(
             &scratch.objects(),
-            self.terms(store, ledger)?,
+            self.terms(store, ledger, &recipe)?,
             self.signer,
             self.watcher,
         )?;
@@ -332,7 +332,8 @@ impl Job<'_> {
         Ok(recipe)
     }
 
-    fn terms(&self, store: &NamedStore, ledger: &Ledger) -> Result<Terms, Error> {
+    fn terms(&self, store: &NamedStore, ledger: &Ledger, recipe: &Recipe) -> Result<Terms, Error> {
+        let base = recipe.base.as_ref().map(|it| it.release.manifest().terms());
         let (keys, Push { key_interval, max_skew, deadline, .. }) = (ledger.keys(), self.push);
         let more = self.push.mirrors.iter().map(|url| Release::patch_url(Release::OBJECTS, url));
         Ok(Terms {
@@ -341,8 +342,10 @@ impl Job<'_> {
             mirrors: [store.url_of(Release::OBJECTS)].into_iter().chain(more).collect(),
             admission: keys.admission.ok_or(NamedError::NoAdmissionKey)?,
             open: store.settings.open,
-            key_interval: *key_interval,
-            max_skew: *max_skew,
+            key_interval: key_interval
+                .or(base.map(|it| it.key_interval))
+                .unwrap_or(LaunchOptions::KEY_INTERVAL),
+            max_skew: max_skew.or(base.map(|it| it.max_skew)).unwrap_or(LaunchOptions::MAX_SKEW),
             deadline: *deadline,
             game: Some(ledger.game().clone()),
         })

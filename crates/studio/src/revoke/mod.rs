@@ -117,6 +117,22 @@ pub fn revoke_derived_keys(previous: &Path, options: &RevokeOptions) -> Result<R
     Ok(revoked)
 }
 
+/// Voids the game's expulsions since this Unix time. [`RevokeOptions::key`] is not read.
+///
+/// The result has a failure until every origin has the change.
+pub fn amnesty(since_ms: u64, options: &RevokeOptions) -> Result<Revoked, Error> {
+    ensure_local(&options.publisher_key)?;
+    let owner = files::read_key(&options.publisher_key)?;
+    let (mut place, _) = Place::open(options, &owner)?;
+    let request = Request { peers: &options.peers, ..Request::new(&owner, Delivery::AtOnce) };
+    let mut changed = change(place.home(), &request, |draft, _| {
+        ensure_owns(draft, &owner).map(|()| draft.pardon_since(since_ms))
+    })?;
+    let failure = changed.unpublished.take().or_else(|| changed.lack_of_receipts());
+    let mut done = Revoked { failure, ..Revoked::default() };
+    place.finish(options, &mut done).map(|()| done)
+}
+
 impl RevokeOptions {
     /// The arguments that give another command the same game and key.
     pub fn game_arguments(&self) -> String {
@@ -160,6 +176,12 @@ fn revoke_found(
         ensure_owns(draft, &owner)?;
         manifests.complete(draft)?;
         manifests.all().iter().take(1).for_each(|it| roster::begin(draft, it));
+        // Nobody knows since when the thief has been framing honest peers.
+        let of_releases = Vec::from_iter(manifests.all().iter().flat_map(Manifest::origin_keys));
+        let mut origins = draft.keys().origins.iter().map(|it| it.key).chain(of_releases);
+        if origins.any(|it| keys.contains(&it) && !draft.keys().revoked.contains(&it)) {
+            draft.pardon_since(0);
+        }
         keys.iter().try_for_each(|key| successors.replace(draft, *key))?;
         withdraw_all(draft, &manifests.all(), &owner)
     })?;

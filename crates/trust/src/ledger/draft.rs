@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::entries::{ChannelState, Entries, OpenPush, ReleaseEntry, Servers};
 use super::error::{LISTED_MAX, LedgerError};
 use super::history::{ChangeId, History};
-use super::keys::{KeyRole, Keys};
+use super::keys::{Amnesty, KeyRole, Keys};
 use super::signed::{Body, Ledger, SignedKeys};
 use super::table::{Branches, Side};
 use crate::{Deadline, Game, Identity, PatchId, PeerId, Statement, Unlocking};
@@ -42,6 +42,8 @@ pub struct Draft {
     /// The latest signature or renewal of any copy. A signer whose clock is behind goes by this, so that
     /// no channel expires sooner. Stopping a key clears it, since a thief may have signed any time.
     renewed_ms: u64,
+    /// See [`Self::pardon_since`].
+    amnesty_from_ms: Option<u64>,
 }
 
 impl Draft {
@@ -61,6 +63,7 @@ impl Draft {
             entries: Entries::default(),
             signed_ms: 0,
             renewed_ms: 0,
+            amnesty_from_ms: None,
         }
     }
 
@@ -184,6 +187,12 @@ impl Draft {
         self.withdraw_successors(signer);
         self.leave_the_withdrawn();
         self.note_departures(now_ms);
+        // The blocks that are signed under this ledger must be told from all earlier ones.
+        let signed_ms =
+            now_ms.max(self.renewed_ms.saturating_add(self.amnesty_from_ms.is_some().into()));
+        self.keys
+            .amnesties
+            .extend(self.amnesty_from_ms.map(|from_ms| Amnesty { from_ms, until_ms: signed_ms }));
         let Self { game, change, history, keys, withdrawals, entries, .. } = self;
         let still_serves = |it: &SignedKeys| {
             it.keys == keys && it.version == self.keys_version && it.is_signed(&game)
@@ -195,7 +204,7 @@ impl Draft {
             }
             None => return Err(LedgerError::NeedsOwner),
         };
-        let (key, signed_ms) = (signer.id(), now_ms.max(self.renewed_ms));
+        let key = signer.id();
         let body =
             Body { game, keys, change, history, withdrawals, entries, signer: key, signed_ms };
         Ledger::sign(body, signer)
@@ -309,6 +318,15 @@ impl Draft {
     /// The same, to change. Only the owner can then sign.
     pub fn keys_mut(&mut self) -> &mut Keys {
         &mut self.keys
+    }
+
+    /// Voids the expulsions since this Unix time. Only the owner can then sign.
+    ///
+    /// A block has the date of its signer's ledger, so the span begins with the last change that is known to be as early.
+    pub fn pardon_since(&mut self, since_ms: u64) {
+        let added = self.releases().map(|(_, it)| it.added_ms);
+        let changes = self.channels().map(|(_, it)| it.promoted_ms).chain(added);
+        self.amnesty_from_ms = Some(changes.filter(|it| *it <= since_ms).max().unwrap_or(0));
     }
 
     /// Stops a key for good.

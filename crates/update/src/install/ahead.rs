@@ -125,11 +125,10 @@ impl Job<'_> {
     /// Returns false if another plan is needed.
     fn fetch_all(
         &mut self,
-        Fitted { plan, download, .. }: &Fitted,
+        fitted @ Fitted { plan, .. }: &Fitted,
         supply: &mut dyn Supply,
     ) -> Result<bool, Error> {
-        download.prepare(self.disk, self.release.manifest())?;
-        supply.start(download, &Download::folder(self.disk))?;
+        self.start_download(fitted, supply)?;
         self.pace.start(Phase::Downloading, 0);
         let mut to_come = plan.generations.clone();
         loop {

@@ -87,6 +87,12 @@ pub(crate) trait Supply {
 
     /// Stops fetching and serving, and lets go of `output`.
     fn end(&mut self);
+
+    /// The same before a [`start`](Self::start), where the disk has room to spare. It may go on trading meanwhile, and the
+    /// next fetch also serves the `kept` generations.
+    fn carry_on(&mut self, _kept: &[u32]) {
+        self.end();
+    }
 }
 
 #[derive(Default)]
@@ -231,14 +237,20 @@ impl Download {
         Ok(self.surplus(disk)?.is_disjoint(&names(disk, manifest.objects())))
     }
 
-    /// Makes way for this download. Whatever it shares with an earlier one stays.
-    pub(super) fn prepare(&self, disk: &Disk, manifest: &Manifest) -> Result<(), Error> {
+    /// Makes way for this download. Whatever it shares with an earlier one stays, and so do the `kept` generations.
+    pub(super) fn prepare(
+        &self,
+        disk: &Disk,
+        manifest: &Manifest,
+        kept: &[u32],
+    ) -> Result<(), Error> {
         if Self::begun(disk, manifest)?.as_ref() == Some(self) {
             return Ok(());
         }
         // A short disk has been [drained](super::short_disk) of all that may go.
         if self.held_max.is_none() {
-            self.surplus(disk)?.iter().try_for_each(|path| disk.remove_own(path))?;
+            let kept = names(disk, kept.iter().filter_map(|&it| manifest.object(it)));
+            self.surplus(disk)?.difference(&kept).try_for_each(|path| disk.remove_own(path))?;
         }
         disk.make_own_folder(&disk.own(FOLDER))?;
         // The next run must not fetch again what this one has applied and deleted.

@@ -37,6 +37,8 @@ pub(super) struct Fitted {
     pub(super) noted_bytes: u64,
     /// Generations that are here, and that are applied and deleted before `download` begins.
     pub(super) drained: Vec<u32>,
+    /// All the release's generations that are here.
+    pub(super) held: Vec<u32>,
     /// New files, folders and links.
     pub(super) inodes: u64,
 }
@@ -90,6 +92,7 @@ impl Job<'_> {
             made_bytes,
             noted_bytes,
             drained,
+            held: held.into(),
             inodes,
         })
     }

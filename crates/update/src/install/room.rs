@@ -180,6 +180,16 @@ impl Job<'_> {
         Ok(self.room()?.saturating_sub(self.bytes_of_notes()).min(self.disk_max))
     }
 
+    /// Whether the plan fits, and keeps to the player's limit, even if no object that is here is deleted.
+    pub(super) fn spares_the_held(&self, fitted: &Fitted) -> Result<bool, Error> {
+        let Fitted { download, made_bytes, noted_bytes, .. } = fitted;
+        let to_come = download.size().saturating_sub(download.bytes_of_its_own(self.disk)?);
+        let taken = || Ok::<_, Error>(staged_bytes(self.disk)? + download.bytes_here(self.disk)?);
+        Ok(download.held_max.is_none()
+            && made_bytes + to_come + noted_bytes + self.bytes_of_notes() + SLACK <= self.room()?
+            && (self.disk_max == u64::MAX || made_bytes + to_come + taken()? <= self.disk_max))
+    }
+
     /// Rot needs room of its own. So it must be known before the download, unless the whole game could be made afresh.
     pub(super) fn hashes_first(&self, wishes: &Wishes) -> Result<bool, Error> {
         let build = &self.release.index().build;

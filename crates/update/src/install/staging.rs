@@ -61,12 +61,38 @@ impl Job<'_> {
             && reading::children(&disk.stage())?.is_empty()
             && download.spares_all(disk, manifest)?
         {
-            download.prepare(disk, manifest)?;
+            download.prepare(disk, manifest, &[])?;
             let held = Download::generations_held(disk, manifest, self.pace)?;
             supply.start(&download, &Download::folder(disk))?;
             self.guess = Some((download, held));
         }
         Ok(())
+    }
+
+    /// With room to spare, the release's other objects stay for other players, and so does the place in the swarm.
+    pub(super) fn start_download(
+        &self,
+        fitted: &Fitted,
+        supply: &mut dyn Supply,
+    ) -> Result<(), Error> {
+        let kept = self.spares_the_held(fitted)?.then_some(&fitted.held[..]);
+        match kept {
+            Some(kept) => supply.carry_on(kept),
+            None => supply.end(),
+        }
+        fitted.download.prepare(self.disk, self.release.manifest(), kept.unwrap_or_default())?;
+        let mut download = fitted.download.clone();
+        // Origins introduce those of one payload to each other, and first installs need this player most.
+        if download.payload != 0 && kept.is_some_and(|it| self.is_most_of_the_whole_build(it)) {
+            download.payload = 0;
+        }
+        supply.start(&download, &Download::folder(self.disk))
+    }
+
+    fn is_most_of_the_whole_build(&self, held: &[u32]) -> bool {
+        let whole = self.release.index().route_from(None, self.release.manifest().layout());
+        held.iter().filter(|it| whole.generations.contains(it)).count() * 2
+            > whole.generations.len()
     }
 
     /// A step for a file that is rewritten in place is tried too,
@@ -91,9 +117,7 @@ impl Job<'_> {
             (is_saved, memory) = (true, MEMORY_MAX);
         }
         if !is_saved && self.guess.take().is_none_or(|(guess, _)| guess != *download) {
-            supply.end();
-            download.prepare(disk, self.release.manifest())?;
-            supply.start(download, &Download::folder(disk))?;
+            self.start_download(fitted, supply)?;
         }
         let total = steps.iter().map(|step| step.written_bytes()).sum();
         let phase = if is_saved { Phase::Applying } else { Phase::Downloading };

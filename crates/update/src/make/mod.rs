@@ -216,7 +216,21 @@ impl Recipe {
         let index = self.bytes_of(&index, &layout, parts, &maker.old);
         let manifest =
             Manifest::sign_objects(&objects, &index, self.salt, block_len, terms, publisher)?;
+        self.warn_of_another_swarm(&manifest);
         Release::maybe_sealed(manifest, self.seal)
+    }
+
+    /// Other keys are a choice that the studio knows it has made.
+    fn warn_of_another_swarm(&self, new: &Manifest) {
+        let terms = |it: &Manifest| (it.terms().open, it.terms().key_interval, it.terms().max_skew);
+        let base =
+            self.base.as_ref().map(|it| it.release.manifest()).filter(|it| it.has_game_swarm());
+        if base.is_some_and(|it| terms(it) != terms(new)) {
+            tracing::warn!(
+                "--open, --key-interval or --max-skew differs from the base's, so players who change over \
+                 begin a new swarm"
+            );
+        }
     }
 
     /// It has no kept files, no payloads and no history yet.

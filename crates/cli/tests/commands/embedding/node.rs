@@ -110,3 +110,24 @@ fn a_half_updated_game_is_finished_before_a_damaged_ticket_is_refused() {
         crate::updates::assert_holds(&launch, "game", "v2");
     }
 }
+
+#[test]
+#[ignore = "needs scripts/test-embedding"]
+fn a_lingering_job_fetches_the_next_release_and_installs_it_when_told() {
+    let script = r#"
+        const job = patchswarm.update({ ...usual, manifest: "live.channel", path: "game", linger_s: 600 });
+        const seen = [];
+        for await (const { kind } of job.events()) {
+            if (kind !== "saved" && kind !== "fetched") continue;
+            seen.push(kind);
+            [promote, job.install, job.stop][seen.length - 1]();
+        }
+        assert.deepEqual(seen, ["saved", "fetched", "saved"]);"#;
+    let launch = channels::studio("--open");
+    channels::promote(&launch, 1, "");
+    let _origin = channels::origin(&launch, "r1/public", "--also r2/public");
+    let promote = format!("{BINARY} {}", channels::promotion(2, channels::LIVE));
+    let import = r#"import { execSync } from "node:child_process";"#;
+    run(&launch, &format!("{import} const promote = () => execSync({promote:?});{script}"));
+    crate::updates::assert_holds(&launch, "game", "v2");
+}

@@ -1,11 +1,12 @@
 //! A player's objects: each is `HH/HASH.partial` until all are verified and synced, and `HH/HASH` only then.
 
-use std::path::Path;
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
-use patchswarm_trust::{Identity, Manifest};
+use patchswarm_trust::{Digest, Identity, Manifest};
 
 use super::{Name, ObjectFolder, Owner};
 use crate::Error;
@@ -66,6 +67,7 @@ impl ObjectDownload {
             if give_up() {
                 return Ok(Attempt::Abandoned);
             }
+            folder.find_partial_objects()?;
             folder.trim(size)?;
             // Where this is refused, the change time is left to go by.
             folder.finish_writing(SystemTime::now() - BACKDATING).ok();
@@ -116,6 +118,22 @@ impl ObjectDownload {
         self.folder.hand_over()?;
         *self.lock() = None;
         Ok(true)
+    }
+
+    /// Lets the next release's download open the folder, while blocks go on coming for this one. No save may follow.
+    pub(crate) fn make_way(&self) {
+        *self.lock() = None;
+    }
+
+    /// The objects that have a file here, whichever release they are of.
+    pub(crate) fn objects_present(&self) -> Result<HashSet<Digest>, Error> {
+        let mut present = HashSet::new();
+        for folder in files::children(self.output())?.iter().filter(|it| it.is_dir()) {
+            let hash = |it: PathBuf| it.file_stem()?.to_str()?.parse::<Digest>().ok();
+            // Such as `lost+found`, which holds no objects.
+            present.extend(files::children(folder).into_iter().flatten().filter_map(hash));
+        }
+        Ok(present)
     }
 
     pub(crate) fn is_handed_over(&self) -> bool {

@@ -81,12 +81,31 @@ impl ObjectFolder {
             syncs: Syncs::default(),
             bad_sectors: BadSectors::default(),
         };
-        for generation in folder.wanted().filter(|_| owner == Owner::Player) {
-            if super::names::exists(&folder.place(generation, Name::Partial))? {
-                *folder.name_of(generation) = Name::Partial;
-            }
+        if owner == Owner::Player {
+            folder.find_partial_objects()?;
         }
         Ok(folder)
+    }
+
+    /// An earlier run has left some. So may the last release's download, which goes on until this one takes over.
+    fn find_partial_objects(&self) -> Result<(), Error> {
+        for generation in self.wanted() {
+            let mut name = self.name_of(generation);
+            if *name == Name::Own && super::names::exists(&self.place(generation, Name::Partial))? {
+                *name = Name::Partial;
+                self.close(generation);
+            }
+        }
+        Ok(())
+    }
+
+    /// For a player's object that another release's download may have begun, or saved.
+    fn open_under_either_name(&self, generation: u32, name: &mut Name) -> io::Result<File> {
+        let other = if *name == Name::Own { Name::Partial } else { Name::Own };
+        match files::if_present(self.place(generation, *name).open(Access::Read))? {
+            Some(file) => Ok(file),
+            None => self.place(generation, other).open(Access::Read).inspect(|_| *name = other),
+        }
     }
 
     fn wanted(&self) -> impl Iterator<Item = u32> {
@@ -150,7 +169,7 @@ impl ObjectFolder {
         let place = self.place(generation, *name);
         let file = Arc::new(match (writable, self.owner) {
             (true, _) => self.open_to_write(&place, generation)?,
-            (false, Owner::Player) => place.open(Access::Read)?,
+            (false, Owner::Player) => self.open_under_either_name(generation, &mut name)?,
             // A studio may link to an earlier release's objects. What is read is hashed before it counts.
             (false, Owner::Source(_)) if place.metadata()?.is_file() => {
                 files::patiently(|| File::open(&*place))?
