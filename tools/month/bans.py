@@ -64,6 +64,17 @@ def play(world: World) -> None:
     until(game.list_file, "a list that bars her", pause_s=0.2)
     Path("eve/paks/world.pak").unlink()
     game.refused("eve", "eve", "banned")
+    # A program that ignores the list is turned away by the running origins, and gets only what the CDN gives anybody.
+    world.hide("list")
+
+    def is_turned_away() -> bool:
+        update = game.begin("eve")
+        saved = game.finish("eve", update, "1.0")
+        Path("eve/paks/world.pak").unlink()
+        return saved["swarm_bytes"] < 100_000 and bool(update.said("turned_away"))
+
+    until(is_turned_away, "the origins' refusal of her ticket")
+    world.hide("list", False)
 
     forge(game, "mallory")
     wait_for_the_ban(game, "mallory")

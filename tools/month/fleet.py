@@ -59,7 +59,7 @@ def play(world: World) -> None:
     seeders[3] = game.start_seeder("seeder-3", "eu")
     seeders[3].expect("progress", lambda it: it["verified_bytes"] == it["total_bytes"])
     # Its CDN gives no object, so that every byte has to come from a seeder.
-    world.hide_objects()
+    world.hide("objects")
     update = game.begin("newcomer", options="--ticket newcomer.ticket --unconfirmed")
     check(game.finish("newcomer", update, "1.0")["swarm_bytes"] >= 2 << 20, "the newcomer has found no seeder")
 

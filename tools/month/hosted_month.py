@@ -101,6 +101,9 @@ def play(world: World) -> None:
     game.update("steady", "1.2")
     an_engineer_leaves(game)
     crowd.wait_for_a_round()
+    pruned = game.job("prune --keep 2 --grace 0s")
+    check("1.1" in pruned["dropped"] and pruned["bytes"] >= MIB // 4, f"{pruned}")
+    crowd.wait_for_a_round()
     crowd.is_ending = True
     crowd.join()
     check(not crowd.failure, f"a player's update has failed: {crowd.failure}")

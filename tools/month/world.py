@@ -11,7 +11,7 @@ import time
 import urllib.error
 import urllib.request
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 from processes import Process, until
 
@@ -34,6 +34,10 @@ http {
         location /skyforge/objects/ {
             if (-f $document_root/no-objects) { return 404; }
             root .; proxy_pass http://127.0.0.1:9000/patches/skyforge/objects/; proxy_cache cdn;
+        }
+        location = /skyforge/live.channel.seeders {
+            if (-f $document_root/no-list) { return 404; }
+            root .; proxy_pass http://127.0.0.1:9000/patches/skyforge/live.channel.seeders;
         }
         location / { proxy_pass http://127.0.0.1:9000/patches/; proxy_cache cdn; }
     }
@@ -129,5 +133,6 @@ class World:
         """To them the records are down, while the CDN works."""
         call(f"mc admin user {'enable' if may else 'disable'} store server")
 
-    def hide_objects(self) -> None:
-        Path("no-objects").touch()
+    def hide(self, what: Literal["objects", "list"], is_hidden: bool = True) -> None:
+        """Has the CDN answer 404 for the game's objects, or for its list of seeders."""
+        Path(f"no-{what}").touch() if is_hidden else Path(f"no-{what}").unlink()

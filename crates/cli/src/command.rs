@@ -10,7 +10,7 @@ use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
 use crate::service::ServeArgs;
 use crate::studio::keys::{AmnestyArgs, GrantArgs, RevokeArgs};
-use crate::studio::named::{InitArgs, ListArgs, PushArgs, RepairArgs, RollbackArgs};
+use crate::studio::named::{InitArgs, ListArgs, PruneArgs, PushArgs, RepairArgs, RollbackArgs};
 use crate::studio::service::{AccountArgs, LaunchArgs, SeedersArgs};
 use crate::studio::{
     AmendArgs, ListSeedersArgs, PromoteArgs, RenewArgs, UnlockArgs, VouchArgs, WithdrawArgs,
@@ -35,6 +35,8 @@ pub(crate) enum Command {
     Rollback(RollbackArgs),
     /// Show the channels and releases in the game's store
     List(ListArgs),
+    /// Forget old releases, and delete the files in the store that no kept one needs
+    Prune(PruneArgs),
     /// Run a game's server: an origin with the service that gives tickets, or with --join a seeder
     Serve(ServeArgs),
     /// Show a launch's waits, seeders and bill, or change its least speed

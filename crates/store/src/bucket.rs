@@ -3,12 +3,14 @@
 use std::error::Error as _;
 use std::time::Duration;
 
+use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{
     Attribute, Attributes, BackoffConfig, Certificate, ClientOptions, GetOptions, GetRange,
-    ObjectStore, ObjectStoreExt, PutMode, PutOptions, RetryConfig, RetryError, UpdateVersion,
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions, RetryConfig, RetryError,
+    UpdateVersion,
 };
 use patchswarm_runtime::files;
 
@@ -209,6 +211,19 @@ impl Backend for Bucket {
         let found = found.map_err(|error| self.explain(&path, &error))?;
         let paths = found.common_prefixes.iter().chain(found.objects.iter().map(|it| &it.location));
         Ok(paths.filter(|it| **it != path).filter_map(Path::filename).map(String::from).collect())
+    }
+
+    fn files_under(&self, folder: &str) -> Result<Vec<(String, u64)>, Error> {
+        let path = self.path(folder)?;
+        let found = self.runtime.block_on(self.small.list(Some(&path)).try_collect::<Vec<_>>());
+        let found = found.map_err(|error| self.explain(&path, &error))?;
+        let named = |it: &ObjectMeta| {
+            Some((
+                format!("{folder}{}", it.location.as_ref().strip_prefix(path.as_ref())?),
+                it.size,
+            ))
+        };
+        Ok(found.iter().filter_map(named).collect())
     }
 }
 

@@ -128,6 +128,9 @@ impl Backend for Folder {
     fn delete(&self, name: &str) -> Result<(), Error> {
         let path = self.path(name);
         files::if_present(files::patiently(|| fs::remove_file(&path))).to("delete", &path)?;
+        // As in a bucket, an empty folder is gone. Those at the top stay, since others are about to write there.
+        let inner = path.ancestors().skip(1).take(name.matches('/').count().saturating_sub(1));
+        inner.map_while(|it| fs::remove_dir(it).ok()).for_each(drop);
         Ok(())
     }
 
@@ -138,6 +141,22 @@ impl Backend for Folder {
         }
         let name = |path: &PathBuf| Some(path.file_name()?.to_str()?.to_owned());
         Ok(files::children(&path)?.iter().filter_map(name).filter(|it| it != LOCK).collect())
+    }
+
+    /// No link is followed, since it may lead out of the store.
+    fn files_under(&self, folder: &str) -> Result<Vec<(String, u64)>, Error> {
+        let (mut found, mut folders) = (Vec::new(), vec![folder.to_owned()]);
+        while let Some(folder) = folders.pop() {
+            for name in self.children(&folder)?.iter().map(|it| format!("{folder}/{it}")) {
+                let path = self.path(&name);
+                match files::if_present(path.symlink_metadata()).to("read", &path)? {
+                    Some(it) if it.is_dir() => folders.push(name),
+                    Some(it) if it.is_file() => found.push((name, it.len())),
+                    _ => {}
+                }
+            }
+        }
+        Ok(found)
     }
 }
 

@@ -94,6 +94,7 @@ trait Backend: std::fmt::Debug + Send + Sync {
     fn put(&self, name: &str, bytes: Vec<u8>) -> Result<(), Error>;
     fn delete(&self, name: &str) -> Result<(), Error>;
     fn children(&self, folder: &str) -> Result<Vec<String>, Error>;
+    fn files_under(&self, folder: &str) -> Result<Vec<(String, u64)>, Error>;
 }
 
 impl Store {
@@ -200,6 +201,11 @@ impl Store {
         let mut names = self.backend.children(folder)?;
         names.sort();
         Ok(names)
+    }
+
+    /// The whole name and the length of every file at any depth in `folder`, in no order.
+    pub fn files_under(&self, folder: &str) -> Result<Vec<(String, u64)>, Error> {
+        self.backend.files_under(checked(folder)?)
     }
 
     /// What has been moved since the store was opened.

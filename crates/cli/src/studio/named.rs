@@ -136,6 +136,24 @@ pub(crate) struct RollbackArgs {
 }
 
 #[derive(Debug, Args)]
+pub(crate) struct PruneArgs {
+    /// How many of the latest releases to keep, besides those that a channel serves
+    #[arg(long, value_name = "N")]
+    keep: usize,
+    /// Also keep each release for this long after it has left its last channel
+    #[arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration)]
+    grace: Duration,
+    /// Only say what would be deleted
+    #[arg(long)]
+    dry_run: bool,
+    /// The game's publisher.key
+    #[arg(long, value_name = "FILE", default_value = PUBLISHER_KEY)]
+    publisher_key: PathBuf,
+    #[command(flatten)]
+    pub(crate) common: CommonArgs,
+}
+
+#[derive(Debug, Args)]
 pub(crate) struct RepairArgs {
     /// A channel or a manifest of the game; leave it out for a game in a store
     manifest: Option<PathBuf>,
@@ -209,6 +227,30 @@ pub(crate) fn init(args: &InitArgs) -> Result<(), Failure> {
     answer(format_args!("settings   {}", shown(&settings.path)))?;
     done.imported.iter().try_for_each(|name| answer(format_args!("imported   {name}")))?;
     done.key_files.iter().try_for_each(|path| answer(format_args!("secret     {}", shown(path))))
+}
+
+pub(crate) fn prune(args: &PruneArgs) -> Result<(), Failure> {
+    crate::log::install_for_warnings();
+    let (&PruneArgs { keep, grace, dry_run, .. }, mut store) =
+        (args, NamedStore::open(Some(&args.common.config))?);
+    let done = named::prune(
+        &mut store,
+        named::Prune { keep, grace, dry_run },
+        &files::read_key(&args.publisher_key)?,
+    )?;
+    if args.common.json {
+        let mut event = json!(done);
+        (event["event"], event["dry_run"]) = ("pruned".into(), dry_run.into());
+        return answer(event);
+    }
+    let [dropped, deleted] =
+        if dry_run { ["to drop   ", "to delete "] } else { ["dropped   ", "deleted   "] };
+    done.dropped.iter().try_for_each(|it| answer(format_args!("{dropped} {it}")))?;
+    done.abandoned
+        .iter()
+        .try_for_each(|it| answer(format_args!("{dropped} the unfinished push of {it}")))?;
+    answer(format_args!("{deleted} {} files, {}", done.files, HumanBytes(done.bytes)))?;
+    answer(format_args!("kept       {} releases", done.kept))
 }
 
 pub(crate) fn push(args: PushArgs) -> Result<(), Failure> {

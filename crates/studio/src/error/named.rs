@@ -148,7 +148,7 @@ pub enum NamedError {
     #[error(
         "{cause}; the store has the rollback, so confirm it with `patchswarm rollback {channel} --release {version}`"
     )]
-    RollbackUnconfirmed { cause: Box<super::Error>, channel: String, version: String },
+    RollbackUnconfirmed { cause: Box<crate::Error>, channel: String, version: String },
     #[error("the game has a channel called {0}, and no other may differ from that only in case")]
     ChannelCase(String),
     #[error("{} exists already; delete it, or give --config another name", .0.display())]
@@ -170,6 +170,10 @@ pub enum NamedError {
         "this game has a service, which its players would lose; give --records and the options of its login again"
     )]
     HasAService,
+    #[error(
+        "no file has been deleted, since the old releases are not yet known to be dropped everywhere: {0}"
+    )]
+    PruneUnconfirmed(Box<super::Error>),
     #[error(
         "a game with no origin needs a direct URL, where players confirm each release past any cache; give \
          `init` --direct or --origin, and keep `direct` in the settings"
@@ -216,6 +220,7 @@ impl NamedError {
                 Code::Conflict
             }
             Self::RollbackUnconfirmed { cause: error, .. }
+            | Self::PruneUnconfirmed(error)
             | Self::Unpublished(error)
             | Self::WithdrawalUnstored(error, _) => error.code(),
             Self::DamagedLedger(_) | Self::NoAdmissionKey => Code::Manifest,

@@ -15,7 +15,7 @@ use crate::change::{Copies, Home, Swap};
 use crate::error::{Error, NamedError};
 
 /// So many requests to a store are on their way at once.
-const LANES: usize = 8;
+pub(crate) const LANES: usize = 8;
 
 /// An open store, as the home of its game's ledger.
 #[derive(Debug)]
