@@ -11,8 +11,9 @@ use patchswarm_net::wire::Note;
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{Filing, Finding, Lane, Listed, Message, SHARDS, Way};
 use patchswarm_trust::{
-    Block, Change, Digest, Entry, EntryKind, Game, Giver, Identity, Layout, Listing, Manifest,
-    Object, PatchKind, PeerId, Proof, Standing, Statement, Survey, Terms, Ticket, Voucher,
+    Block, Change, Digest, Entry, EntryKind, Game, Giver, Identity, Layout, ListNotes,
+    ListedSeeder, Listing, Manifest, Object, PatchKind, PeerId, Proof, SeederList, Standing,
+    Statement, Survey, Terms, Ticket, Voucher,
 };
 
 use crate::rig::{ADMISSION, Flaw, Launch, ORIGIN, PUBLISHER, Rig, id, identity};
@@ -25,6 +26,7 @@ const NOTE: u8 = 3;
 const EVIDENCE: u8 = 4;
 const KEY_TEXT: u8 = 5;
 const STATEMENT: u8 = 6;
+const SEEDERS: u8 = 7;
 
 static LAUNCH: LazyLock<Launch> = LazyLock::new(|| Launch::of_generations(3));
 
@@ -47,9 +49,30 @@ pub fn run(input: &[u8]) {
         [NOTE, bytes @ ..] => note(bytes),
         [EVIDENCE, bytes @ ..] => evidence(bytes),
         [STATEMENT, bytes @ ..] => statement(bytes),
+        [SEEDERS, bytes @ ..] => seeders(bytes),
         [KEY_TEXT, text @ ..] => key_text(&String::from_utf8_lossy(text)),
         _ => {}
     }
+}
+
+/// The input is signed first, so that the checks behind the signature are reached.
+fn seeders(bytes: &[u8]) {
+    let signature = SigningKey::from_bytes(&identity(ADMISSION).to_bytes()).sign(bytes);
+    let file = [bytes, &signature.to_bytes()].concat();
+    if let Ok(list) = SeederList::from_bytes(&file) {
+        assert_eq!(list.to_bytes(), file);
+        assert!(list.regions().iter().flatten().all(|it| list.find(&it.key).is_some()));
+        assert!(
+            list.name_of(list.regions().len()).is_none() && (list.bars_any() || !list.bars(b""))
+        );
+    }
+}
+
+fn unsigned_list(notes: ListNotes) -> Vec<u8> {
+    let seeder = ListedSeeder { key: id(2), address: ([127, 0, 0, 1], 1).into() };
+    let file =
+        SeederList::sign_with(vec![vec![seeder]], notes, &identity(ADMISSION)).unwrap().to_bytes();
+    file[..file.len() - 64].into()
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
@@ -72,6 +95,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
         tagged(KEY_TEXT, LAUNCH.ticket(2).to_string()),
         tagged(KEY_TEXT, identity(2).to_text()),
         tagged(KEY_TEXT, id(2).to_string()),
+        tagged(SEEDERS, unsigned_list(ListNotes::default())),
+        tagged(
+            SEEDERS,
+            unsigned_list(ListNotes { names: vec!["eu".into()], barred: vec![[1; 8]] }),
+        ),
         tagged(KEY_TEXT, "nts://[::1]:4460"),
     ];
 

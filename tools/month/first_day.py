@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from game import SERVICES, Game, noise
@@ -121,7 +122,8 @@ def only_new_tickets_wait_for_the_records(game: Game) -> None:
 def a_flood_is_limited(game: Game) -> None:
     token, peer = game.world.login.token("greedy"), game.key_of("laptop")
     until(lambda: game.ticket(token, peer)[0] == 429, "a limit on one account", pause_s=0)
-    until(lambda: game.ticket("junk", peer)[1]["error"] == "rate_limited", "a limit on one host", pause_s=0)
+    with ThreadPoolExecutor(32) as crowd:
+        until(lambda: 429 in crowd.map(lambda _: game.ticket("junk", peer)[0], range(128)), "a limit on one host", pause_s=0)
     check(game.operate("launch")["tickets"]["rate_limited"] >= 2, "the operator is locked out, or is not told")
 
 

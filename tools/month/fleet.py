@@ -17,11 +17,15 @@ def players_install(game: Game, names: list[str]) -> None:
         check(game.finish(name, update, "1.0")["swarm_bytes"] > 0, f"{name} got nothing from the swarm")
 
 
+def wait_for_exactly(game: Game, keys: list[str]) -> None:
+    until(lambda: sorted(game.listed()) == sorted(keys), f"a list of just these {len(keys)} seeders", pause_s=0.2)
+
+
 def play(world: World) -> None:
     game = Game(world)
     game.init()
     game.push("1.0", None, {"paks/world.pak": noise(2 << 20)})
-    game.start_origins("--up-mbit 8")
+    game.start_origins()
     # A seeder has threads for every core that it may use.
     cores = sorted(os.sched_getaffinity(0))
     seeders = [
@@ -30,16 +34,15 @@ def play(world: World) -> None:
     ]
     game.wait_for_seeders(SEEDERS)
     keys = [it.expect("started")["peer"] for it in seeders]
-    check(sorted(game.listed()) == sorted(keys), "the list has other keys")
-    check(len(game.operate("seeders", 1)["seeders"]) > SEEDERS // 2 + 25, "the servers do not share their seeders")
+    wait_for_exactly(game, keys)
+    until(lambda: len(game.operate("seeders", 1)["seeders"]) == SEEDERS, "the other server's word of them all", pause_s=0.2)
     players_install(game, [f"first-{it}" for it in range(8)])
     game.launch_when(lambda it: it["bill"]["seeder_bytes"] > 4 << 20, "the seeders' bill")
 
     for seeder in seeders[::2]:
         seeder.kill()
     players_install(game, [f"second-{it}" for it in range(8)])
-    game.wait_for_seeders(SEEDERS // 2)
-    check(sorted(game.listed()) == sorted(keys[1::2]), "the list has not kept exactly those that live")
+    wait_for_exactly(game, keys[1::2])
     game.launch_when(lambda it: it["seeders"]["lost"] == SEEDERS // 2, "the count of lost seeders")
 
     # With a new token the fleet stays, and the revoked one cannot return under a new key.
@@ -47,8 +50,7 @@ def play(world: World) -> None:
     Path("keys/join.token").write_text(noise(32).hex())
     run(f"seeders --revoke {keys[1]}")
     check("(revoked)" in seeders[1].end(4), "the revoked seeder does not say why it has ended")
-    game.wait_for_seeders(SEEDERS // 2 - 1)
-    check(keys[1] not in game.listed(), "the revoked seeder is listed")
+    wait_for_exactly(game, keys[3::2])
     run("serve --join https://eu.example.com:7443 --token-file stolen.token --state thief", 4)
 
     # A newcomer has a ticket, and has never met a seeder. The ledger has no direct URL, so nobody could confirm an install.

@@ -101,6 +101,7 @@ def play(world: World) -> None:
     game.update("steady", "1.2")
     an_engineer_leaves(game)
     crowd.wait_for_a_round()
+    game.key = "keys/publisher.key"
     pruned = game.job("prune --keep 2 --grace 0s")
     check("1.1" in pruned["dropped"] and pruned["bytes"] >= MIB // 4, f"{pruned}")
     crowd.wait_for_a_round()

@@ -290,7 +290,9 @@ impl Words {
             }
             Self::GetLedger(offset) => Message::GetLedger { offset },
             Self::GetReceipt => Message::GetReceipt,
-            Self::GetVoucher(last) => Message::GetVoucher { period: 0, last: last.map(|it| it.signed(rig)) },
+            Self::GetVoucher(last) => {
+                Message::GetVoucher { period: 0, last: last.map(|it| it.signed(rig)) }
+            }
             Self::Voucher(count) => Message::Voucher(count.signed(rig)),
             Self::Bookkeepers(lot, hops) => Message::Bookkeepers(vec![Way { lot, hops }; SHARDS]),
             Self::Filing(count, has_ticket, wants_clearing, path) => {

@@ -13,8 +13,8 @@ use crate::s3::{Fate, Server};
 
 const ALL_OLD: &str = "prune --keep 0 --grace 0s";
 
-/// The length of the file that each build has for itself.
-const OWN_LEN: usize = 100_000;
+/// The length of the file that each build has for itself. It is small, so that the next still shares its object.
+const OWN_LEN: usize = 4000;
 
 /// A game on a CDN alone, whose changes need no origin's receipt.
 fn game(server: Option<Server>) -> Game {

@@ -39,7 +39,6 @@ impl Api {
                 "this account is not admitted to that channel",
             ));
         }
-        self.accounts.check_key(&player.account).map_err(|_| Refusal::rate_limited())?;
         let (ledger, rules) =
             (service.ledger()?, service.records.fresh_rules().ok_or_else(Refusal::records_down)?);
         let (id, now_ms) = (rules.id_of(&player.account), unix_ms());
@@ -49,6 +48,7 @@ impl Api {
                 "this account is banned from the game's downloads; ask the studio's support",
             ));
         }
+        self.accounts.check_key(&player.account).map_err(|_| Refusal::rate_limited())?;
         let (expires_ms, most) =
             (GameGrant::usual_expiry_ms(now_ms), login.settings.machines.get());
         let account = id.clone();
