@@ -133,6 +133,8 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 ## For the studio
 
 - [Shipping through a store](the-store.md)
+- [The studio's service](the-studios-service.md)
+- [Pruning a store](pruning.md)
 - [Updating an installed game](updates.md)
 - [A shorter manual](a-shorter-manual.md)
 - [A release as a folder of objects](a-folder-of-objects.md)

@@ -903,6 +903,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | B51 | mended |
 | S3 | [An origin whose system wrongly calls its clock synchronised is believed](a-time-service-does-not-notice-a-freeze.md) | new | mended |
 | S3 | [An origin with a new key reported that a release had ended](a-new-origin-key-reports-an-ended-release.md) | new | mended |
+| S3 | [An update failed between the steps of a revocation](an-update-failed-between-the-steps-of-a-revocation.md) | new | mended |
 | S3 | [An update said `saved` and then failed, and `saved` left bytes out](an-update-failed-after-saved.md) | new | mended |
 | S3 | [An update that has a mirror did not say that the origins speak another version](an-update-with-a-mirror-hides-another-version.md) | new | mended |
 | S3 | [An update that was aimed at the wrong folder left its pin there](the-wrong-folder-got-a-pin.md) | new | mended |

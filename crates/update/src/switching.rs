@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{self as runtime, ChannelCopy, Controls, Manifest, UnconfirmedReason};
-use patchswarm_trust::{Cohort, Followed, Ticket};
+use patchswarm_trust::{Cohort, Draft, Followed, Ticket};
 
 use crate::install::{POLL, Pace};
 use crate::origins::is_superseded;
@@ -14,6 +14,9 @@ use crate::{Error, Release, Report};
 
 /// Between tries at a release that may still be on its way to the web server.
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+/// The two steps of a revocation are seconds apart while every origin answers. Some channels get no release again.
+const REISSUE_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// The key intervals between readings of the channel while a ticket is awaited, as during a download.
 const CHANNEL_ROUND: u32 = 6;
@@ -37,8 +40,25 @@ pub(crate) fn for_seed(
     }
 }
 
-/// The release that the channel names now, if that is another.
+/// The release that the channel names now, if that is another. A revocation withdraws a release in one step and signs its
+/// build again in the next, which this waits for.
 pub(crate) fn successor(manifest: &Manifest, pace: &Pace) -> Option<Manifest> {
+    let reason = manifest.withdrawal().or(pace.withdrawn.get().map(String::as_str));
+    let (since, found) = (Instant::now(), other_release(manifest, pace));
+    if found.is_some() || manifest.followed().is_none() || reason != Some(Draft::REISSUE_REASON) {
+        return found;
+    }
+    tell_of_a_wait(&"the studio is replacing a key", pace);
+    while since.elapsed() < REISSUE_WAIT_MAX {
+        wait_for(RETRY_PAUSE / 2, pace, || None::<()>).ok()?;
+        if let Some(found) = other_release(manifest, pace) {
+            return Some(found);
+        }
+    }
+    None
+}
+
+fn other_release(manifest: &Manifest, pace: &Pace) -> Option<Manifest> {
     let now = latest(manifest, look(manifest, pace))?;
     let live = now.live().ok().filter(|live| *live != manifest.id())?;
     telling_of_silence(pace, || loader_for(manifest, &pace.controls).release(&now, live)).ok()

@@ -162,6 +162,23 @@ fn revoking_another_key_does_not_sign_a_granted_keys_release_unasked() {
 }
 
 #[test]
+fn an_update_between_the_two_steps_waits_for_the_second() {
+    let game = game_with_a_grant();
+    let _origin = game.origin(&["live"]);
+    push_as_ci(&game, "1.1");
+    let line = format!("revoke {}", key_in(&game.launch, "keys/admission.key"));
+    let keep = format!("--keep {:.16}", live_patch(&game, "live"));
+    game.start(&line).expect_failure(5, &keep);
+    let (url, pin) = (&game.url, &game.pin);
+    let mut update =
+        game.start(&format!("update {url}/live.channel --install game --publisher {pin} --json"));
+    update.expect("unconfirmed");
+    game.succeed(&format!("{line} {keep}"));
+    update.expect_success();
+    crate::updates::assert_holds(&game.launch, "game", "v1.1");
+}
+
+#[test]
 fn a_sealed_release_goes_on_under_a_new_origins_key_and_admission_key() {
     let game = game_with_a_grant();
     let mut origin = game.origin(&["live"]);
