@@ -1,6 +1,6 @@
 # A game keeps the proofs of every past release
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent test of the core.
 
@@ -12,6 +12,6 @@ Found as new. Severity S3. Open.
 
 **What was tried.** Deleting the proofs of all but the last three releases. An independent test then resumed a beta after three hotfixes, with no origin in reach, and its culprit was let in again: a list without proofs lapses. That breaks promise 4b, so the change was undone.
 
-**What to try.** A withdrawn release's proofs can go. Any other may run again, and keys alone will not do for it: promise 3b lets nobody stay shut out without a proof, and 4b lets nobody back in.
+**Fix.** A game's releases now share their proofs, and each [lapses](../../docs/protocol/swarms.md#expulsions) after 90 days and is deleted.
 
-**Still open.** A game's state folder keeps the proofs of every release that it has fetched, up to 50 MB for each heavily attacked one. The expected failure is `the_proofs_of_old_releases_do_not_pile_up`.
+**Still open.** A state folder keeps the proofs of every plain patch that it has fetched, up to 50 MB for each heavily attacked one. The expected failure is `the_proofs_of_old_releases_do_not_pile_up`.

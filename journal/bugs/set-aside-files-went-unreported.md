@@ -10,7 +10,7 @@ Found as new. Severity S3. Mended.
 
 **Fix.** These reports have no limit, since there is at most one for each file.
 
-**Test.** `a_late_reader_is_told_of_every_file_that_was_set_aside` in `crates/update/src/updater.rs`, which fails without the fix.
+**Test.** `a_late_reader_is_told_of_every_file_that_was_set_aside` in `crates/update/src/updater/mod.rs`, which fails without the fix.
 
 **Cost.** Two paths in memory for each such file, until the report is read.
 

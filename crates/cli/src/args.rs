@@ -340,7 +340,6 @@ impl PeerArgs {
             root: None,
             listen: self.listen,
             host: None,
-            swarms: None,
             proofs_in: None,
             is_replaced: false,
             keeper: None,

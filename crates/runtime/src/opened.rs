@@ -8,12 +8,9 @@ use patchswarm_protocol::{Machine, Now, Settings, Stored};
 use patchswarm_trust::{Digest, Ticket};
 use tokio::sync::oneshot;
 
-use crate::clock::Clock;
 use crate::patch::{Custody, Found};
-use crate::record::Record;
 use crate::report::Reports;
-use crate::state::{Kept, State};
-use crate::swarms::Inbox;
+use crate::state::State;
 use crate::{Controls, Ending, Error, Options};
 
 /// Makes the state machine that the peer runs.
@@ -36,16 +33,6 @@ pub(crate) struct OpenedRelease {
     pub(crate) reports: Reports,
     /// Last, so that the files are let go of before the peer starts again.
     pub(crate) reply: Reply,
-}
-
-/// What a node has besides its first release.
-pub(crate) struct OpenedNode {
-    pub(crate) settings: Settings,
-    pub(crate) kept: Kept,
-    pub(crate) clock: Clock,
-    pub(crate) record: Record,
-    /// If further releases may join it.
-    pub(crate) inbox: Option<Inbox>,
 }
 
 /// `None` asks the peer to start again, since its node ended before it had joined.

@@ -10,7 +10,7 @@ use patchswarm_protocol::{ClockPolicy, Role};
 use patchswarm_trust::{Identity, Manifest, PeerId, Ticket, WebUrl};
 
 use crate::files::Place;
-use crate::{Asker, Error, GameKeeper, Host, Selected, Swarms, statements};
+use crate::{Asker, Error, GameKeeper, Host, Selected, statements};
 
 /// The bits a second that a limit or a pace may be. Below a few packets a second no link survives.
 pub const RATES: RangeInclusive<u64> = 32_000..=1_000_000_000_000;
@@ -45,8 +45,6 @@ pub struct Options {
     pub listen: Option<SocketAddr>,
     /// A port to share with the peers of other patches.
     pub host: Option<Host>,
-    /// Lets the peers of a game's releases trade as one, over the same links.
-    pub swarms: Option<Swarms>,
     /// For a server with a state folder for each release: the folder for the proofs that hold for all of a game's.
     pub proofs_in: Option<PathBuf>,
     /// For an origin: its server has been given a later release of the same game too. Players are told so.
@@ -183,7 +181,6 @@ impl Options {
             root: None,
             listen: None,
             host: None,
-            swarms: None,
             proofs_in: None,
             is_replaced: false,
             keeper: None,

@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 use crate::opened::Build;
 use crate::report::Reports;
 use crate::start;
+use crate::swarms::Swarms;
 use crate::{Code, Controls, Ending, Error, Options, Report, report_failure};
 
 /// A peer, running on threads of its own. Dropping it stops the peer and waits for that.
@@ -23,7 +24,13 @@ pub struct Peer {
 impl Peer {
     /// Returns at once. Bad options, like every later failure, come out of [`wait`](Self::wait).
     pub fn start(options: Options) -> Result<Self, Error> {
-        Self::start_with(options, |settings, now, _| Node::new(settings, now))
+        Self::start_in(None, options)
+    }
+
+    /// The same, but it trades as one with the other peers of these `swarms` that have releases of its game.
+    pub fn start_in(swarms: Option<&Swarms>, options: Options) -> Result<Self, Error> {
+        let build: Build = Box::new(|settings, now, _| Box::new(Node::new(settings, now)));
+        Self::spawn(options, swarms.cloned(), build)
     }
 
     /// Runs another state machine than the honest one. `build` is called on the thread that runs it,
@@ -33,6 +40,10 @@ impl Peer {
         build: impl FnOnce(Settings, Now, &Network) -> M + Send + 'static,
     ) -> Result<Self, Error> {
         let build: Build = Box::new(|settings, now, net| Box::new(build(settings, now, net)));
+        Self::spawn(options, None, build)
+    }
+
+    fn spawn(options: Options, swarms: Option<Swarms>, build: Build) -> Result<Self, Error> {
         let controls = Controls::new(options.limits, options.manners, options.goal);
         let (sender, reports) = Reports::new();
         let own_controls = controls.clone();
@@ -40,7 +51,7 @@ impl Peer {
             let _timers = crate::platform::FineTimers::start();
             let ((watcher, let_go), is_exiting) = (channel(), options.stop_on_signals);
             let player = options.is_a_lone_player().then(|| options.clone());
-            let run = start::run(options.clone(), build, own_controls, sender, watcher);
+            let run = start::run((options.clone(), swarms), build, own_controls, sender, watcher);
             let ending = start::on_a_runtime(&options, run).and_then(|ending| ending);
             // A refused manifest may be a stranger's, and a folder in use has a peer that works.
             if let (Some(player), Err(error)) = (&player, &ending)

@@ -13,15 +13,15 @@ use patchswarm_trust::{CHAIN_LEN_MAX, Identity, Manifest, PeerId, Ticket, Verify
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::clock::Clock;
-use crate::driver::{Driver, Links, Timer};
-use crate::opened::{Build, OpenedNode, OpenedRelease, Reply};
+use crate::driver::{Driver, Links, OpenedNode, Timer};
+use crate::opened::{Build, OpenedRelease, Reply};
 use crate::patch::{
     Attempt, Clear, Custody, Download, Found, GiveUp, ObjectDownload, Selected, Source,
 };
 use crate::record::Record;
 use crate::report::Reports;
 use crate::state::{Kept, Resume, State, is_any_unlisted};
-use crate::swarms::{Call, Entry, Inbox, Tenure};
+use crate::swarms::{Call, Entry, Inbox, Swarms, Tenure};
 use crate::workers::joined;
 use crate::{
     Act, Cleared, Controls, Ending, Error, KeeperSetup, Keepers, Options, Part, Report, Tell,
@@ -31,7 +31,7 @@ use crate::{
 const CHECKING_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) async fn run(
-    options: Options,
+    (options, swarms): (Options, Option<Swarms>),
     build: Build,
     controls: Controls,
     reports: Reports,
@@ -48,8 +48,12 @@ pub(crate) async fn run(
     let mut build = Some(build);
     loop {
         let (reply, answer) = Reply::new();
-        let opened =
-            open_off_thread(&options, (&controls, &reports, reply), watcher.clone()).await?;
+        let opened = open_off_thread(
+            (&options, swarms.clone()),
+            (&controls, &reports, reply),
+            watcher.clone(),
+        )
+        .await?;
         let Some((mut release, place)) = opened else { return Ok(Ending::Stopped) };
         reports.tell_of_set_aside(release.custody.patch().aside.take_untold());
         match place {
@@ -77,7 +81,7 @@ enum Place {
 
 /// Opening may hash a whole patch, and a signal must be heard meanwhile.
 async fn open_off_thread(
-    options: &Options,
+    (options, swarms): (&Options, Option<Swarms>),
     (controls, reports, reply): (&Controls, &Reports, Reply),
     watcher: Sender<Infallible>,
 ) -> Result<Option<(OpenedRelease, Place)>, Error> {
@@ -90,7 +94,7 @@ async fn open_off_thread(
         own_controls.is_stopped() || own_controls.wishes().leave
     };
     tokio::select! {
-        opened = tokio::task::spawn_blocking(move || open(&own_options, watcher, &stopped, owner)) => joined(opened),
+        opened = tokio::task::spawn_blocking(move || open((&own_options, swarms), watcher, &stopped, owner)) => joined(opened),
         never = report_checking(options, &hashed, reports) => match never {},
     }
 }
@@ -194,18 +198,18 @@ async fn report_checking(options: &Options, hashed: &AtomicU64, reports: &Report
 
 /// `None` if the peer was stopped meanwhile.
 fn open(
-    options: &Options,
+    (options, mut swarms): (&Options, Option<Swarms>),
     watcher: Sender<Infallible>,
     stopped: GiveUp,
     (controls, reports, reply): (Controls, Reports, Reply),
 ) -> Result<Option<(OpenedRelease, Place)>, Error> {
     ensure_usable(options)?;
-    let (options, state) = open_state(options, watcher, stopped)?;
+    let (options, state) = open_state(options, &mut swarms, watcher, stopped)?;
     let mut clock = Clock::new(options.clock_shift.as_deref())?;
     ensure_unexpired(&options, clock.read().now.wall_ms)?;
     let (identity, ticket) = credentials(&options, &state, &controls)?;
     // The journals take their room on the disk before the patch does.
-    let mut place = match options.swarms.as_ref().map(|it| it.enter(options.manifest.swarm())) {
+    let mut place = match swarms.map(|it| it.enter(options.manifest.swarm())) {
         Some(Entry::Guest(node)) => Place::In(node),
         Some(Entry::Founder(inbox)) => {
             open_node(&options, &state, (&identity, &ticket), clock, Some(inbox))?
@@ -259,25 +263,22 @@ fn open(
     Ok(Some((release, place)))
 }
 
-/// Also returns the options under what the folder has kept. They have [swarms](Options::swarms) only if the release can
-/// share a node.
+/// Also returns the options under what the folder has kept. The `swarms` stay only if the release can share a node.
 fn open_state(
     options: &Options,
+    swarms: &mut Option<Swarms>,
     watcher: Sender<Infallible>,
     stopped: GiveUp,
 ) -> Result<(Options, Arc<State>), Error> {
     let state = State::open(options.place(&options.state), &options.manifest)?.watched_by(watcher);
     let manifest = state.amended_manifest()?;
     // A server has a withdrawn release only to say so, which takes no part in a swarm.
-    let swarms = options
-        .swarms
-        .clone()
-        .filter(|_| manifest.has_game_swarm() && manifest.withdrawal().is_none());
+    swarms.take_if(|_| !manifest.has_game_swarm() || manifest.withdrawal().is_some());
     let state = Arc::new(match options.folder_of_proofs() {
         Some(top) => state.under(&manifest).keeping_culprits_in(top, swarms.is_some()),
         None => state.under(&manifest),
     });
-    let options = Options { manifest, swarms, ..options.clone() };
+    let options = Options { manifest, ..options.clone() };
     if let Part::Player { .. } = options.part
         && let Err(withdrawn) = ensure_not_withdrawn(&options.manifest, &state)
     {

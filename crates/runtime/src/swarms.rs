@@ -16,7 +16,7 @@ use crate::{Controls, Report};
 /// A player holds the manifests of so many releases that it does not fetch: both sides of a rollout.
 const COMPANIONS_MAX: usize = 2;
 
-/// Give a clone to each peer in [`Options::swarms`](crate::Options::swarms). Those whose releases are of one
+/// Start each peer [in](crate::Peer::start_in) the same. Those whose releases are of one
 /// [swarm](Manifest::swarm) then share their links, keys, checked blocks and culprits. They must have the same role and
 /// key, and the first chooses the port.
 #[derive(Clone, Default)]

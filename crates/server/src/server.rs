@@ -207,13 +207,13 @@ impl<'a> Server<'a> {
     pub(crate) fn run_peer(
         &self,
         serving: &Serving,
-        options: Options,
+        (swarms, options): (Option<&patchswarm_runtime::Swarms>, Options),
         keeper: &GameKeeper,
         site: Option<&Site>,
         mut observe: impl FnMut(&Report, &Controls),
     ) -> Result<(), patchswarm_runtime::Error> {
         let (patch, name) = (serving.patch, self.names_releases().then_some(serving.patch));
-        let mut peer = Peer::start(options)?;
+        let mut peer = Peer::start_in(swarms, options)?;
         let controls = peer.controls().clone();
         serving.also_steer(&controls);
         while let Some(report) = peer.next_report() {

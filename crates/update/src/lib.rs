@@ -46,7 +46,6 @@ mod error;
 pub mod format;
 mod heartbeat;
 mod install;
-mod lingering;
 mod location;
 mod make;
 mod mistake;

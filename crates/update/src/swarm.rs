@@ -334,14 +334,15 @@ impl Supply for Swarm<'_> {
         let linger = if self.lingers || self.awaits_key { Duration::MAX } else { Duration::ZERO };
         let asker = Asker::default();
         asker.keep_the_peer(!self.is_ready);
-        let mut peer = Peer::start(runtime::Options {
+        let options = runtime::Options {
             asker: Some(asker.clone()),
             part: Part::Player { output: output.into(), linger, repair: true },
             selected: Some(selected.clone()),
             stop_on_signals: false,
-            swarms: self.may_share_a_node().then(|| self.session.swarms.clone()),
             ..self.options.clone()
-        })?;
+        };
+        let mut peer =
+            Peer::start_in(self.may_share_a_node().then_some(&self.session.swarms), options)?;
         let (controls, pace) = (peer.controls().clone(), self.pace.clone());
         let ((ours, reports), received) = (mpsc::channel(), Arc::new(Mutex::default()));
         self.received.push(received.clone());

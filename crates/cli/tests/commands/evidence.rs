@@ -44,7 +44,8 @@ pub(crate) fn keep_proof_for(
     let payload = vec![0; manifest.layout().block_len_of(0)].into();
     let (block, header) = Block::sign(&manifest, cheat, 0, Coefficients::unit(0), payload);
     let admission = files::read_key(&launch.path(&format!("{out}/admission.key"))).unwrap();
-    let header = header.with_ticket(Arc::new(Ticket::issue(&manifest, &cheat.id(), &admission)));
+    let ticket = Ticket::issue(&manifest, &cheat.id(), &admission).naming(&manifest);
+    let header = header.with_ticket(Arc::new(ticket));
     let conviction = Proof::build(&manifest, &header, &block.payload, bytes).unwrap();
 
     let path = format!("{state}/evidence/{}", name_of_proof(cheat, &manifest));

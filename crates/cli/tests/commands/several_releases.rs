@@ -47,7 +47,8 @@ fn convict_somebody_in(launch: &Launch, release: &str) {
     let payload = vec![0; layout.block_len_of(0)].into();
     let (block, header) = Block::sign(&manifest, &cheat, 0, Coefficients::unit(0), payload);
     let admission = files::read_key(&launch.path("pub2/admission.key")).unwrap();
-    let header = header.with_ticket(Arc::new(Ticket::issue(&manifest, &cheat.id(), &admission)));
+    let header = header
+        .with_ticket(Arc::new(Ticket::issue(&manifest, &cheat.id(), &admission).naming(&manifest)));
     let truth =
         launch.read(&format!("{release}/public/objects/{}", manifest.object(0).unwrap().path()));
     let conviction = Proof::build(&manifest, &header, &block.payload, &truth[..layout.file_len(0)]);

@@ -10,8 +10,7 @@ use patchswarm_trust::{Manifest, PatchId, PeerId};
 use tokio::sync::watch;
 
 use super::Driver;
-use super::release::{Release, Tenant};
-use super::statements::Stage;
+use super::release::{Release, Stage, Tenant};
 use crate::controls::Wishes;
 use crate::opened::OpenedRelease;
 use crate::patch::Selected;

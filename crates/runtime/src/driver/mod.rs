@@ -40,15 +40,19 @@ use std::time::{Duration, Instant};
 
 use patchswarm_protocol::statements::Heard;
 use patchswarm_protocol::store::{Job, Outcome, Store};
-use patchswarm_protocol::{Afterwards, BUSY_LINKS, Goal, Input, Machine, Role, Surroundings, Time};
+use patchswarm_protocol::{
+    Afterwards, BUSY_LINKS, Goal, Input, Machine, Role, Settings, Surroundings, Time,
+};
 use patchswarm_trust::{PatchId, PeerId};
 use tokio::task::JoinSet;
 
 use crate::clock::{Clock, Reading};
 use crate::controls::Wishes;
 use crate::files::FileContext;
-use crate::opened::{Build, OpenedNode, OpenedRelease};
+use crate::opened::{Build, OpenedRelease};
 use crate::record::Record;
+use crate::state::Kept;
+use crate::swarms::Inbox;
 use crate::time_servers::TimeServers;
 use crate::workers::{Workers, joined};
 use crate::{Controls, Error, Options, Report, Totals};
@@ -65,6 +69,16 @@ use mirrors::Mirrors;
 use release::{Release, Stir};
 pub(crate) use turns::Timer;
 use turns::Turns;
+
+/// What a node has besides its first release.
+pub(crate) struct OpenedNode {
+    pub(crate) settings: Settings,
+    pub(crate) kept: Kept,
+    pub(crate) clock: Clock,
+    pub(crate) record: Record,
+    /// If further releases may join it.
+    pub(crate) inbox: Option<Inbox>,
+}
 
 /// How often progress is sampled and reported.
 const TICK: Duration = Duration::from_secs(1);

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use futures_util::future::select_all;
 use patchswarm_mirror::LazyClient;
-use patchswarm_protocol::statements::{Heard, Place};
+use patchswarm_protocol::statements::{Cleared, Heard, Place};
 use patchswarm_protocol::store::Home;
 use patchswarm_protocol::{Role, Stored, Time};
 use patchswarm_trust::{Manifest, Numbering, PatchId};
@@ -18,12 +19,37 @@ use super::leaving::Leaving;
 use super::notes::Notes;
 use super::saving::{Finished, Saving};
 use super::stalls::Stalls;
-use super::statements::{Confirmation, Stage};
 use crate::controls::Wishes;
 use crate::opened::{OpenedRelease, Reply};
 use crate::report::{Reports, Speedometer};
 use crate::statements::{Asker, Lookups, Question};
 use crate::{Controls, Ending, Error, Report, Totals};
+
+/// How far the driver has come with the machine's statements.
+#[derive(Default)]
+pub(super) enum Stage {
+    #[default]
+    Running,
+    /// Another thread waits for the answer to its question.
+    Asked(Sender<Cleared>),
+    /// The patch is withdrawn, and the user has yet to be told. Not even a stop comes before that.
+    Withdrawing,
+    Withdrawn,
+    /// A player has told its neighbours too.
+    Leaving,
+}
+
+/// Whether a player's save must be confirmed, and whether the last answer was.
+pub(super) struct Confirmation {
+    pub(super) is_needed: bool,
+    pub(super) is_given: bool,
+}
+
+impl Confirmation {
+    pub(super) fn new(options: &crate::Options, is_given: bool) -> Self {
+        Self { is_needed: options.needs_confirmation, is_given }
+    }
+}
 
 pub(super) struct Release {
     /// Under its latest ledger and statements.

@@ -1,41 +1,13 @@
 //! What the driver does for each of the machine's orders about statements.
 
-use std::sync::mpsc::Sender;
-
-use patchswarm_protocol::statements::{Act, Cleared, Heard, Order, Place, Why};
+use patchswarm_protocol::statements::{Act, Heard, Order, Place, Why};
 use patchswarm_protocol::{Input, Role};
 use patchswarm_trust::{Manifest, PatchId};
 
 use super::Driver;
-use super::release::Release;
+use super::release::{Release, Stage};
 use crate::statements::{Question, damage_at, superseded, unconfirmed};
-use crate::{Error, Options, Report};
-
-/// How far the driver has come with the machine's statements.
-#[derive(Default)]
-pub(super) enum Stage {
-    #[default]
-    Running,
-    /// Another thread waits for the answer to its question.
-    Asked(Sender<Cleared>),
-    /// The patch is withdrawn, and the user has yet to be told. Not even a stop comes before that.
-    Withdrawing,
-    Withdrawn,
-    /// A player has told its neighbours too.
-    Leaving,
-}
-
-/// Whether a player's save must be confirmed, and whether the last answer was.
-pub(super) struct Confirmation {
-    pub(super) is_needed: bool,
-    pub(super) is_given: bool,
-}
-
-impl Confirmation {
-    pub(super) fn new(options: &Options, is_given: bool) -> Self {
-        Self { is_needed: options.needs_confirmation, is_given }
-    }
-}
+use crate::{Error, Report};
 
 impl Driver {
     pub(super) fn ask(&mut self, at: usize, (act, answer): Question) {

@@ -119,8 +119,13 @@ impl<'env> Attempt<'env> {
         let mut uptake =
             Uptake::new(self, copier, options.manifest.clone(), channel.keeper.clone());
         let observe = |report: &Report, peer: &Controls| uptake.observe(report, peer);
-        let served =
-            follower.server.run_peer(self.serving, options, &channel.keeper, None, observe);
+        let served = follower.server.run_peer(
+            self.serving,
+            (Some(&follower.swarms), options),
+            &channel.keeper,
+            None,
+            observe,
+        );
         // Its next peer may start only after a long copy.
         follower.server.monitor.note_other_work(patch);
         Ok(served?)
@@ -134,11 +139,7 @@ impl<'env> Attempt<'env> {
         let (location, loaded) = (&*channel.copy.location, Loaded { manifest, found_at: None });
         let patch = Patch { location, loaded, path, repair: false, state };
         let options = server::options(server.config, server.key.as_ref(), patch)?;
-        Ok(Options {
-            keeper: Some(channel.keeper.clone()),
-            swarms: Some(self.follower.swarms.clone()),
-            ..options
-        })
+        Ok(Options { keeper: Some(channel.keeper.clone()), ..options })
     }
 
     /// A kept manifest needs no web server. After a failure, a statement beside it may be what it lacks to start.

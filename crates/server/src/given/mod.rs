@@ -166,14 +166,17 @@ impl Catalog for GivenReleases<'_> {
             return;
         };
         let (GivenRelease { options, keeper, site }, mut has_started) = (&self.all[place], false);
-        let served =
-            server.run_peer(serving, options.clone(), keeper, site.as_ref(), |report, _| {
-                match report {
-                    Report::Started { .. } => has_started = true,
-                    Report::Withdrawn { .. } => keep_withdrawal(options, keeper),
-                    _ => {}
-                }
-            });
+        let served = server.run_peer(
+            serving,
+            (None, options.clone()),
+            keeper,
+            site.as_ref(),
+            |report, _| match report {
+                Report::Started { .. } => has_started = true,
+                Report::Withdrawn { .. } => keep_withdrawal(options, keeper),
+                _ => {}
+            },
+        );
         match served {
             Ok(()) => {}
             // One release that ends is no reason to end the others.

@@ -1,5 +1,7 @@
 //! The handle to a running update.
 
+mod lingering;
+
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,13 +19,13 @@ use crate::install::{
     Choice, Disk, Download, Job, Pace, Profile, Request, Supply, WebPlace, Wishes, finish_mixed,
     keep_seed, kept_manifest, memory_of, remember,
 };
-use crate::lingering::{self, Served};
 use crate::origins::{self, ensure_unexpired};
 use crate::preload::preload;
 use crate::session::Session;
 use crate::swarm::Swarm;
 use crate::waits::Stopwatch;
 use crate::{Condition, Error, Installed, Parts, Release, Report, installed, switching};
+use lingering::Served;
 
 /// An update never waits for its owner, so beyond this many reports are lost. Progress is left out
 /// much sooner. The save is always told, and so is each file that is set aside: there are only so many.
