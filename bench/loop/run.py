@@ -97,6 +97,10 @@ def counters(process: Path) -> dict[str, float]:
     return totals | rates | {"reads": int(udp[0]), "sends": int(udp[3])}
 
 
+def peak_mib(process: Path) -> float:
+    return int((process / "status").read_text().split("VmHWM:")[1].split()[0]) / 1024
+
+
 def measure(lab: int, load: Load, kinds: dict[str, str]) -> dict[str, dict[str, float]]:
     while not any(players_of(lab, kind) for kind in kinds):
         time.sleep(0.2)
@@ -109,6 +113,7 @@ def measure(lab: int, load: Load, kinds: dict[str, str]) -> dict[str, dict[str, 
         pairs = [(then, counters(player)) for player, then in players.items()]
         each = {key: [now[key] - then[key] for then, now in pairs] for key in pairs[0][0]}
         means[kind] = {key: statistics.mean(it) / (end - start) for key, it in each.items()}
+        means[kind]["mib"] = max(peak_mib(it) for it in players)
     return means
 
 
