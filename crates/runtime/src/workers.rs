@@ -23,6 +23,9 @@ const WRITERS: (usize, usize) = (2, 4);
 /// A player has one reader. A seeder's one loop cannot keep more than these busy, and an origin needs fewer.
 const READERS_MAX: (usize, usize) = (24, 8);
 
+/// A worker that is taking in a block is left so many more, since waking another would cost about as much as each.
+const BRIEF_JOBS_EACH: usize = 8;
+
 /// Jobs that write have threads of their own. A write can wait seconds for a busy disk, and
 /// uploads and verdicts, which are served from the cache, must not wait with it.
 ///
@@ -48,10 +51,19 @@ struct Queue {
     store: Option<Arc<Store>>,
     submitted: u64,
     sleepers: usize,
+    /// How many of the jobs that are running [are brief](Job::is_brief).
+    brief: usize,
     closed: bool,
     /// How many more jobs may begin that are not of the first priority. A writer's each hold a whole
     /// generation in memory, and a key releases many at once, so those run one at a time.
     places: usize,
+}
+
+/// What the queue counts of a running job.
+#[derive(Clone, Copy, Default)]
+struct Running {
+    has_place: bool,
+    is_brief: bool,
 }
 
 impl Workers {
@@ -79,9 +91,8 @@ impl Workers {
                 if role != Role::Player {
                     platform::lower_thread_priority(SOURCE_WORKERS_YIELD);
                 }
-                let (mut scratch, mut had_place) = (Scratch::default(), false);
-                while let Some((job, store)) = shared.take(had_place) {
-                    had_place = needs_place(&job);
+                let (mut scratch, mut last) = (Scratch::default(), Running::default());
+                while let Some((job, store)) = shared.take(&mut last) {
                     let run = AssertUnwindSafe(|| store.run(job, &mut scratch));
                     sender.send(panic::catch_unwind(run)).ok();
                 }
@@ -130,6 +141,11 @@ impl Queue {
     fn has_job(&self) -> bool {
         self.jobs.values().next().is_some_and(|job| self.places > 0 || !needs_place(job))
     }
+
+    /// Whether the workers that are awake will soon have done all. Only blocks wait behind a write that stalls.
+    fn is_in_hand(&self) -> bool {
+        self.jobs.len() <= self.brief * BRIEF_JOBS_EACH && self.jobs.values().all(Job::is_brief)
+    }
 }
 
 fn needs_place(job: &Job) -> bool {
@@ -163,14 +179,18 @@ impl Shared {
         self.wake_one_if_needed(queue);
     }
 
-    fn take(&self, had_place: bool) -> Option<(Job, Arc<Store>)> {
+    /// Ends the `last` job, which the next then replaces.
+    fn take(&self, last: &mut Running) -> Option<(Job, Arc<Store>)> {
         let mut queue = self.lock();
-        queue.places += usize::from(had_place);
+        queue.places += usize::from(last.has_place);
+        queue.brief -= usize::from(last.is_brief);
         while !queue.closed {
             if queue.has_job()
                 && let Some((_, job)) = queue.jobs.pop_first()
             {
-                queue.places -= usize::from(needs_place(&job));
+                *last = Running { has_place: needs_place(&job), is_brief: job.is_brief() };
+                queue.places -= usize::from(last.has_place);
+                queue.brief += usize::from(last.is_brief);
                 let store = queue.store.clone().expect("it is set before any thread starts");
                 self.wake_one_if_needed(queue);
                 return Some((job, store));
@@ -185,7 +205,7 @@ impl Shared {
     /// Each worker that finds more than its own job wakes the next. A notification is a system
     /// call even when nobody waits, hence the count of sleepers.
     fn wake_one_if_needed(&self, queue: MutexGuard<'_, Queue>) {
-        let needed = queue.sleepers > 0 && queue.has_job();
+        let needed = queue.sleepers > 0 && queue.has_job() && !queue.is_in_hand();
         drop(queue);
         if needed {
             self.changed.notify_one();

@@ -234,6 +234,11 @@ impl Job {
                 | Task::Salvage { .. }
         )
     }
+
+    /// Whether it only takes in one block, which costs little more than waking a thread.
+    pub fn is_brief(&self) -> bool {
+        matches!(*self.0, Task::Receive { .. })
+    }
 }
 
 impl Store {
