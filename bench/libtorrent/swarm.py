@@ -160,6 +160,7 @@ def judge(peers, patch, end_s):
     return {
         "players": [(waits.get(peer), peer.bound_s) for peer in scored],
         "cpu_s_per_gb": sum(p.said["ended"]["cpu_s"] for p in honest) / saved_gb if saved else None,
+        "players_s": sum(peer.said["ended"]["cpu_s"] for peer in scored),
         "rss_mib": max(peer.said["ended"]["rss_mib"] for peer in scored),
         "honest_bans": sum(len(innocent & addresses) for addresses in banned),
         "broken": sum(output != true for output in found),
