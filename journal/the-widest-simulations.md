@@ -20,3 +20,23 @@ Each is one run of seed 1 at `f5d789a9`, in the `quick` profile. They used 6.6 c
 
 The promises hold in that crowd. **But the whole launch may no longer fit one machine.** The same 103,204 peers took 29 GB without the list, on the protocol under which all 258,004 took 117.
 At that ratio they would now take about 150 GB.
+
+## Fitting the flow model
+
+The model still had the old downlinks, 95.5% full, and hashed the whole file after the last byte. We set two constants from the long run: 99.5%, and 6% of the file left to hash. Nothing else was tuned.
+It also took no mirror, update or disk, and needed many minutes for 258,004 peers. Times are seconds, from one run of seed 1.
+
+| | the run: median; slowest 1%; last save | the model before | the model now | the bill: run; model |
+| --- | --- | --- | --- | --- |
+| `kestrel-1k-whole`, disks of 500 MB/s | 4,380; 4,615; 6,389 | 4,256; 5,086; 6,653, with no such disk | 4,276; 4,827; 6,415 | 53%; 49% |
+| `kestrel-25k-20th` | 217.3; 233.8; 320.5 | not run | 217.0; 240.1; 326.7, on one peer in five | 53%; 50% |
+| `million-160` | 283.7; 2,588; 2,730 | 290.5; 2,687; 2,816 | 285.0; 2,574; 2,705 | 46%; 42% |
+| `tail-mirror` | 16.9; 40.2 | refused | 17.2; 39.4 | 10%; 11% |
+| `update-100`, three seeds on real processes | 2.4 to 3.2; 20.1 to 20.5 | refused | 2.4; 21.3 | 46 to 47%; 43% |
+
+The model's bill is over what all players need, attackers too, and a run's over what the honest ones need. That explains two of the three or four points.
+
+**A sample loses little.** All of `kestrel-25k-20th` gave 217.6, 240.5 and 327.7 in 121 CPU-seconds, and a fifth of it the figures above in 17. The brief's launch takes 17 s on one peer in 62.
+**Long steps** made the pre-load of 48 hours possible: it has 34,560 key intervals, and now takes 26 s. With them and a sixth of the peers, the cold launch of a million moved by 0.1% at the median and 3% at the slowest 1%.
+
+Applying a delta is not modelled. It takes no time in `update-100`, whose game has 64 MiB, and would on a real one.

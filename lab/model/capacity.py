@@ -3,7 +3,7 @@
 
 usage: lab/model/capacity.py PATCHSWARM_LAB CHART.png [ONE_IN] > capacity.json
 
-Each variant keeps one peer in ONE_IN (default 50), and as much of each origin's line. The run may last
+Each variant keeps one peer in ONE_IN (default 50). The run may last
 four hours, so that a variant that misses its deadline shows by how much. The chart needs matplotlib.
 """
 
@@ -37,28 +37,21 @@ VARIANTS = [
 ]
 CHARTED_TBIT = 8
 KEPT = ["wait_p50_s", "wait_p99_s", "last_saved_s", "score_p99", "source_share"]
-# Scaled back up to the whole launch.
 SUMS = ["source_bytes", "cdn_bytes"]
 
 
-def scenario_of(variant: Variant, one_in: int) -> Table:
+def scenario_of(variant: Variant) -> Table:
     scenario = tomllib.loads((Path(__file__).parents[2] / "scenarios/kestrel-nat.toml").read_text())
     scenario["deadline_s"] *= 2
     if variant.signed_deadline_min:
         scenario["due_s"] = variant.signed_deadline_min * 60
-    kept = {}
     for group in scenario["group"]:
-        if group["role"] == "origin":
-            group["up_mbit"] /= one_in
-            kept[group["name"]] = 1.0
-        elif group["role"] == "seeder":
-            kept[group["name"]] = variant.seeders_tbit * 1e6 / (group["count"] * group["up_mbit"]) / one_in
-        else:
+        if group["role"] == "seeder":
+            factor = variant.seeders_tbit * 1e6 / (group["count"] * group["up_mbit"])
+            for table in [group, *(fault for fault in scenario["fault"] if fault["group"] == group["name"])]:
+                table["count"] = round(table["count"] * factor)
+        elif group["role"] == "player":
             group["up_mbit"] *= variant.players_uplinks
-            kept[group["name"]] = 1 / one_in
-        group["count"] = round(group["count"] * kept[group["name"]])
-    for fault in scenario["fault"]:
-        fault["count"] = max(1, round(fault["count"] * kept[fault["group"]]))
     return scenario
 
 
@@ -74,11 +67,12 @@ def as_toml(scenario: Table) -> str:
 def predict(lab: str, variant: Variant, one_in: int) -> Table:
     with tempfile.TemporaryDirectory() as folder:
         path, report = Path(folder, "variant.toml"), Path(folder, "report.json")
-        path.write_text(as_toml(scenario_of(variant, one_in)))
-        subprocess.run([lab, "sim", path, "--engine", "flows", "--report", report], stdout=sys.stderr, check=True)
+        path.write_text(as_toml(scenario_of(variant)))
+        options = ["--sample", str(one_in), "--report", str(report)]
+        subprocess.run([lab, "sim", path, *options], stdout=sys.stderr, check=True)
         figures = json.loads(report.read_text())
     kept = {key: round(figures[key], 3) for key in KEPT}
-    return variant._asdict() | kept | {key: round(figures[key] * one_in) for key in SUMS}
+    return variant._asdict() | kept | {key: round(figures[key]) for key in SUMS}
 
 
 def chart(rows: list[Table], path: str) -> None:

@@ -96,7 +96,8 @@ impl Swarm<'_> {
             // The suspect goes to a holder and to a parent at once, so it takes twice as long.
             let accusing = 2.0 * self.physics.block_len / self.peer(victim).up;
             let up = route.delay + accusing + route.delay * CROSSINGS + intake;
-            let shut_out_at = self.clock.end() + up + across + TICK + down;
+            let key_at = self.clock.end().min(injected_at + self.physics.interval);
+            let shut_out_at = key_at + up + across + TICK + down;
             self.justice.attackers[at].shut_out_at = Some(shut_out_at);
             self.justice.shut_out_after.push(shut_out_at - injected_at);
         }
@@ -125,6 +126,7 @@ impl Swarm<'_> {
             if peer.running
                 && peer.is_honest()
                 && peer.is_hungry()
+                && peer.blocks == self.peer(id).blocks
                 && !self.peer(id).is_linked(victim)
             {
                 self.dial(id, victim);

@@ -14,6 +14,7 @@ mod justice;
 mod life;
 mod log;
 mod mesh;
+mod mirrors;
 mod nat;
 mod pace;
 mod peer;
@@ -22,6 +23,7 @@ mod report;
 mod route;
 mod routing;
 mod rules;
+mod sample;
 mod sampling;
 mod scope;
 mod share;
@@ -32,6 +34,7 @@ use patchswarm_scenario::{Bound, Plan};
 
 pub use compare::{Comparison, Waits};
 pub use report::Report;
+pub use sample::{sample_for, sampled};
 pub use scope::Unmodelled;
 
 /// Runs the model. The report depends on the plan alone, and not on the number of threads.

@@ -5,7 +5,7 @@ use patchswarm_scenario::{Action, Role, Stop, seconds};
 use crate::book::Book;
 use crate::pace::Pace;
 use crate::peer::{DeadLink, Id, Timers};
-use crate::physics::{ENDGAME, JOIN_ROUND_TRIPS};
+use crate::physics::{ENDGAME, HASHED_LAST, JOIN_ROUND_TRIPS};
 use crate::rules::{SLACK, UNFINISHED_MAX};
 use crate::swarm::Swarm;
 
@@ -45,11 +45,11 @@ impl Swarm<'_> {
     }
 
     pub(crate) fn note_saves(&mut self) {
-        let checking = ENDGAME + self.physics.hash_time(self.physics.blocks);
         for (peer, planned) in self.peers.iter_mut().zip(&self.plan.peers) {
             let player = peer.role == Role::Player && peer.running;
             if player && !peer.is_hungry() && peer.saved_at.is_none() {
-                let saved_at = peer.fed_at.max(peer.ready_at) + checking;
+                let unhashed = peer.blocks * if peer.hashes_last { 1.0 } else { HASHED_LAST };
+                let saved_at = peer.fed_at.max(peer.ready_at) + ENDGAME + unhashed / peer.hash_rate;
                 peer.saved_at = Some(saved_at);
                 let linger = planned.linger_us.map_or(f64::INFINITY, seconds);
                 peer.leaves_at = saved_at + linger as f32;
@@ -60,14 +60,14 @@ impl Swarm<'_> {
     fn start(&mut self, id: Id, at: f32) {
         let origin_site = self.peer(self.origins[0]).site;
         let (physics, peer) = (&self.physics, &mut self.peers[id as usize]);
-        let on_disk = if peer.role == Role::Player { physics.blocks - peer.lack } else { 0.0 };
+        let on_disk = if peer.role == Role::Player { peer.blocks - peer.lack } else { 0.0 };
         let joining = JOIN_ROUND_TRIPS * physics.round_trip(peer.site, origin_site);
         peer.running = true;
-        peer.ready_at = at + joining.max(physics.hash_time(on_disk));
+        peer.ready_at = at + joining.max(on_disk / peer.hash_rate);
         (peer.fed_at, peer.timers) = (peer.ready_at, Timers::new(at));
         let planned = &self.plan.peers[id as usize];
         peer.pace = Pace::new(self.plan, planned, peer.ready_at, peer.lack);
-        peer.forecast = peer.foresee(peer.ready_at, physics);
+        peer.forecast = peer.foresee(peer.ready_at);
     }
 
     fn stop(&mut self, id: Id, how: Stop) {
@@ -80,8 +80,8 @@ impl Swarm<'_> {
                 other.dead_links.push(DeadLink { role, dialled: !link.dialled, until });
             }
         }
-        let (now, blocks, peer) =
-            (self.clock.now, self.physics.blocks, &mut self.peers[id as usize]);
+        let (now, peer) = (self.clock.now, &mut self.peers[id as usize]);
+        let blocks = peer.blocks;
         // Only decoded generations survive. Each supplier leaves about one half full.
         let unfinished = (links.len() as f32).min(UNFINISHED_MAX) * GENERATION_BLOCKS / 2.0;
         let lost = match how {

@@ -90,7 +90,8 @@ impl Swarm<'_> {
     }
 
     fn link(&mut self, from: Id, to: Id) {
-        let (now, blocks) = (self.clock.now, self.physics.blocks.max(1.0));
+        let now = self.clock.now;
+        let blocks = self.peer(from).blocks.min(self.peer(to).blocks).max(1.0);
         // Strangers have drawn their generations independently.
         let neither = self.peer(from).lack * self.peer(to).lack / blocks;
         for (owner, other) in [(from, to), (to, from)] {

@@ -3,7 +3,7 @@
 //! A link through a relay carries blocks only for a peer that gets almost none directly, so the
 //! model makes no such links.
 
-use patchswarm_scenario::{Crossing, Nat};
+use patchswarm_scenario::{Crossing, Nat, Role};
 use rand::RngExt;
 
 use crate::peer::{Id, Peer};
@@ -33,10 +33,14 @@ impl Peer {
 }
 
 impl Swarm<'_> {
-    /// Whether a direct path can exist between the two at all.
+    /// Whether the two could trade at all: they have a payload in common, and a direct path can exist.
     pub(crate) fn can_meet(&self, a: Id, b: Id) -> bool {
+        let (us, them) = (self.peer(a), self.peer(b));
+        if us.role == Role::Player && them.role == Role::Player && us.blocks != them.blocks {
+            return false;
+        }
         // Most pairs are settled without a look at the plan, which is seldom in the cache.
-        self.peer(a).nat != Nat::Symmetric || self.crossing(a, b) != Crossing::Relay
+        us.nat != Nat::Symmetric || self.crossing(a, b) != Crossing::Relay
     }
 
     fn crossing(&self, a: Id, b: Id) -> Crossing {

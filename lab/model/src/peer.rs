@@ -7,7 +7,7 @@ use crate::book::Book;
 use crate::conduct::Conduct;
 pub(crate) use crate::id::Id;
 use crate::pace::Pace;
-use crate::physics::Physics;
+use crate::physics::{HASH_RATE, Physics};
 use crate::rules::ASK_PAUSE;
 
 /// Less than this of a fluid is no block.
@@ -31,6 +31,11 @@ pub(crate) struct Peer {
     pub(crate) saved_at: Option<f32>,
     pub(crate) leaves_at: f32,
 
+    /// The blocks that a player needs in all. In an update, players trade only if they need equally many.
+    pub(crate) blocks: f32,
+    /// Blocks a second that it reads and hashes, and whether that waits for the last of them.
+    pub(crate) hash_rate: f32,
+    pub(crate) hashes_last: bool,
     /// Blocks that it has not received, and those received that wait for a key.
     pub(crate) lack: f32,
     pub(crate) held: f32,
@@ -56,6 +61,7 @@ pub(crate) struct Peer {
     pub(crate) proofs: f32,
     pub(crate) received: f64,
     pub(crate) sent: f64,
+    pub(crate) from_mirrors: f64,
     /// It stops serving once it has sent this much.
     pub(crate) budget: f64,
 
@@ -118,6 +124,7 @@ impl Timers {
 
 impl Peer {
     pub(crate) fn new(planned: &scenario::Peer, physics: &Physics) -> Self {
+        let blocks = physics.blocks * planned.changed_percent.map_or(1.0, |it| it as f32 / 100.0);
         Self {
             role: planned.role,
             site: physics.site(&planned.site),
@@ -131,7 +138,10 @@ impl Peer {
             ready_at: 0.0,
             saved_at: None,
             leaves_at: f32::INFINITY,
-            lack: if planned.role == Role::Player { physics.blocks } else { 0.0 },
+            blocks,
+            hash_rate: physics.in_blocks(planned.disk_mb_s.map_or(HASH_RATE, |it| it as f32 * 1e6)),
+            hashes_last: planned.hashes_last,
+            lack: if planned.role == Role::Player { blocks } else { 0.0 },
             held: 0.0,
             from_sources: 0.0,
             forecast: Forecast::default(),
@@ -147,6 +157,7 @@ impl Peer {
             proofs: 0.0,
             received: 0.0,
             sent: 0.0,
+            from_mirrors: 0.0,
             budget: planned
                 .upload_copies
                 .map_or(f64::INFINITY, |it| it * f64::from(physics.blocks)),

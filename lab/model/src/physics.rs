@@ -8,7 +8,9 @@ use patchswarm_trust::{Layout, LayoutError};
 /// The share of an uplink that the pacer keeps busy while there is demand.
 const UPLINK_USE: f32 = 0.995;
 /// The share of a downlink that the senders' caps fill while there is supply.
-const DOWNLINK_USE: f32 = 0.955;
+const DOWNLINK_USE: f32 = 0.995;
+/// The part of the file that is left to hash after the last block, if the hashing has begun before.
+pub(crate) const HASHED_LAST: f32 = 0.06;
 /// From the moment at which a fluid would be complete until the slowest sender's last batch is in.
 pub(crate) const ENDGAME: f32 = 0.5;
 
@@ -39,8 +41,8 @@ pub(crate) const PROOF_CHECK: f32 = 0.000_25;
 pub(crate) const PAGE: f32 = 532.0;
 pub(crate) const NAME: f32 = 33.0;
 
-/// Assumed: a player reads and hashes its file this fast, after a restart and before the save.
-const HASH_RATE: f32 = 1e9;
+/// Assumed of a player with no `disk_mb_s`: it reads and hashes its file this fast.
+pub(crate) const HASH_RATE: f32 = 1e9;
 
 /// One launch's sizes. The model counts data in blocks.
 pub(crate) struct Physics {
@@ -103,10 +105,6 @@ impl Physics {
 
     pub(crate) fn in_blocks(&self, bytes: f32) -> f32 {
         bytes / self.block_len
-    }
-
-    pub(crate) fn hash_time(&self, blocks: f32) -> f32 {
-        blocks * self.block_len / HASH_RATE
     }
 
     fn chatter(&self, links: usize) -> f32 {

@@ -25,17 +25,14 @@ pub(crate) fn check(plan: &Plan) -> Result<(), Unmodelled> {
     if plan.peers.iter().any(|peer| !plan.clock_in_bounds(peer.clock_offset_us)) {
         return refuse("wrong clocks");
     }
-    if let Some(key) = plan.simulator_keys().pop() {
+    if let Some(key) = plan.simulator_keys().into_iter().find(|&it| it != "disk_mb_s") {
         return refuse(key);
     }
     if plan.peers.iter().any(|peer| peer.min_mbit.is_some()) {
         return refuse("min_mbit");
     }
-    if plan.has_installs() {
-        return refuse("installs");
-    }
-    if !plan.mirrors.is_empty() {
-        return refuse("mirrors");
+    if !plan.hotfixes.is_empty() {
+        return refuse("hotfix in mid-launch");
     }
     if plan.links.iter().any(|link| link.loss_percent > 0.0) {
         return refuse("packet loss");

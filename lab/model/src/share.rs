@@ -4,6 +4,8 @@
 //! others. A receiver with a full downlink takes offers in turn, so it shares by the size of each
 //! sender's batches. Each side fills to a level, given the other's, and a few rounds settle both.
 
+use std::collections::BTreeSet;
+
 use patchswarm_protocol::lag::{Forecast, Usual};
 use patchswarm_scenario::Role;
 use rayon::prelude::*;
@@ -24,9 +26,11 @@ pub(crate) struct Market {
     pub(crate) signs: Vec<Sign>,
     pub(crate) stalls: Vec<Stall>,
     pub(crate) levels: Levels,
-    /// Blocks that no player can have, since the sources have had no time to send them once.
+    /// The share of the blocks that no player can have, since the sources have had no time to send them once.
     /// Links alone cannot tell: they take each peer's blocks to be drawn from the whole patch.
     unseeded: f32,
+    /// The blocks of all the payloads.
+    distinct: f32,
 }
 
 /// What a peer's neighbours need to know of it, small enough to stay in the processor's cache.
@@ -72,10 +76,14 @@ pub(crate) struct Levels {
 }
 
 impl Market {
-    pub(crate) fn new(peers: usize, blocks: f32) -> Self {
+    pub(crate) fn new(peers: &[Peer]) -> Self {
+        let players = peers.iter().filter(|it| it.role == Role::Player);
+        let payloads = BTreeSet::from_iter(players.map(|it| it.blocks.to_bits()));
+        let peers = peers.len();
         let unlimited = vec![f32::INFINITY; peers];
         Self {
-            unseeded: blocks,
+            unseeded: 1.0,
+            distinct: payloads.into_iter().map(f32::from_bits).sum(),
             signs: vec![Sign::default(); peers],
             stalls: (0..peers).map(|_| Stall::default()).collect(),
             levels: Levels {
@@ -84,6 +92,34 @@ impl Market {
                 batch: vec![1.0; peers],
             },
         }
+    }
+}
+
+/// The blocks that a peer's links bring it in a step.
+#[derive(Default)]
+pub(crate) struct Inflow {
+    pub(crate) all: f32,
+    /// Those that are not junk, and those from origins and seeders.
+    pub(crate) useful: f32,
+    pub(crate) paid: f32,
+}
+
+impl Market {
+    /// So many more blocks have had the time to leave the studio once.
+    pub(crate) fn seed(&mut self, blocks: f32) {
+        self.unseeded = (self.unseeded - blocks / self.distinct).max(0.0);
+    }
+
+    pub(crate) fn inflow(&self, id: usize) -> Inflow {
+        let mut inflow = Inflow::default();
+        for bid in self.stalls[id].inward.iter().filter(|bid| bid.is_open()) {
+            let (flow, sender) =
+                (self.levels.flow(bid.peer as usize, id, bid), &self.signs[bid.peer as usize]);
+            inflow.all += flow;
+            inflow.useful += if sender.useful { flow } else { 0.0 };
+            inflow.paid += if sender.is_source { flow } else { 0.0 };
+        }
+        inflow
     }
 }
 
@@ -137,10 +173,10 @@ impl Market {
         clock: Clock,
         proofs: f32,
     ) {
-        let Self { signs, stalls, levels, unseeded } = self;
-        if *unseeded > 0.0 {
-            *unseeded = (*unseeded - source_rate(peers, physics) * clock.span).max(0.0);
+        if self.unseeded > 0.0 {
+            self.seed(source_rate(peers, physics) * clock.span);
         }
+        let Self { signs, stalls, levels, unseeded, .. } = self;
         let waits: Vec<Option<Forecast>> =
             peers.par_iter().map(|peer| peer.is_hungry().then_some(peer.forecast)).collect();
         (&*peers, &mut *signs, &mut levels.batch).into_par_iter().for_each_init(
@@ -155,7 +191,8 @@ impl Market {
         (&mut *peers, &*signs, &mut *stalls).into_par_iter().for_each(|(peer, us, stall)| {
             stall.set_bids(peer, us, signs, physics, clock.span);
             stall.set_capacity(peer, physics, clock.span * us.awake);
-            let wanted = stall.obtainable(peer, signs, *unseeded) + (proofs - peer.proofs);
+            let wanted =
+                stall.obtainable(peer, signs, *unseeded * peer.blocks) + (proofs - peer.proofs);
             stall.downlink = stall.downlink.min(wanted);
         });
         levels.settle(stalls);

@@ -9,8 +9,7 @@ use rayon::prelude::*;
 
 use crate::clock::Clock;
 use crate::peer::{CRUMB, Link, Peer};
-use crate::physics::Physics;
-use crate::share::Market;
+use crate::share::{Inflow, Market};
 use crate::swarm::Swarm;
 
 /// A downlink that is this full over a step has queued at times, which shows a peer its capacity.
@@ -27,21 +26,19 @@ struct Change {
 
 impl Swarm<'_> {
     pub(crate) fn take_in(&mut self) {
-        let Self { peers, physics, clock, routes, .. } = self;
-        let Market { signs, stalls, levels, .. } = &self.market;
+        let from_mirrors = self.draw_from_mirrors();
+        self.market.seed(from_mirrors.iter().sum());
+        let Self { peers, physics, clock, routes, market, .. } = self;
+        let Market { signs, stalls, levels, .. } = &*market;
         let proofs = self.justice.proof_blocks(physics);
         let take = |(id, peer): (usize, &mut Peer)| {
-            let (mut useful, mut all, mut paid) = (0.0_f32, 0.0, 0.0);
-            for bid in stalls[id].inward.iter().filter(|bid| bid.is_open()) {
-                let flow = levels.flow(bid.peer as usize, id, bid);
-                all += flow;
-                useful += if signs[bid.peer as usize].useful { flow } else { 0.0 };
-                paid += if signs[bid.peer as usize].is_source { flow } else { 0.0 };
-            }
-            peer.from_sources += paid;
+            let Inflow { all, useful, paid } = market.inflow(id);
+            let mirrored = from_mirrors.get(id).copied().unwrap_or(0.0);
+            peer.from_mirrors += f64::from(mirrored);
+            peer.from_sources += paid + mirrored;
             peer.taking_from_players = (useful - paid).max(0.0) / clock.span;
             let (before, late) = (peer.lack, routes.late_share(id, physics.interval));
-            peer.take(useful, all, proofs, *clock);
+            peer.take(useful + mirrored, all + mirrored, proofs, *clock);
             if peer.taking
                 >= FULL_SHARE * physics.download_rate(peer.down, peer.links.len(), peer.giving)
             {
@@ -49,7 +46,7 @@ impl Swarm<'_> {
             }
             if clock.ends_with_key() {
                 peer.held *= late;
-                peer.forecast = peer.foresee(clock.end(), physics);
+                peer.forecast = peer.foresee(clock.end());
             }
             Change { before, after: peer.lack, late }
         };
@@ -76,19 +73,19 @@ impl Swarm<'_> {
 
 impl Peer {
     /// What it would say of its wait at `now`. It knows its downlink only once it has filled it.
-    pub(crate) fn foresee(&self, now: f32, physics: &Physics) -> Forecast {
+    pub(crate) fn foresee(&self, now: f32) -> Forecast {
         let waited = (now.max(self.ready_at) - self.arrives_at).max(1e-3);
         let at_best = |blocks: f32| f64::from(self.capacity.map_or(0.0, |rate| blocks / rate));
         let progress = Progress {
-            done: 1.0 - f64::from(self.lack) / f64::from(physics.blocks + 1.0),
-            from_sources: f64::from(self.from_sources / (physics.blocks - self.lack).max(1.0))
+            done: 1.0 - f64::from(self.lack) / f64::from(self.blocks + 1.0),
+            from_sources: f64::from(self.from_sources / (self.blocks - self.lack).max(1.0))
                 .min(1.0),
             rest_at_best: f64::from(self.lack / self.best_rate.max(1.0)),
         };
         // The launches that are too large to simulate are of players that soon leave.
         let wait = progress.expected_wait(waited.into(), 0.0);
         let urgency = self.pace.map_or(1.0, |pace| pace.urgency);
-        Forecast { wait: wait * urgency, solo: at_best(physics.blocks) }
+        Forecast { wait: wait * urgency, solo: at_best(self.blocks) }
     }
 
     fn take(&mut self, useful: f32, all: f32, proofs: f32, clock: Clock) {

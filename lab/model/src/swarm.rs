@@ -31,19 +31,20 @@ pub(crate) struct Swarm<'a> {
 impl<'a> Swarm<'a> {
     pub(crate) fn new(plan: &'a Plan) -> Result<Self, Unmodelled> {
         let physics = Physics::new(plan)?;
+        let peers = Vec::from_iter(plan.peers.iter().map(|peer| Peer::new(peer, &physics)));
         Ok(Self {
             plan,
-            peers: plan.peers.iter().map(|peer| Peer::new(peer, &physics)).collect(),
             origins: plan.origins().map(|origin| origin as Id).collect(),
             // Not the plan's own stream of draws.
             rng: ChaCha8Rng::seed_from_u64(!plan.seed),
             clock: Clock::new(plan, &physics),
             carried_out: 0,
-            market: Market::new(plan.peers.len(), physics.blocks),
+            market: Market::new(&peers),
             routes: Routes::new(plan.peers.len()),
             justice: Justice::new(plan),
             log: Log::default(),
             physics,
+            peers,
         })
     }
 

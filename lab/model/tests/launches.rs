@@ -1,6 +1,6 @@
 //! Launches whose outcome can be worked out by hand, or must move in a known direction.
 
-use patchswarm_model::{Report, Unmodelled, predict};
+use patchswarm_model::{Report, Unmodelled, predict, sample_for, sampled};
 use patchswarm_scenario::{Plan, Scenario};
 
 /// One origin with this uplink and forty players with theirs, followed by `rest`. The patch is
@@ -134,4 +134,49 @@ fn the_number_of_threads_changes_nothing() {
         pool.install(|| launch(400.0, 10.0, RIVALS).unwrap())
     };
     assert_eq!(on(1), on(3));
+}
+
+/// As above, but the origin's line is slow, and a mirror makes up the rest.
+#[test]
+fn a_mirror_gives_what_the_swarm_leaves_a_paced_player_short_of() {
+    let with_mirror = |goal_s: f64, mbit: f64| {
+        let mirror = format!(
+            "name = 'cdn'\nrole = 'mirror'\ncount = 1\nup_mbit = {mbit:?}\ndown_mbit = 100"
+        );
+        launch(20.0, 10.0, &format!("goal_s = {goal_s:?}\n[[group]]\n{mirror}")).unwrap()
+    };
+    for (goal_s, shares) in [(40.0, 0.45..0.65), (150.0, 0.0..0.1)] {
+        let report = with_mirror(goal_s, 10_000.0);
+        let share = report.mirror_bytes / report.cdn_bytes;
+        assert!(report.last_saved_s <= goal_s + 1.0 && shares.contains(&share), "{report}");
+    }
+    assert!(with_mirror(40.0, 100.0).last_saved_s > 55.0);
+}
+
+/// Half of the game has changed for one group, and a quarter for the other. They have no block in common.
+#[test]
+fn players_of_an_update_fetch_only_their_own_delta() {
+    let recent = "changed_percent = 50\n[[group]]\nname = 'recent'\nrole = 'player'\ncount = 20
+        up_mbit = 10\ndown_mbit = 100\nchanged_percent = 25";
+    let report = launch(400.0, 10.0, recent).unwrap();
+    let games = report.cdn_bytes / 1e8;
+    assert!((games - 25.0).abs() < 0.1 && report.overhead.abs() < 0.01, "{games} games; {report}");
+    assert!((20.0..27.0).contains(&report.last_saved_s), "{report}");
+}
+
+#[test]
+fn a_sample_predicts_the_whole_launch() {
+    let whole = Scenario::load("../../scenarios/kestrel-1k.toml".as_ref()).unwrap();
+    let [all, few] =
+        [1, 8].map(|it| predict(&Plan::draw(&sampled(&whole, it))).unwrap().scaled_up(it));
+    for (whole, part) in [
+        (all.wait_p50_s, few.wait_p50_s),
+        (all.source_bytes, few.source_bytes),
+        (all.players_scored as f64, few.players_scored as f64),
+    ] {
+        assert!((part / whole - 1.0).abs() < 0.15, "{part} for {whole}");
+    }
+    assert_eq!(sample_for(&whole), 1);
+    let kestrel = Scenario::load("../../scenarios/kestrel.toml".as_ref()).unwrap();
+    assert!((20..200).contains(&sample_for(&kestrel)));
 }

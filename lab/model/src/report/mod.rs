@@ -26,6 +26,8 @@ pub struct Report {
     pub scenario: String,
     /// The seed that replays it.
     pub seed: u64,
+    /// One in so many of the peers was modelled. Counts and bytes are scaled up to them all.
+    pub sample: usize,
     /// Deadlines that the model predicts would be missed.
     pub violations: Vec<String>,
     /// Promises about which this report says nothing.
@@ -64,6 +66,8 @@ pub struct Report {
     pub seeders: usize,
     /// The bytes of blocks that origins and seeders sent, to attackers too. The studio pays for these.
     pub source_bytes: f64,
+    /// The bytes that mirrors sent. The studio pays for these too.
+    pub mirror_bytes: f64,
     /// What a plain CDN would send: one patch to each player, attackers included.
     pub cdn_bytes: f64,
     /// Handshakes in all.
@@ -105,7 +109,7 @@ impl Report {
             groups.entry(&plan.peers[index].group).or_default().push((wait, bound));
         }
         let all = Group::of(&groups.values().flatten().copied().collect::<Vec<_>>());
-        let needed = (all.scored as f64 * f64::from(physics.blocks)).max(1.0);
+        let needed = plan.scored().map(|it| f64::from(peers[it].blocks)).sum::<f64>().max(1.0);
         let sent = |fits: fn(&Peer) -> bool| {
             peers
                 .iter()
@@ -114,13 +118,15 @@ impl Report {
                 .sum::<f64>()
         };
         let from_sources = sent(|peer| peer.role != Role::Player);
-        let players = peers.iter().filter(|peer| peer.role == Role::Player).count();
+        let players = || peers.iter().filter(|peer| peer.role == Role::Player);
+        let block_len = f64::from(physics.block_len);
         let slowest = justice.shut_out_after.iter().copied().fold(0.0, f32::max);
         let shut_out = f64::from(slowest / physics.interval);
 
         let mut violations = Vec::new();
         if all.saved < all.scored {
-            violations.push(format!("5a: {} players miss the deadline", all.scored - all.saved));
+            let percent = 100.0 * (all.scored - all.saved) as f64 / all.scored as f64;
+            violations.push(format!("5a: {percent:.2}% of the players miss the deadline"));
         }
         if shut_out > EXPEL_INTERVALS {
             violations.push(format!("4a: shutting an injector out takes {shut_out:.2} intervals"));
@@ -128,6 +134,7 @@ impl Report {
         Self {
             scenario: plan.name.clone(),
             seed: plan.seed,
+            sample: 1,
             violations,
             promises_not_modelled: NOT_MODELLED,
             players_scored: all.scored,
@@ -146,8 +153,9 @@ impl Report {
             lost_in_crashes: log.lost / needed,
             source_share: from_sources / sent(|_| true).max(1.0),
             seeders: peers.iter().filter(|it| it.role == Role::Seeder && it.is_honest()).count(),
-            source_bytes: from_sources * f64::from(physics.block_len),
-            cdn_bytes: players as f64 * plan.patch_bytes as f64,
+            source_bytes: from_sources * block_len,
+            mirror_bytes: players().map(|it| it.from_mirrors).sum::<f64>() * block_len,
+            cdn_bytes: players().map(|it| f64::from(it.blocks)).sum::<f64>() * block_len,
             handshakes: log.handshakes,
             origin_handshakes: log.origin_handshakes,
             origin_calls: log.origin_calls,
@@ -155,6 +163,41 @@ impl Report {
             groups: groups.iter().map(|(&name, group)| (name.into(), Group::of(group))).collect(),
             moments: log.moments.clone(),
         }
+    }
+}
+
+impl Report {
+    /// The report of a whole launch, of which this one's had `one_in` so many peers.
+    pub fn scaled_up(mut self, one_in: usize) -> Self {
+        let groups = self.groups.values_mut().flat_map(|it| [&mut it.scored, &mut it.saved]);
+        let moments = self.moments.iter_mut();
+        let moments = moments
+            .flat_map(|it| [&mut it.downloading, &mut it.without_source, &mut it.without_route]);
+        let counts = [
+            &mut self.sample,
+            &mut self.players_scored,
+            &mut self.players_saved,
+            &mut self.injectors,
+            &mut self.injectors_at_once,
+            &mut self.seeders,
+        ];
+        counts
+            .into_iter()
+            .chain(groups)
+            .chain(moments)
+            .for_each(|it| *it = it.saturating_mul(one_in));
+        for count in [
+            &mut self.handshakes,
+            &mut self.origin_handshakes,
+            &mut self.origin_calls,
+            &mut self.scans,
+        ] {
+            *count = count.saturating_mul(one_in as u64);
+        }
+        for bytes in [&mut self.source_bytes, &mut self.mirror_bytes, &mut self.cdn_bytes] {
+            *bytes *= one_in as f64;
+        }
+        self
     }
 }
 
@@ -177,6 +220,13 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { scenario, seed, players_saved, players_scored, score_p99, .. } = self;
         writeln!(f, "{scenario}, seed {seed}: a prediction of the flow model, not a run")?;
+        if self.sample > 1 {
+            writeln!(
+                f,
+                "sample     one peer in {}, scaled up; expulsions and origins' loads are the sample's",
+                self.sample
+            )?;
+        }
         writeln!(
             f,
             "saved      {players_saved} of {players_scored}, the last at {:.1} s",
@@ -195,10 +245,10 @@ impl fmt::Display for Report {
                 wait_s.p50, wait_s.p99, score.p99
             )?;
         }
-        let (studio, cdn) = (self.source_bytes / 1e9, self.cdn_bytes / 1e9);
+        let (studio, cdn) = ((self.source_bytes + self.mirror_bytes) / 1e9, self.cdn_bytes / 1e9);
         writeln!(
             f,
-            "studio     {} seeders and the origins send {studio:.1} GB, {:.0}% of a CDN's {cdn:.1} GB",
+            "studio     {} seeders, the origins and any mirrors send {studio:.1} GB, {:.0}% of a CDN's {cdn:.1} GB",
             self.seeders,
             100.0 * studio / cdn.max(f64::MIN_POSITIVE)
         )?;

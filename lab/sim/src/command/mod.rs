@@ -3,6 +3,7 @@
 mod many;
 
 use std::fs;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -73,6 +74,9 @@ pub struct SimArgs {
     /// Run the flow model, and fail unless its waits are within 10% of those in this report
     #[arg(long, value_name = "REPORT", conflicts_with_all = ["random", "engine"])]
     compare: Option<PathBuf>,
+    /// Run the flow model on one peer in so many [default: so few that it answers within a minute]
+    #[arg(long, value_name = "N", conflicts_with_all = ["random", "engine"])]
+    sample: Option<NonZero<usize>>,
     /// Give the flow model the sites and links that this fleet file declares
     #[arg(long, value_name = "FILE", requires = "compare")]
     fleet: Option<PathBuf>,
@@ -153,7 +157,7 @@ impl SimArgs {
             scenario.validate()?;
         }
         let peers: usize = scenario.groups.iter().map(|group| group.count).sum();
-        let flows = peers > MESSAGES_PEERS_MAX || self.compare.is_some();
+        let flows = peers > MESSAGES_PEERS_MAX || self.compare.is_some() || self.sample.is_some();
         if self.engine.map_or(flows, |engine| engine == Engine::Flows) {
             return self.run_flows(&scenario);
         }
@@ -174,7 +178,9 @@ impl SimArgs {
             "the flow model has no messages to stress, salt, keep or trace; add --engine messages"
         );
         let run = self.compare.as_deref().map(|path| read_waits(path, scenario)).transpose()?;
-        let mut plan = Plan::draw(scenario);
+        let one_in =
+            self.sample.map_or_else(|| patchswarm_model::sample_for(scenario), NonZero::get);
+        let mut plan = Plan::draw(&patchswarm_model::sampled(scenario, one_in));
         if let Some(path) = &self.fleet {
             plan = Fleet::load(path)?.declare(&plan);
         }
@@ -185,7 +191,8 @@ impl SimArgs {
                 deadline_s,
                 format!("{now_s:.0} s of at most {deadline_s}"),
             );
-        })?;
+        })?
+        .scaled_up(one_in);
         let page = report.page(&plan);
         println!("{report}");
         let compared = run.map(|run| Comparison::of(&report, run));
