@@ -36,8 +36,9 @@ const LOADED_MIB: (usize, usize, usize) = (20, 128, 12);
 const PLAYERS_ENOUGH: (u32, usize) = (80, 12);
 
 /// The workers and the uplink have enough to do while so many links have blocks ready or being mixed:
-/// at a player, and at a source.
-pub const BUSY_LINKS: (usize, usize) = (4, 64);
+/// at a player, and at a source. Short of that, a full memory cuts batches short. So a source's memory
+/// holds twice as many whole ones.
+pub const BUSY_LINKS: (usize, usize) = (4, 32);
 
 /// Mixes that are with the workers: over two for each of the most that a source has.
 const MIXES_MAX: usize = 64;
