@@ -33,6 +33,7 @@ mod mac;
 mod mix;
 #[cfg(test)]
 mod reference;
+mod series;
 mod span;
 
 pub use coefficients::Coefficients;

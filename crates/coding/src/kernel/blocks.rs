@@ -3,8 +3,9 @@
 use std::ptr;
 
 use super::Kernel;
-use super::layout::{Interleaved, Packed, Separate, band_rows};
+use super::layout::{Interleaved, Layout, Packed, Separate, band_rows};
 use super::product::Product;
+use super::series::{self, Series};
 use super::weights::{ByInput, ByOutput};
 use crate::{Coefficients, GENERATION_BLOCKS};
 
@@ -13,11 +14,10 @@ impl Kernel {
     pub(crate) fn encode(self, generation: &[u8], vectors: &[Coefficients], out: &mut [&mut [u8]]) {
         assert_eq!(vectors.len(), out.len(), "each vector needs one output");
         let len = block_len(generation);
-        let weights = ByOutput { vectors, inputs: GENERATION_BLOCKS };
         let inputs = Interleaved(generation.as_ptr().cast_mut());
         let outputs = writable(out, len);
         // SAFETY: the generation has 32 rows of `len` bytes, and each vector has an output.
-        self.run(unsafe { Product::new(weights, inputs, &outputs, len) });
+        unsafe { self.mix(vectors, (inputs, GENERATION_BLOCKS), &outputs, len) };
     }
 
     /// See [`crate::encode_onto`].
@@ -29,17 +29,16 @@ impl Kernel {
     ) {
         assert_eq!(vectors.len(), out.len(), "each vector needs one output");
         let len = block_len(generation);
-        let weights = ByOutput { vectors, inputs: GENERATION_BLOCKS };
         let inputs = Interleaved(generation.as_ptr().cast_mut());
         let room = |row: &mut Vec<u8>| {
             row.reserve(len);
             ptr::slice_from_raw_parts_mut(row.spare_capacity_mut().as_mut_ptr().cast(), len)
         };
         let outputs = Separate::new(out.iter_mut().map(room), len);
-        // SAFETY: as in `encode`. With these weights the product reads no output, and writes every
+        // SAFETY: as in `encode`. Mixing reads no output, and writes every
         // byte of each.
         unsafe {
-            self.run(Product::new(weights, inputs, &outputs, len));
+            self.mix(vectors, (inputs, GENERATION_BLOCKS), &outputs, len);
             out.iter_mut().for_each(|row| row.set_len(row.len() + len));
         }
     }
@@ -48,10 +47,28 @@ impl Kernel {
     pub(crate) fn recode(self, rows: &[&[u8]], vectors: &[Coefficients], out: &mut [&mut [u8]]) {
         assert_eq!(vectors.len(), out.len(), "each vector needs one output");
         let len = rows.first().expect("recoding needs at least one row").len();
-        let weights = ByOutput { vectors, inputs: rows.len() };
         let (inputs, outputs) = (readable(rows, len), writable(out, len));
         // SAFETY: every row and output has `len` bytes, and each vector has an output.
-        self.run(unsafe { Product::new(weights, &inputs, &outputs, len) });
+        unsafe { self.mix(vectors, (&inputs, rows.len()), &outputs, len) };
+    }
+
+    /// # Safety
+    /// So many `inputs` must be readable, and an output for each vector writable, for `len` bytes.
+    unsafe fn mix(
+        self,
+        vectors: &[Coefficients],
+        (inputs, count): (impl Layout, usize),
+        outputs: &Separate,
+        len: usize,
+    ) {
+        // SAFETY: the caller vouches for the rows.
+        unsafe {
+            if series::pays(count, vectors.len()) && Coefficients::is_series(vectors) {
+                self.run(Series::new(&vectors[0], (inputs, count), (outputs, vectors.len()), len));
+            } else {
+                self.run(Product::new(ByOutput { vectors, inputs: count }, inputs, outputs, len));
+            }
+        }
     }
 
     /// See [`crate::decode`].

@@ -1,6 +1,6 @@
 //! The field arithmetic in bulk, on the best instructions that the processor has.
 //!
-//! `product` and `vectors` hold the loops, written once over the `lanes` trait, which `gfni`,
+//! `product`, `series` and `vectors` hold the loops, written once over the `lanes` trait, which `gfni`,
 //! `avx2`, `neon` and `portable` implement. Everything that this module exports is safe to call.
 
 #![allow(unsafe_code, reason = "SIMD intrinsics, and inner loops without bounds checks")]
@@ -20,6 +20,7 @@ mod neon;
 mod nibbles;
 mod portable;
 mod product;
+mod series;
 #[cfg(test)]
 mod tests;
 mod vectors;

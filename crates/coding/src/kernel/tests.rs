@@ -21,6 +21,12 @@ fn vectors(count: usize, rng: &mut impl Rng) -> Vec<Coefficients> {
     (0..count).map(|_| Coefficients::random(rng)).collect()
 }
 
+/// Each length once with unrelated vectors, and once with a series.
+fn lens_and_vectors(rng: &mut impl Rng) -> Vec<(usize, Vec<Coefficients>)> {
+    let both = |len| [(len, vectors(32, rng)), (len, Coefficients::series(rng).take(32).collect())];
+    BLOCK_LENS.into_iter().flat_map(both).collect()
+}
+
 /// Has each kernel write to dirty, misaligned buffers, between guards that must survive.
 fn assert_writes(expected: &[Vec<u8>], write: impl Fn(Kernel, &mut [&mut [u8]])) {
     const GUARD: [u8; 67] = [0xA5; 67];
@@ -46,9 +52,8 @@ fn arm_has_its_own_kernel() {
 #[test]
 fn encode_matches_at_every_batch_size() {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
-    for len in BLOCK_LENS {
+    for (len, vectors) in lens_and_vectors(rng) {
         let generation = &bytes(32 * len + 1, rng)[1..];
-        let vectors = vectors(32, rng);
         let expected: Vec<_> = vectors.iter().map(|v| reference::encode(generation, v)).collect();
         for batch in 1..=32 {
             assert_writes(&expected[..batch], |kernel, out| {
@@ -68,11 +73,10 @@ fn encode_matches_at_every_batch_size() {
 #[test]
 fn recode_matches_at_every_row_count_and_batch_size() {
     let rng = &mut ChaCha8Rng::seed_from_u64(2);
-    for len in BLOCK_LENS {
+    for (len, vectors) in lens_and_vectors(rng) {
         let data = bytes(32 * len + 1, rng);
         for count in 1..=32 {
             let rows: Vec<_> = data[1..].chunks(len).take(count).collect();
-            let vectors = vectors(32, rng);
             let expected: Vec<_> = vectors.iter().map(|v| reference::recode(&rows, v)).collect();
             for batch in 1..=32 {
                 assert_writes(&expected[..batch], |kernel, out| {

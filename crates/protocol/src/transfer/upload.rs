@@ -336,8 +336,11 @@ fn useful_weights(cx: &mut Context, request: &Request, inputs: &Inputs) -> Vec<C
         Inputs::Partial(blocks) => Some(blocks.iter().map(Checked::coefficients).collect()),
     };
     let (mut chosen, mut seen, mut misses) = (Vec::new(), Span::default(), 0);
-    while chosen.len() < request.blocks.into() && misses < MISSES_MAX {
-        let weights = Coefficients::random(&mut cx.rng.upload);
+    let mut draws = Coefficients::series(&mut cx.rng.upload);
+    while chosen.len() < request.blocks.into()
+        && misses < MISSES_MAX
+        && let Some(weights) = draws.next()
+    {
         let mut news = rows.as_ref().map_or(weights, |rows| Coefficients::combine(&weights, rows));
         if !request.gaps.is_empty() {
             news = Coefficients(std::array::from_fn(|i| {
