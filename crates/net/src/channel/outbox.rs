@@ -12,7 +12,7 @@ use crate::wire::{FIRST_CREDIT, FRAMES_AHEAD_MAX, Piece, frame_cost};
 
 /// Bytes that may wait in each lane, besides one frame of any size. Evidence has room for a
 /// suspect block from every neighbour at once, Bulk for a few batches of the largest blocks.
-const QUEUED_BYTES_MAX: [usize; 3] = [1 << 20, 16 << 20, 16 << 20];
+const QUEUED_BYTES_MAX: [usize; 3] = [1 << 20, 16 << 20, 40 << 20];
 /// A neighbour that takes nothing from a lane for this long only pins our memory.
 const STALL_MAX: Duration = Duration::from_secs(15);
 /// A piece that has been lost more often than this waits so long before each further try. Lost

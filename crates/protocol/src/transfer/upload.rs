@@ -27,9 +27,12 @@ use crate::{BlockId, Event, Fault, LinkId};
 /// Requests that one neighbour may have standing.
 pub(super) const REQUESTS_MAX: usize = 256;
 
-/// Memory for blocks that are mixed and have not left: at a player, at a source, and for one link.
+/// Memory for blocks that are mixed and have not left: at a player, and at a source.
 /// Each link may have a block or two besides, so that those who do not read hold up nobody else.
-const LOADED_MIB: (usize, usize, usize) = (20, 128, 12);
+const LOADED_MIB: (usize, usize) = (20, 128);
+
+/// The most of that for one link. A source's fastest has whole generations mixed side by side while another leaves.
+const LINK_MIB: (usize, usize) = (12, 32);
 
 /// A player needs all of that only for large blocks. So many make ten whole batches, and so many MiB
 /// keep its links busy.
@@ -261,7 +264,7 @@ impl Upload {
     ) {
         let (room, assured) = (self.room(cx).min(most), self.assured(cx));
         let Some(outlet) = self.outlets.get_mut(&link) else { return };
-        let link_max = cx.blocks_in_mib(LOADED_MIB.2);
+        let link_max = cx.blocks_in_mib(if cx.is_source() { LINK_MIB.1 } else { LINK_MIB.0 });
         let most = (outlet.loaded() + room).min(link_max).max(assured).min(allowed);
         while outlet.is_running_out(assured) {
             if let Some(order) = outlet.next_batch(most.saturating_sub(outlet.loaded()), link_max) {

@@ -8,7 +8,7 @@ use super::packet::{Chunk, Frame};
 use crate::time::Nanos;
 
 /// Bytes that may wait in each lane before the transport gives up on the link.
-const QUEUED_BYTES_MAX: [usize; 3] = [1 << 20, 16 << 20, 16 << 20];
+const QUEUED_BYTES_MAX: [usize; 3] = [1 << 20, 16 << 20, 40 << 20];
 /// What goes with each piece of a frame: its length, or a note.
 const PIECE_HEADER_LEN: usize = 10;
 

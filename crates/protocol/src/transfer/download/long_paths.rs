@@ -12,9 +12,12 @@ use crate::transfer::inventory::OPEN_MAX;
 use crate::transfer::supplier::Supplier;
 use crate::transfer::{BUDGET_MIB, Gate, Inventory, PATHS_MIB};
 
-/// A link earns room for what it has delivered in so many round trips, or in this long if that is
+/// A link earns room for what it has delivered in so many round trips and [`MIX_TIME`], or in this long if that is
 /// less, since a neighbour can make its round trip seem long.
 const PATH_SPAN: (u32, Duration) = (4, Duration::from_millis(250));
+
+/// A request also waits for its mix, and for the mixes before it, however near the sender is.
+const MIX_TIME: Duration = Duration::from_millis(30);
 
 impl Download {
     /// Half of the common budget counts first, so a line of up to 500 Mbit/s gets no such room. Nor does
@@ -23,7 +26,9 @@ impl Download {
         let earned = |it: &Supplier| match it.role {
             // Origins have a budget of their own.
             Role::Origin => 0,
-            _ => it.delivered.count_within(cx.now, (it.round_trip * PATH_SPAN.0).min(PATH_SPAN.1)),
+            _ => it
+                .delivered
+                .count_within(cx.now, (it.round_trip * PATH_SPAN.0 + MIX_TIME).min(PATH_SPAN.1)),
         };
         let (mut wanted, mut taken) = (0, 0);
         for supplier in self.suppliers.values_mut() {
