@@ -31,7 +31,11 @@ pub(super) const REQUESTS_MAX: usize = 256;
 /// Each link may have a block or two besides, so that those who do not read hold up nobody else.
 const LOADED_MIB: (usize, usize) = (20, 128);
 
-/// The most of that for one link. A source's fastest has whole generations mixed side by side while another leaves.
+/// A batch takes a few round trips to leave. So a source with a wide line may hold what it sends in this
+/// long, up to so many MiB.
+const WIDE: (Duration, usize) = (Duration::from_millis(100), 256);
+
+/// The most for one link. A source's fastest has whole generations mixed side by side while another leaves.
 const LINK_MIB: (usize, usize) = (12, 32);
 
 /// A player needs all of that only for large blocks. So many make ten whole batches, and so many MiB
@@ -215,9 +219,11 @@ impl Upload {
         for link in std::mem::take(&mut self.stirred) {
             if self.queue.len() == 0 && self.may_mix(cx, least) {
                 self.feed(cx, link, (u32::MAX, allowed(cx, link)), serving, inventory);
-            } else if self.outlets.get(&link).is_some_and(|it| it.is_running_out(self.assured(cx)))
+            } else if let Some(outlet) = self.outlets.get(&link)
+                && outlet.is_running_out(self.assured(cx))
             {
-                self.queue.join(link, self.shares.share(link));
+                let wants = outlet.next_generation().filter(|_| cx.is_source());
+                self.queue.join(link, self.shares.share(link), wants);
             }
         }
         let batch = (self.shares.blocks_in(ROUND) / self.queue.len().max(1) as u32)
@@ -248,7 +254,8 @@ impl Upload {
     /// How many more blocks the common memory holds. In a crowd, blocked links' first blocks are
     /// apart from that, as long as all together come to no more than one for each link.
     fn room(&self, cx: &Context) -> u32 {
-        let common = common_memory(cx);
+        let on_the_way = self.shares.blocks_in(WIDE.0).min(cx.blocks_in_mib(WIDE.1));
+        let common = common_memory(cx).max(if cx.is_source() { on_the_way } else { 0 });
         let budget = (self.outlets.len() as u32).clamp(common, common + self.blocked);
         budget.saturating_sub(self.loaded)
     }
