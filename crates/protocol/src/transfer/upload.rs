@@ -219,11 +219,9 @@ impl Upload {
         for link in std::mem::take(&mut self.stirred) {
             if self.queue.len() == 0 && self.may_mix(cx, least) {
                 self.feed(cx, link, (u32::MAX, allowed(cx, link)), serving, inventory);
-            } else if let Some(outlet) = self.outlets.get(&link)
-                && outlet.is_running_out(self.assured(cx))
+            } else if self.outlets.get(&link).is_some_and(|it| it.is_running_out(self.assured(cx)))
             {
-                let wants = outlet.next_generation().filter(|_| cx.is_source());
-                self.queue.join(link, self.shares.share(link), wants);
+                self.queue.join(link, self.shares.share(link));
             }
         }
         let batch = (self.shares.blocks_in(ROUND) / self.queue.len().max(1) as u32)

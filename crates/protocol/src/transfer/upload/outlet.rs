@@ -81,12 +81,6 @@ impl Outlet {
         self.planned.is_some() || !self.requests.is_empty()
     }
 
-    /// What its next mix will be of.
-    pub(super) fn next_generation(&self) -> Option<u32> {
-        let planned = self.planned.as_ref().map(|it| it.generation);
-        planned.or(self.requests.front().map(|it| it.generation))
-    }
-
     pub(super) fn is_running_out(&self, assured: u32) -> bool {
         let is_held = self.is_recalling || self.rests_until.is_some();
         self.has_unmixed() && !is_held && self.loaded() < assured + self.left.count() / 2
