@@ -33,7 +33,8 @@ const LOADED_MIB: (usize, usize) = (20, 128);
 
 /// A batch takes a few round trips to leave. So a source with a wide line may hold what it sends in this
 /// long, up to so many MiB.
-const WIDE: (Duration, usize) = (Duration::from_millis(100), 256);
+const WIDE_SPAN: Duration = Duration::from_millis(100);
+const WIDE_MIB: usize = 256;
 
 /// The most for one link. A source's fastest has whole generations mixed side by side while another leaves.
 const LINK_MIB: (usize, usize) = (12, 32);
@@ -252,7 +253,7 @@ impl Upload {
     /// How many more blocks the common memory holds. In a crowd, blocked links' first blocks are
     /// apart from that, as long as all together come to no more than one for each link.
     fn room(&self, cx: &Context) -> u32 {
-        let on_the_way = self.shares.blocks_in(WIDE.0).min(cx.blocks_in_mib(WIDE.1));
+        let on_the_way = self.shares.blocks_in(WIDE_SPAN).min(cx.blocks_in_mib(WIDE_MIB));
         let common = common_memory(cx).max(if cx.is_source() { on_the_way } else { 0 });
         let budget = (self.outlets.len() as u32).clamp(common, common + self.blocked);
         budget.saturating_sub(self.loaded)

@@ -52,7 +52,9 @@ fn a_fast_taker_that_has_filled_its_memory_is_still_mixed_for_in_batches() {
     // No time passes, so it has taken ever more of late.
     (0..1000).for_each(|_| rig.give(Input::BlockLeft(rig.link_to(HONEST).unwrap())));
     let mixes = rig.events.iter().filter(|event| matches!(event, Event::Send { .. })).count();
-    assert!((32..100).contains(&mixes), "{mixes} mixes");
+    let blocks = rig.sent.iter().filter(|(_, it)| matches!(it, Message::Block(_))).count();
+    // That is all of its allowance.
+    assert!(blocks == 768 && mixes < 100, "{blocks} blocks in {mixes} mixes");
 }
 
 #[test]
@@ -81,6 +83,30 @@ fn two_thousand_takers_that_do_not_read_pin_one_block_each_beside_the_common_bud
     assert_eq!(rig.serve(&[HONEST], 5).len(), 5);
     (3000..3010).for_each(|name| _ = rig.link(name));
     assert_eq!(rig.node.progress().links, 2001);
+}
+
+#[test]
+fn a_wide_line_has_twice_the_common_budget_and_no_more() {
+    let served_after = |taken: u8| {
+        let mut rig = Rig::with_block_cost(&Launch::of_generations(10), Role::Seeder, 8 << 20);
+        rig.link(HONEST);
+        for _ in 0..taken {
+            rig.ask(HONEST, 1);
+            rig.give(Input::BlockLeft(rig.link_to(HONEST).unwrap()));
+        }
+        rig.give(Input::ReadyLinks(1_000));
+        for name in 10..60 {
+            assert!(rig.link(name));
+            rig.ask(name, 1);
+        }
+        (10..60).filter(|&name| rig.waiting_for(name) > 0).count()
+    };
+    // No time passes, so these count as a quarter of a second's.
+    let [narrow, wide, widest] = [10, 61, 200].map(served_after);
+    assert!(
+        narrow <= 16 && narrow < wide && wide < widest && widest <= 32,
+        "{narrow} {wide} {widest}"
+    );
 }
 
 #[test]
