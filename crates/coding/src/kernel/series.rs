@@ -136,7 +136,7 @@ impl<'a, I: Layout, O: Layout> Series<'a, I, O> {
         // SAFETY: only rows that exist are written.
         unsafe {
             unrolled!(OUTPUT in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31] {
-                if OUTPUT >= *count {
+                if OUTPUT == *count {
                     return;
                 }
                 let to = outputs.at(OUTPUT, offset);
