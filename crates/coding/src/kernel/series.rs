@@ -12,7 +12,6 @@ use crate::{BLOCK_ALIGN, Coefficients, GENERATION_BLOCKS, STRIPE_LEN};
 
 /// Inputs that go through the first three levels together, in registers.
 const GROUP: usize = 8;
-const GROUPS: usize = GENERATION_BLOCKS / GROUP;
 
 /// What the butterflies multiply by. The one for the inputs from `j` at `level` is at `(32 + j) >> level`, halved.
 const TWIDDLES: [u8; GENERATION_BLOCKS] = {
@@ -198,19 +197,20 @@ impl<I: Layout, O: Layout> Task for Series<'_, I, O> {
             let mut columns = [[Wide::zero(); GENERATION_BLOCKS]; 2];
             let columns = &mut columns[..BLOCK_ALIGN / Wide::BYTES];
             for offset in (0..self.len).step_by(BLOCK_ALIGN) {
-                for group in 0..GROUPS {
-                    for input in (group * GROUP..(group + 1) * GROUP).filter(|it| it < count) {
-                        if let Some(upcoming) = inputs.upcoming(input, offset, BLOCK_ALIGN) {
+                unrolled!(NUMBER in [0 1 2 3] {
+                    unrolled!(AT in [0 1 2 3 4 5 6 7] {
+                        let input = NUMBER * GROUP + AT;
+                        if input < *count && let Some(upcoming) = inputs.upcoming(input, offset, BLOCK_ALIGN) {
                             Wide::prefetch(upcoming);
                         }
-                    }
+                    });
                     for (part, column) in columns.iter_mut().enumerate() {
-                        column.as_chunks_mut().0[group] = match group * GROUP < *count {
-                            true => self.read((group, offset + part * Wide::BYTES), &factors),
+                        column.as_chunks_mut().0[NUMBER] = match NUMBER * GROUP < *count {
+                            true => self.read((NUMBER, offset + part * Wide::BYTES), &factors),
                             false => [Wide::zero(); GROUP],
                         };
                     }
-                }
+                });
                 for column in columns.iter_mut() {
                     self.join(column, &factors.1);
                 }
