@@ -90,6 +90,8 @@ pub(super) enum Words {
     Excerpt(Who, Mix),
     GetSuspect(Who),
     SoloWait(u32),
+    Wait,
+    Turn,
     CollectProofs(Vec<Who>),
     HurryProofs(Vec<Who>),
     /// Of one block, or of one chunk of it, with so many hops left.
@@ -245,6 +247,8 @@ impl Words {
             }
             Self::ExpectedWait(ms) => Message::ExpectedWait(ms),
             Self::SoloWait(ms) => Message::SoloWait(ms),
+            Self::Wait => Message::Wait,
+            Self::Turn => Message::Turn,
             Self::Inquiry(signer, mix) => {
                 let block = mix.signed_by(signer, rig);
                 rig.launch.inquiry(signer.name(), &block)

@@ -88,6 +88,8 @@ impl Node {
             Message::Warm(generations) => self.download.hinted(cx, link, generations),
             Message::Wanted(generations) => self.carrier.pleaded(cx, link, generations),
             Message::Request(request) => self.upload.requested(cx, link, request),
+            Message::Wait => self.download.set_waiting(link, true),
+            Message::Turn => self.download.set_waiting(link, false),
             Message::Cancel => self.upload.cancelled(cx, link),
             Message::Shortfall { generation, blocks } => {
                 self.download.fell_short(cx, link, generation, blocks, &mut self.inventory);

@@ -26,6 +26,8 @@ pub(super) struct Picker<'a> {
     pub(super) reserved: Option<u32>,
     /// If it is set, only our own part of the patch is picked.
     pub(super) part: Option<Part<'a>>,
+    /// Fewer blocks than this are asked of a partial holder only if it has nothing better.
+    pub(super) least: u8,
 }
 
 /// Up to this many blocks of this generation.
@@ -42,7 +44,11 @@ impl Picker<'_> {
         supplier: &Supplier,
         household: &Household,
     ) -> Option<Pick> {
-        household.parts(supplier).find_map(|part| Picker { part, ..*self }.best(cx, supplier))
+        household.parts(supplier).find_map(|part| {
+            let picker = Picker { part, ..*self };
+            let any = (self.least > 1).then_some(Picker { least: 1, ..picker });
+            picker.best(cx, supplier).or_else(|| any?.best(cx, supplier))
+        })
     }
 
     /// Finishes what is started where it can. A source's uplink is the only way in for what the
@@ -59,7 +65,9 @@ impl Picker<'_> {
         let helped = unfinished().filter_map(|(&generation, partial)| {
             let blocks = self.gain(supplier, generation, partial);
             let scarce = self.supply[generation as usize] <= u32::from(partial.filled());
-            (blocks > 0).then_some(((scarce, partial.covered()), Pick { generation, blocks }))
+            let is_enough =
+                blocks >= self.least || (blocks > 0 && supplier.rank(generation) == FULL);
+            is_enough.then_some(((scarce, partial.covered()), Pick { generation, blocks }))
         });
         let Some(((scarce, _), started)) = helped.max_by_key(|&(key, _)| key) else {
             return self.rarest(cx, supplier);
@@ -158,7 +166,7 @@ impl Picker<'_> {
         let count = cx.generations();
         let start = cx.rng.download.random_range(0..count);
         let candidates = (start..count).chain(0..start).filter(|&generation| {
-            supplier.rank(generation) > 0 && self.is_new(supplier, generation)
+            supplier.rank(generation) >= self.least && self.is_new(supplier, generation)
         });
         // Ties are broken by chance: the first after a long gap would be everyone's choice.
         let rarity =

@@ -54,6 +54,8 @@ pub(super) struct Supplier {
     pub(super) is_far: bool,
     /// It is far, and we can do without it at present.
     pub(super) is_spared: bool,
+    /// It has told us to wait for our turn.
+    pub(super) is_waiting: bool,
     /// How many it last said were waiting for its blocks.
     pub(super) takers: u8,
     /// What it named last, if it is a source.
@@ -126,6 +128,7 @@ impl Supplier {
             is_local: neighbour.is_local,
             is_far: false,
             is_spared: false,
+            is_waiting: false,
             takers: 0,
             unsent: None,
             misses: 0,

@@ -3,6 +3,7 @@
 
 mod outlet;
 mod queue;
+mod rota;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use patchswarm_trust::{Numbering, PeerId};
 
 use self::outlet::Outlet;
 use self::queue::Queue;
+use self::rota::{Rota, TURN_MAX};
 use super::first_copy::FirstCopy;
 use super::inventory::Stock;
 use super::shares::Shares;
@@ -51,8 +53,12 @@ pub const BUSY_LINKS: (usize, usize) = (4, 32);
 /// Mixes that are with the workers: over two for each of the most that a source has.
 const MIXES_MAX: usize = 64;
 
-/// Batches are cut short so that all who queue have a turn in this long, well before they cancel.
+/// A source's batches are cut short so that all who queue have a turn in this long, well before they cancel.
+/// A player with this long's blocks mixed has its takers wait in a [`Rota`].
 const ROUND: Duration = Duration::from_secs(2);
+
+/// But only while so many links could send, since the others wait for their takers' downlinks.
+const TURNS_AT_ONCE: usize = 3;
 
 pub(crate) struct Upload {
     pub(crate) shares: Shares,
@@ -62,6 +68,7 @@ pub(crate) struct Upload {
     /// Those that may need a mix. A seeder has too many links to look at all after each input.
     stirred: BTreeSet<LinkId>,
     queue: Queue,
+    rota: Rota,
     /// Links whose blocks waited for the neighbour to take them, at the last tick.
     blocked: u32,
     /// Mixes that are with the workers.
@@ -86,6 +93,7 @@ impl Upload {
             loaded,
             stirred,
             queue,
+            rota: Rota::default(),
             blocked,
             mixes,
             ready_links,
@@ -105,6 +113,7 @@ impl Upload {
     pub(crate) fn unlinked(&mut self, cx: &mut Context, link: LinkId) {
         self.shares.unlinked(link);
         self.queue.unlinked(link);
+        self.rota.unlinked(link);
         self.loaded -= self.outlets.remove(&link).map_or(0, |outlet| outlet.close(cx));
     }
 
@@ -117,9 +126,10 @@ impl Upload {
         self.loaded > 0
     }
 
-    /// Whether this neighbour has asked for blocks that we have not sent it yet.
+    /// Whether this neighbour has asked for blocks that we have not sent it yet, or waits for its turn to ask.
     pub(crate) fn is_waiting(&self, link: LinkId) -> bool {
         self.outlets.get(&link).is_some_and(|outlet| outlet.loaded() > 0 || outlet.has_unmixed())
+            || self.rota.is_waiting(link)
     }
 
     pub(crate) fn requested(&mut self, cx: &mut Context, link: LinkId, request: Request) {
@@ -128,6 +138,7 @@ impl Upload {
             return cx.blame(link, Fault::Flood);
         }
         outlet.requests.push_back(request);
+        self.rota.asked(link);
         self.stirred.insert(link);
     }
 
@@ -146,6 +157,7 @@ impl Upload {
             self.loaded -= 1;
             self.stirred.insert(link);
             self.shares.block_left(cx, outlet.peer, can_be_repaid(cx, inventory));
+            self.stirred.extend(self.rota.block_left(cx, |link| self.shares.share(link)));
         }
     }
 
@@ -155,6 +167,7 @@ impl Upload {
             outlet.age(cx.now);
             self.stirred.extend(outlet.is_running_out(assured).then_some(link));
         }
+        self.rota.tick(cx.now);
         let holders = self.outlets.values().filter(|outlet| outlet.loaded() > 0).count();
         self.blocked = holders.saturating_sub(self.mixes + self.ready_links) as u32;
         self.shares.tick(cx, can_be_repaid(cx, inventory));
@@ -234,6 +247,18 @@ impl Upload {
             self.feed(cx, link, (batch, allowed(cx, link)), serving, inventory);
             self.queue.charge(link, self.loaded - before, self.shares.share(link));
         }
+        while !self.rota.is_empty() && !self.is_backlogged(cx) {
+            self.stirred.extend(self.rota.call_next(cx, |link| self.shares.share(link)));
+        }
+    }
+
+    /// Whether a player's uplink has enough to do until a taker that it calls now has asked.
+    fn is_backlogged(&self, cx: &Context) -> bool {
+        let expected = self.rota.expected();
+        let enough = self.shares.blocks_in(ROUND).min(common_memory(cx).saturating_sub(TURN_MAX));
+        !cx.is_source()
+            && self.ready_links + self.mixes + expected >= TURNS_AT_ONCE
+            && self.loaded + expected as u32 * BATCH_WANTED >= enough
     }
 
     /// The blocks that a link may have whatever others hold. A second one spares it the wait for a mix,
@@ -271,7 +296,9 @@ impl Upload {
         let (room, assured) = (self.room(cx).min(most), self.assured(cx));
         let Some(outlet) = self.outlets.get_mut(&link) else { return };
         let link_max = cx.blocks_in_mib(if cx.is_source() { LINK_MIB.1 } else { LINK_MIB.0 });
+        let allowed = allowed.min(outlet.loaded().saturating_add(self.rota.room(link)));
         let most = (outlet.loaded() + room).min(link_max).max(assured).min(allowed);
+        let before = self.loaded;
         while outlet.is_running_out(assured) {
             if let Some(order) = outlet.next_batch(most.saturating_sub(outlet.loaded()), link_max) {
                 self.loaded += order.weights.len() as u32;
@@ -308,6 +335,9 @@ impl Upload {
             outlet.requests.pop_front();
             self.first_copy.sent(generation, found);
             outlet.fall_short(cx, generation, blocks - found);
+        }
+        if self.loaded > before && (!self.rota.is_empty() || self.is_backlogged(cx)) {
+            self.rota.charge(cx, link, self.loaded - before);
         }
     }
 

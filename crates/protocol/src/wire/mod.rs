@@ -218,6 +218,10 @@ pub enum Message {
     },
     /// A peer that has no stamp waits for the answer to the sender's next seal.
     Hurry,
+    /// From a player whose uplink is full: further requests would stand until the next [`Message::Turn`].
+    Wait,
+    /// Ends that wait. A request that comes now is served at once.
+    Turn,
 }
 
 /// A release that the sender holds.

@@ -60,6 +60,8 @@ pub(crate) struct Download {
     /// See [`Self::is_by_turns`].
     letdowns: u32,
     sparing: far::Sparing,
+    /// Anybody can say [`crate::wire::Message::Wait`] for ever, so it is heeded only while the download goes well.
+    heeds_waits: bool,
     /// What we tell the senders that we ask.
     pub(crate) expected_wait_ms: u32,
 }
@@ -81,6 +83,7 @@ impl Download {
             cheated_at: None,
             letdowns: 0,
             sparing: Default::default(),
+            heeds_waits: true,
             expected_wait_ms: 0,
         }
     }
@@ -151,6 +154,10 @@ impl Download {
 
     pub(crate) fn set_serving(&mut self, link: LinkId, serving: bool) {
         self.update(link, |supplier| supplier.serving = serving);
+    }
+
+    pub(crate) fn set_waiting(&mut self, link: LinkId, is_waiting: bool) {
+        self.update(link, |supplier| supplier.is_waiting = is_waiting);
     }
 
     pub(crate) fn set_round_trip(&mut self, link: LinkId, time: Duration) {

@@ -172,7 +172,9 @@ impl Download {
             self.paid.helped_at = Some(cx.now);
         }
         let is_recent = |at| cx.now - at < PLAYERS_PATIENCE.max(cx.interval * 2);
-        self.paid.helped_at.is_some_and(is_recent) && self.owed_by(|it| !is_paid(it)) > 0
+        let has_turn_coming = self.suppliers.values().any(|it| !is_paid(it) && it.is_waiting);
+        self.paid.helped_at.is_some_and(is_recent)
+            && (has_turn_coming || self.owed_by(|it| !is_paid(it)) > 0)
     }
 
     /// The bytes by which we are behind a full downlink, unless sources need not or cannot be spared.

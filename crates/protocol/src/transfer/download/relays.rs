@@ -47,7 +47,10 @@ impl Download {
     }
 
     pub(super) fn may_ask(&self, cx: &Context, supplier: &Supplier) -> bool {
-        supplier.is_ready(cx.now) && self.has_use_for(cx, supplier) && self.paid.allows(supplier)
+        supplier.is_ready(cx.now)
+            && !(supplier.is_waiting && self.heeds_waits)
+            && self.has_use_for(cx, supplier)
+            && self.paid.allows(supplier)
     }
 
     /// Whether we would ask it once it is ready.
