@@ -189,11 +189,11 @@ impl Upload {
         let rotted = (is_spoiled && inventory.is_current(generation, epoch)).then_some(generation);
         let blocks = weights.len() as u8;
         let Some(outlet) = self.outlets.get_mut(&link) else { return rotted };
-        outlet.mixing -= u32::from(blocks);
+        let is_wanted = outlet.mixed(cx, blocks.into());
         self.loaded -= u32::from(blocks);
         self.stirred.insert(link);
         match mixed {
-            _ if outlet.is_recalling || !cx.reaches.trades(link, generation) => {
+            _ if !is_wanted || !cx.reaches.trades(link, generation) => {
                 outlet.fall_short(cx, generation, blocks)
             }
             Mixed::Signed { signed, from_disk } if serving => {

@@ -32,11 +32,13 @@ pub(super) struct Outlet {
     /// adds something to the others.
     pub(super) planned: Option<Order>,
     /// Blocks that are with the workers.
-    pub(super) mixing: u32,
+    mixing: u32,
     /// The generation of each block that is with the transport, oldest first.
     sent: VecDeque<u32>,
     /// The transport has been asked for those back, and has not answered yet.
-    pub(super) is_recalling: bool,
+    is_recalling: bool,
+    /// So many of the blocks that are with the workers have been cancelled.
+    cancelled: u32,
     /// Mixing for a neighbour that cancels again and again would cost us much, and it nothing.
     rests_until: Option<Time>,
     left: Recent,
@@ -56,6 +58,7 @@ impl Outlet {
             mixing,
             sent,
             is_recalling,
+            cancelled: 0,
             rests_until,
             left,
             taken: 0,
@@ -113,6 +116,21 @@ impl Outlet {
         Some(order)
     }
 
+    /// So many blocks are back from the workers. Says whether they are still wanted.
+    pub(super) fn mixed(&mut self, cx: &Context, blocks: u32) -> bool {
+        let is_wanted = self.cancelled == 0 && !self.is_recalling;
+        self.mixing -= blocks;
+        self.cancelled = self.cancelled.saturating_sub(blocks);
+        if !is_wanted {
+            self.rest(cx);
+        }
+        is_wanted
+    }
+
+    fn rest(&mut self, cx: &Context) {
+        self.rests_until = Some(cx.now + cx.interval / 2);
+    }
+
     pub(super) fn send(&mut self, cx: &mut Context, block: Block) {
         self.sent.push_back(block.generation);
         cx.send(self.link, Message::Block(block));
@@ -132,7 +150,7 @@ impl Outlet {
 
     /// Refuses all that has not begun to leave.
     pub(super) fn cancel(&mut self, cx: &mut Context) {
-        self.taken = 0;
+        (self.taken, self.cancelled) = (0, self.mixing);
         let planned = self.planned.take().map(|it| (it.generation, it.weights.len() as u8));
         let requests = std::mem::take(&mut self.requests).into_iter();
         for (generation, blocks) in requests.map(|it| (it.generation, it.blocks)).chain(planned) {
@@ -145,7 +163,8 @@ impl Outlet {
 
     /// The transport has dropped so many of the newest blocks. Returns how many there were.
     pub(super) fn recalled(&mut self, cx: &mut Context, blocks: usize) -> u32 {
-        (self.is_recalling, self.rests_until) = (false, Some(cx.now + cx.interval / 2));
+        self.is_recalling = false;
+        self.rest(cx);
         let dropped = Vec::from(self.sent.split_off(self.sent.len().saturating_sub(blocks)));
         for run in dropped.chunk_by(u32::eq).flat_map(|run| run.chunks(u8::MAX.into())) {
             self.fall_short(cx, run[0], run.len() as u8);
