@@ -119,6 +119,7 @@ pub(crate) fn report(report: &Report) {
         Report::OwnClock { is_synchronised: true } => info!("a time service keeps this clock"),
         Report::PortFaults { faults } => faults.iter().for_each(|it| warn!("{}", it.advice())),
         Report::Admitted => info!("the clock is right again"),
+        Report::Slowed => warn!("this key has had its allowance; the servers now send slowly"),
         Report::TurnedAway { expelled } => {
             error!(expelled, "an origin turned this peer away; it needs a new ticket");
         }

@@ -237,6 +237,11 @@ impl Screen {
                 *by_ms as f64 / 1000.0,
             ),
             Report::Admitted => "the clock is accepted again".into(),
+            Report::Slowed => {
+                "this key has already had the whole patch from the publisher's servers, so they \
+                 now send it slowly; other players serve it as before, and it will finish"
+                    .into()
+            }
             Report::TurnedAway { expelled: true } => {
                 "this peer is expelled: an origin holds proof that its key signed a forged block, \
                  and nobody will serve it; ask the publisher for a ticket for a new identity"

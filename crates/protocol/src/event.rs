@@ -33,6 +33,8 @@ pub enum Event {
     Unlinked { peer: PeerId, fault: Option<Fault>, banned_ms: u64 },
     /// An origin would not let us in: we are `expelled`, or else our ticket is not valid.
     TurnedAway { expelled: bool },
+    /// A source has said that we have had our allowance.
+    Slowed,
     /// We asked a neighbour for this many blocks of a generation.
     Asked { peer: PeerId, generation: u32, blocks: u8 },
     /// A validly signed block arrived whole, `age_us` before this line.

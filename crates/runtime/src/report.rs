@@ -124,6 +124,8 @@ pub enum Report {
     Admitted,
     /// An origin will not let us in: we are `expelled`, or else it does not accept our ticket.
     TurnedAway { expelled: bool },
+    /// This key has had its allowance of the patch from the publisher's servers, which now serve it slowly.
+    Slowed,
 }
 
 /// Writes a path in a report. What is not Unicode becomes U+FFFD, or the whole report would be lost.

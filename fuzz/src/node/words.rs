@@ -92,6 +92,7 @@ pub(super) enum Words {
     SoloWait(u32),
     Wait,
     Turn,
+    Slowed,
     CollectProofs(Vec<Who>),
     HurryProofs(Vec<Who>),
     /// Of one block, or of one chunk of it, with so many hops left.
@@ -249,6 +250,7 @@ impl Words {
             Self::SoloWait(ms) => Message::SoloWait(ms),
             Self::Wait => Message::Wait,
             Self::Turn => Message::Turn,
+            Self::Slowed => Message::Slowed,
             Self::Inquiry(signer, mix) => {
                 let block = mix.signed_by(signer, rig);
                 rig.launch.inquiry(signer.name(), &block)

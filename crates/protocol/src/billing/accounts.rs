@@ -37,6 +37,9 @@ const VOUCHED_PER_LOST: u32 = 32;
 /// So the end of a link writes off one block for so many that were vouched for on it.
 const VOUCHED_PER_WRITE_OFF: u32 = 4;
 
+/// But no more than this in all, or a key that keeps calling anew would have a quarter more of any patch.
+const WRITE_OFFS_MIB: usize = 128;
+
 /// Beyond that trust, each block comes so many times later than the last, until a voucher does.
 const UNVOUCHED_SLOWING: (f64, i32) = (4.0, 10);
 
@@ -67,6 +70,8 @@ struct Taker {
     /// How many seeders of our region come before us for its ticket, if that is more than any player uses while
     /// they run. Such an **outsider** may be calling thousands of us, so it gets a trickle until it is cleared.
     far_choice: Option<u16>,
+    /// It has been told on this link that it is overdrawn.
+    is_told: bool,
 }
 
 #[derive(Default)]
@@ -79,6 +84,7 @@ struct Account {
     unvouched_turns: u8,
     /// What it had vouched for when its last link ended.
     vouched_before: u32,
+    written_off: u32,
     /// The count that we last filed.
     filed: u32,
     /// How often we have filed for it as an outsider, and when we next may.
@@ -115,15 +121,18 @@ impl Accounts {
         };
         if !is_exempt {
             let far_choice = neighbour.rank.choice.filter(|&it| usize::from(it) >= SEEDERS_MAX);
-            self.takers.insert(link, Taker { peer: neighbour.peer, ticket: None, far_choice });
+            self.takers.insert(
+                link,
+                Taker { peer: neighbour.peer, ticket: None, far_choice, is_told: false },
+            );
         }
     }
 
-    pub(super) fn unlinked(&mut self, link: LinkId) {
+    pub(super) fn unlinked(&mut self, cx: &Context, link: LinkId) {
         self.outsiders.remove(&link);
         let Some(Taker { peer, ticket, .. }) = self.takers.remove(&link) else { return };
         let Some(account) = self.accounts.peek_mut(&peer) else { return };
-        account.write_off();
+        account.write_off(cx);
         if account.vouched() > account.filed {
             self.due.insert(peer, ticket);
         }
@@ -135,7 +144,7 @@ impl Accounts {
 
     /// The link has come to go through a relay, or no longer does.
     pub(crate) fn path_changed(&mut self, cx: &Context, link: LinkId, neighbour: Neighbour) {
-        self.unlinked(link);
+        self.unlinked(cx, link);
         self.linked(cx, link, neighbour);
     }
 
@@ -161,8 +170,14 @@ impl Accounts {
     }
 
     pub(crate) fn block_left(&mut self, cx: &mut Context, link: LinkId) {
-        let Some(taker) = self.takers.get(&link) else { return };
+        let Some(taker) = self.takers.get_mut(&link) else { return };
         let account = self.accounts.get_or_insert_mut(taker.peer, Account::default);
+        if cx.is_source()
+            && account.allowed(cx) == 0
+            && !std::mem::replace(&mut taker.is_told, true)
+        {
+            cx.send(link, Message::Slowed);
+        }
         account.served_until = Some(match (account.service(cx, taker), account.served_until) {
             (Service::Slow(gap), Some(until)) => {
                 let unused = (cx.now - (until + gap)).min(gap * (slow_batch(gap) - 1));
@@ -266,10 +281,12 @@ impl Account {
         self.voucher.map_or(0, |it| it.blocks)
     }
 
-    fn write_off(&mut self) {
+    fn write_off(&mut self, cx: &Context) {
         let vouched = self.vouched();
         let on_the_link = vouched - std::mem::replace(&mut self.vouched_before, vouched);
-        self.had = self.had.saturating_sub(on_the_link / VOUCHED_PER_WRITE_OFF).max(vouched);
+        let left = cx.blocks_in_mib(WRITE_OFFS_MIB).saturating_sub(self.written_off);
+        let lost = (self.had - vouched).min(on_the_link / VOUCHED_PER_WRITE_OFF).min(left);
+        (self.had, self.written_off) = (self.had - lost, self.written_off + lost);
         self.had_when_asked = self.had_when_asked.min(self.had);
     }
 
@@ -286,12 +303,18 @@ impl Account {
         (!cx.manifest.terms().open).then(|| trust.saturating_sub(self.had - vouched))
     }
 
+    /// What is left of its allowance, as far as we know.
+    fn allowed(&self, cx: &Context) -> u32 {
+        if self.sharers > 0 { 0 } else { allowance(cx).saturating_sub(self.had) }
+    }
+
     fn service(&self, cx: &Context, taker: &Taker) -> Service {
-        let allowed = if self.sharers > 0 { 0 } else { allowance(cx).saturating_sub(self.had) };
-        let blocks = allowed.min(self.trust_left(cx, taker).unwrap_or(u32::MAX));
+        let blocks = self.allowed(cx).min(self.trust_left(cx, taker).unwrap_or(u32::MAX));
         let sharers = match taker.far_choice.filter(|_| !self.is_cleared) {
             // However many seeders a region has, these trickles add up to under a quarter of the slow rate.
             Some(choice) => VOUCHERS_MAX as f64 * (f64::from(choice) / SEEDERS_MAX as f64).powi(2),
+            // The studio does not pay for a key that keeps misbehaving, however many of us it calls.
+            None if cx.conduct.has_just_offended(cx.now, &taker.peer) => VOUCHERS_MAX as f64,
             None if blocks > 0 => return Service::Full(blocks),
             None => self.sharers.max(1).into(),
         };

@@ -43,8 +43,8 @@ impl Billing {
         }
     }
 
-    pub(crate) fn unlinked(&mut self, link: LinkId) {
-        self.accounts.unlinked(link);
+    pub(crate) fn unlinked(&mut self, cx: &Context, link: LinkId) {
+        self.accounts.unlinked(cx, link);
         self.ways.unlinked(link);
         self.post.unlinked(link);
     }

@@ -11,12 +11,15 @@ use patchswarm_trust::{Giver, PeerId, Voucher};
 use crate::context::Context;
 use crate::mesh::Neighbour;
 use crate::wire::Message;
-use crate::{Fault, LinkId, Role};
+use crate::{Event, Fault, LinkId, Role};
 
 /// Givers that are remembered. One that is forgotten hands our last voucher back.
 const GIVERS_MAX: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 
-pub(crate) struct Signing(LruCache<PeerId, Count>);
+pub(crate) struct Signing {
+    counts: LruCache<PeerId, Count>,
+    is_slowed: bool,
+}
 
 #[derive(Default)]
 struct Count {
@@ -32,16 +35,23 @@ struct Count {
 
 impl Default for Signing {
     fn default() -> Self {
-        Self(LruCache::sparse(GIVERS_MAX))
+        Self { counts: LruCache::sparse(GIVERS_MAX), is_slowed: false }
     }
 }
 
 impl Signing {
     /// A block that we asked for has come from a source, or through a relay.
     pub(crate) fn received(&mut self, cx: &mut Context, link: LinkId, from: Neighbour) {
-        let count = self.0.get_or_insert_mut(from.peer, Count::default);
+        let count = self.counts.get_or_insert_mut(from.peer, Count::default);
         count.new = count.new.saturating_add(1);
         count.answer(cx, link, from);
+    }
+
+    /// A neighbour says that we have had our allowance. Only a source is believed, and the user is told once.
+    pub(crate) fn slowed(&mut self, cx: &mut Context, by: Neighbour) {
+        if by.role != Role::Player && !std::mem::replace(&mut self.is_slowed, true) {
+            cx.report(Event::Slowed);
+        }
     }
 
     /// The count goes on from the `last` voucher that the giver has, which may be from before a restart or a wipe.
@@ -54,7 +64,7 @@ impl Signing {
         if by.role == Role::Player && !by.relayed {
             return;
         }
-        let count = self.0.get_or_insert_mut(by.peer, Count::default);
+        let count = self.counts.get_or_insert_mut(by.peer, Count::default);
         if std::mem::replace(&mut count.period, period) != period {
             count.vouched = 0;
         }

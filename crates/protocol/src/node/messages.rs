@@ -98,6 +98,7 @@ impl Node {
             Message::GetVoucher { period, last } => {
                 self.billing.signing.asked(cx, (link, neighbour), (period, last))
             }
+            Message::Slowed => self.billing.signing.slowed(cx, neighbour),
             Message::Voucher(voucher) => self.on_voucher(link, voucher),
             Message::Bookkeepers(ways) => self.billing.heard_ways(cx, link, ways),
             Message::Filing(it) => self.billing.heard_filing(cx, (link, neighbour), *it),

@@ -222,6 +222,8 @@ pub enum Message {
     Wait,
     /// Ends that wait. A request that comes now is served at once.
     Turn,
+    /// From a source: the receiver has had its allowance, and is served slowly from now on.
+    Slowed,
 }
 
 /// A release that the sender holds.

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use patchswarm_protocol::wire::{Filing, Finding, Message, SHARDS, Way};
-use patchswarm_protocol::{Fault, Input, Role};
+use patchswarm_protocol::{Event, Fault, Input, Role};
 use patchswarm_trust::{ChannelState, Giver, Ticket, Voucher};
 
 use crate::ledgers::{CHANNEL, next, promoted, with_ledger};
 use crate::paced::{BLOCK_COST, millis, seconds};
 use crate::rig::{
-    BLOCK_LEN, Flaw, GENERATION_LEN, Launch, Name, ORIGIN, OWN_PEER, Rig, id, identity,
+    BLOCK_LEN, Flaw, GENERATION_LEN, INTERVAL, Launch, Name, ORIGIN, OWN_PEER, Rig, id, identity,
 };
 use crate::{ATTACKER, HONEST, TAKER};
 
@@ -186,6 +186,57 @@ fn a_player_that_keeps_stopping_with_blocks_on_their_way_is_not_slowed() {
         let ticket = rig.launch.ticket(TAKER);
         player.call_again(&mut rig, ticket);
     }
+}
+
+#[test]
+fn a_key_that_keeps_calling_anew_gains_no_share_of_a_large_patch_by_it() {
+    const GENERATIONS: u32 = 400;
+    let launch = Launch::of_generations(GENERATIONS as usize);
+    let mut rig = Rig::with_block_cost(&launch, Role::Seeder, BLOCK_COST);
+    rig.admits = |sent| sent - sent / 6;
+    let mut leech = Leech::link(&mut rig, TAKER);
+    while leech.take(&mut rig, seconds(2)) > 300 {
+        let ticket = rig.launch.ticket(TAKER);
+        leech.call_again(&mut rig, ticket);
+    }
+    assert!(leech.had <= GENERATIONS * 32 * 6 / 5 + 8 * TRUST + 300, "{} blocks", leech.had);
+}
+
+#[test]
+fn a_key_that_keeps_offending_gets_next_to_nothing_until_it_has_behaved_for_a_while() {
+    let mut rig = seeder();
+    let mut leech = Leech::link(&mut rig, ATTACKER);
+    let mut rate_after_an_offence = |rig: &mut Rig| {
+        rig.say(ATTACKER, Message::Shortfall { generation: 0, blocks: 1 });
+        rig.wait(INTERVAL * 5);
+        let ticket = rig.launch.ticket(ATTACKER);
+        leech.call_again(rig, ticket);
+        leech.take(rig, millis(200))
+    };
+    assert!(rate_after_an_offence(&mut rig) > 30, "one fault may be bad luck");
+    assert!(rate_after_an_offence(&mut rig) <= 2);
+    rig.wait(INTERVAL * 16);
+    assert!(leech.take(&mut rig, millis(200)) > 30);
+}
+
+#[test]
+fn an_overdrawn_key_is_told_once_and_only_a_source_is_believed() {
+    let mut rig = seeder();
+    let mut leech = Leech::link(&mut rig, TAKER);
+    let told = |rig: &mut Rig| rig.take(TAKER, |it| (*it == Message::Slowed).then_some(())).len();
+    leech.take(&mut rig, millis(500));
+    assert_eq!(told(&mut rig), 0);
+    leech.take(&mut rig, seconds(5));
+    assert_eq!(told(&mut rig), 1);
+
+    let mut rig = Rig::new(&Launch::of_generations(GENERATIONS), Role::Player);
+    let reports = |rig: &Rig| rig.events.iter().filter(|it| matches!(it, Event::Slowed)).count();
+    rig.link(ATTACKER);
+    rig.say(ATTACKER, Message::Slowed);
+    assert_eq!(reports(&rig), 0);
+    rig.link_seeder(SEEDER);
+    (0..2).for_each(|_| rig.say(SEEDER, Message::Slowed));
+    assert_eq!(reports(&rig), 1);
 }
 
 #[test]

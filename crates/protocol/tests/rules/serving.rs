@@ -176,6 +176,20 @@ fn a_cancellation_settles_every_block_and_cannot_keep_us_mixing() {
 }
 
 #[test]
+fn blocks_that_are_cancelled_while_the_workers_mix_them_are_refused_and_not_sent() {
+    let mut rig = seeder_with_takers();
+    rig.holds_jobs = true;
+    rig.ask(TAKERS.start, 8);
+    rig.say(TAKERS.start, Message::Cancel);
+    rig.finish_jobs();
+    let refused = rig.take(TAKERS.start, |message| match *message {
+        Message::Shortfall { blocks, .. } => Some(blocks),
+        _ => None,
+    });
+    assert_eq!((refused.iter().sum::<u8>(), rig.waiting_for(TAKERS.start)), (8, 0));
+}
+
+#[test]
 fn too_many_standing_requests_cost_the_link() {
     let mut rig = seeder_with_takers();
     rig.link(ATTACKER);

@@ -243,6 +243,7 @@ impl Driver {
                 self.links.admit_to_relay(culprits);
                 None
             }
+            Event::Slowed => Some(Report::Slowed),
             Event::Admitted => Some(Report::Admitted),
             Event::Damaged { generation } => self.note_damage(generation).await.map(|()| None)?,
             Event::TurnedAway { expelled } if !self.turned_away => {

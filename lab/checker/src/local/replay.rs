@@ -117,6 +117,7 @@ impl Replay<'_> {
             Event::Corrected { by_ms } => self.correct(time, by_ms),
             // The plan says when an origin's time servers failed.
             Event::Abstaining { .. } => {}
+            Event::Slowed => {}
             Event::Hold { leads: true, .. } => {
                 self.started_us = line.t_us;
                 self.flow.change_lead();
