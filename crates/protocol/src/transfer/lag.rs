@@ -10,12 +10,13 @@ const SPEED_UP_FIRST: f64 = 1.6;
 /// The same when nearly all is here. Those who finish first leave their part of the supply to the
 /// rest, unless they were that supply and take it with them. So the figure is the first of these if
 /// blocks come from players that leave, and the second if they come from sources.
-const SPEED_UP_LAST: (f64, f64) = (1.0, 8.0);
+const SPEED_UP_LAST: (f64, f64) = (1.0, 20.0);
 
-/// The same for a player that will stay, as others then do.
-const SPEED_UP_STAYING: f64 = 10.0;
+/// Sources count in full if they send this part of the blocks, and otherwise by a power of their part.
+const SOURCES_IN_FULL: f64 = 0.7;
+const SOURCES_POWER: i32 = 4;
 
-/// A stay counts in full if it is this part of the wait. A shorter one counts by a power of its
+/// The second figure also holds for a player that will stay, as others then do. A stay counts in full if it is this part of the wait. A shorter one counts by a power of its
 /// length, since a few seconds keep no uplink for the rest.
 const STAY_IN_FULL: f64 = 0.36;
 const STAY_POWER: i32 = 3;
@@ -84,9 +85,10 @@ pub struct Progress {
 impl Progress {
     /// The whole wait to expect, having `waited` so many seconds, if the player will then `linger`.
     pub fn expected_wait(self, waited: f64, linger: f64) -> f64 {
-        let leaving = between(SPEED_UP_LAST.0, SPEED_UP_LAST.1, self.from_sources.powi(2));
+        let sources = (self.from_sources / SOURCES_IN_FULL).min(1.0);
+        let leaving = between(SPEED_UP_LAST.0, SPEED_UP_LAST.1, sources.powi(SOURCES_POWER));
         let stay = (linger * self.done / waited / STAY_IN_FULL).min(1.0);
-        let last = between(leaving, SPEED_UP_STAYING, stay.powi(STAY_POWER));
+        let last = between(leaving, SPEED_UP_LAST.1, stay.powi(STAY_POWER));
         let speed_up = between(SPEED_UP_FIRST, last, self.done.sqrt());
         waited + (waited * (1.0 - self.done) / self.done / speed_up).max(self.rest_at_best)
     }
