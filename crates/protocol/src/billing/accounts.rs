@@ -313,8 +313,6 @@ impl Account {
         let sharers = match taker.far_choice.filter(|_| !self.is_cleared) {
             // However many seeders a region has, these trickles add up to under a quarter of the slow rate.
             Some(choice) => VOUCHERS_MAX as f64 * (f64::from(choice) / SEEDERS_MAX as f64).powi(2),
-            // The studio does not pay for a key that keeps misbehaving, however many of us it calls.
-            None if cx.conduct.has_just_offended(cx.now, &taker.peer) => VOUCHERS_MAX as f64,
             None if blocks > 0 => return Service::Full(blocks),
             None => self.sharers.max(1).into(),
         };

@@ -66,7 +66,7 @@ impl Signing {
         }
         let count = self.counts.get_or_insert_mut(by.peer, Count::default);
         if std::mem::replace(&mut count.period, period) != period {
-            count.vouched = 0;
+            (count.vouched, self.is_slowed) = (0, false);
         }
         if let Some(last) = last.filter(|it| it.blocks > count.vouched) {
             if (last.giver, last.period) != (giver_of(by), period)

@@ -126,30 +126,16 @@ impl Conduct {
     ) -> Option<Duration> {
         let is_excusable = matches!(fault, Fault::Useless | Fault::Stalled) && may_need;
         let is_ban = !is_excusable || self.penalty(now, &peer).is_some();
-        let recent = self.recent_penalty(now, &peer);
-        let doublings = recent.map_or(0, |last| DOUBLINGS_MAX.min(last.doublings + 1));
-        let span = self.penalty_span(doublings);
+        let shortest = self.interval * 2;
         let record = self.record(peer);
+        let recent =
+            record.penalty.filter(|last| now - last.until < shortest * (1 << DOUBLINGS_MAX));
+        let doublings = recent.map_or(0, |last| DOUBLINGS_MAX.min(last.doublings + 1));
+        let span = shortest * (1 << doublings);
         record.penalty = Some(Penalty { until: now + span, doublings, is_ban });
         record.has_offended |= matches!(fault, Fault::Garbage | Fault::Flood | Fault::Forgery);
         record.demerits = 0;
         is_ban.then_some(span)
-    }
-
-    fn penalty_span(&self, doublings: u32) -> Duration {
-        self.interval * (2 << doublings)
-    }
-
-    /// The last penalty, if a new one would still be longer for it.
-    fn recent_penalty(&self, now: Time, peer: &PeerId) -> Option<Penalty> {
-        let last = self.records.peek(peer)?.penalty?;
-        (now - last.until < self.penalty_span(DOUBLINGS_MAX)).then_some(last)
-    }
-
-    /// Whether it has sent what no honest peer does, and has lately been punished for a second time in a row.
-    pub(crate) fn has_just_offended(&self, now: Time, peer: &PeerId) -> bool {
-        self.recent_penalty(now, peer).is_some_and(|it| it.doublings > 0)
-            && self.records.peek(peer).is_some_and(|it| it.has_offended)
     }
 
     pub(crate) fn asked(&mut self, peer: PeerId) {

@@ -157,7 +157,7 @@ impl Upload {
             self.loaded -= 1;
             self.stirred.insert(link);
             self.shares.block_left(cx, outlet.peer, can_be_repaid(cx, inventory));
-            self.stirred.extend(self.rota.block_left(cx, |link| self.shares.share(link)));
+            self.rota.block_left();
         }
     }
 
@@ -230,7 +230,8 @@ impl Upload {
     ) {
         // A player has few links, so its rounds are short even with whole batches.
         let least = if cx.is_source() { 1 } else { BATCH_WANTED };
-        for link in std::mem::take(&mut self.stirred) {
+        let mut stirred = std::mem::take(&mut self.stirred).into_iter();
+        while let Some(link) = stirred.next().or_else(|| self.call_next(cx)) {
             if self.queue.len() == 0 && self.may_mix(cx, least) {
                 self.feed(cx, link, (u32::MAX, allowed(cx, link)), serving, inventory);
             } else if self.outlets.get(&link).is_some_and(|it| it.is_running_out(self.assured(cx)))
@@ -247,15 +248,27 @@ impl Upload {
             self.feed(cx, link, (batch, allowed(cx, link)), serving, inventory);
             self.queue.charge(link, self.loaded - before, self.shares.share(link));
         }
-        while !self.rota.is_empty() && !self.is_backlogged(cx) {
-            self.stirred.extend(self.rota.call_next(cx, |link| self.shares.share(link)));
+    }
+
+    /// Gives the next taker its turn, if it is time for that.
+    fn call_next(&mut self, cx: &mut Context) -> Option<LinkId> {
+        if self.rota.is_empty() || (self.is_backlogged(cx) && !self.rota.is_overdue()) {
+            return None;
         }
+        let link = self.rota.call_next(cx, |link| self.shares.share(link))?;
+        if self.outlets.get(&link).is_some_and(Outlet::has_unmixed) {
+            self.rota.asked(link);
+        }
+        Some(link)
     }
 
     /// Whether a player's uplink has enough to do until a taker that it calls now has asked.
     fn is_backlogged(&self, cx: &Context) -> bool {
-        let expected = self.rota.expected();
-        let enough = self.shares.blocks_in(ROUND).min(common_memory(cx).saturating_sub(TURN_MAX));
+        let expected = self.rota.expected() + self.queue.len();
+        // A fast uplink's memory is held by its slowest takers, and it needs all the others to stay full.
+        let by_memory =
+            common_memory(cx).saturating_sub(TURN_MAX).max(self.shares.blocks_in(ROUND / 2));
+        let enough = self.shares.blocks_in(ROUND).min(by_memory);
         !cx.is_source()
             && self.ready_links + self.mixes + expected >= TURNS_AT_ONCE
             && self.loaded + expected as u32 * BATCH_WANTED >= enough
@@ -296,7 +309,7 @@ impl Upload {
         let (room, assured) = (self.room(cx).min(most), self.assured(cx));
         let Some(outlet) = self.outlets.get_mut(&link) else { return };
         let link_max = cx.blocks_in_mib(if cx.is_source() { LINK_MIB.1 } else { LINK_MIB.0 });
-        let allowed = allowed.min(outlet.loaded().saturating_add(self.rota.room(link)));
+        let allowed = if self.rota.holds_back(link) { 0 } else { allowed };
         let most = (outlet.loaded() + room).min(link_max).max(assured).min(allowed);
         let before = self.loaded;
         while outlet.is_running_out(assured) {

@@ -9,7 +9,7 @@ use patchswarm_trust::{ChannelState, Giver, Ticket, Voucher};
 use crate::ledgers::{CHANNEL, next, promoted, with_ledger};
 use crate::paced::{BLOCK_COST, millis, seconds};
 use crate::rig::{
-    BLOCK_LEN, Flaw, GENERATION_LEN, INTERVAL, Launch, Name, ORIGIN, OWN_PEER, Rig, id, identity,
+    BLOCK_LEN, Flaw, GENERATION_LEN, Launch, Name, ORIGIN, OWN_PEER, Rig, id, identity,
 };
 use crate::{ATTACKER, HONEST, TAKER};
 
@@ -200,23 +200,6 @@ fn a_key_that_keeps_calling_anew_gains_no_share_of_a_large_patch_by_it() {
         leech.call_again(&mut rig, ticket);
     }
     assert!(leech.had <= GENERATIONS * 32 * 6 / 5 + 8 * TRUST + 300, "{} blocks", leech.had);
-}
-
-#[test]
-fn a_key_that_keeps_offending_gets_next_to_nothing_until_it_has_behaved_for_a_while() {
-    let mut rig = seeder();
-    let mut leech = Leech::link(&mut rig, ATTACKER);
-    let mut rate_after_an_offence = |rig: &mut Rig| {
-        rig.say(ATTACKER, Message::Shortfall { generation: 0, blocks: 1 });
-        rig.wait(INTERVAL * 5);
-        let ticket = rig.launch.ticket(ATTACKER);
-        leech.call_again(rig, ticket);
-        leech.take(rig, millis(200))
-    };
-    assert!(rate_after_an_offence(&mut rig) > 30, "one fault may be bad luck");
-    assert!(rate_after_an_offence(&mut rig) <= 2);
-    rig.wait(INTERVAL * 16);
-    assert!(leech.take(&mut rig, millis(200)) > 30);
 }
 
 #[test]

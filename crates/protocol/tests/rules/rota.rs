@@ -21,7 +21,7 @@ struct Uplink {
 
 impl Uplink {
     fn new() -> Self {
-        let mut rig = player(1, true);
+        let mut rig = player(8, true);
         rig.link_holder(HONEST);
         rig.upload_all(HONEST, Flaw::None);
         TAKERS.for_each(|name| assert!(rig.link(name)));
@@ -30,9 +30,12 @@ impl Uplink {
     }
 
     /// One block leaves. Before that, each taker that `asks` does so for a batch, if its last is nearly here.
-    fn step(&mut self, takers: impl Iterator<Item = Name>, asks: impl Fn(Name, bool) -> bool) {
-        let mut ready = 0;
-        for name in takers {
+    fn step(
+        &mut self,
+        takers: impl Iterator<Item = Name> + Clone,
+        asks: impl Fn(Name, bool) -> bool,
+    ) {
+        for name in takers.clone() {
             let word =
                 |it: &Message| matches!(it, Message::Wait | Message::Turn).then(|| it.clone());
             match self.rig.take(name, word).pop() {
@@ -45,9 +48,9 @@ impl Uplink {
                 *owed += 8;
                 self.rig.ask(name, 8);
             }
-            ready += usize::from(self.rig.waiting_for(name) > 0);
+            let ready = takers.clone().filter(|&name| self.rig.waiting_for(name) > 0).count();
+            self.rig.give(Input::ReadyLinks(ready));
         }
-        self.rig.give(Input::ReadyLinks(ready));
         let name = self.rig.let_one_leave(|_| true).expect("the uplink never idles");
         *self.owed.entry(name).or_default() -= 1;
         *self.had.entry(name).or_default() += 1;
@@ -98,6 +101,16 @@ fn callers_with_new_keys_do_not_hold_up_the_turns() {
     }
     let honest: usize = TAKERS.filter_map(|name| uplink.had.get(&name)).sum();
     assert!(honest >= 320, "{honest} blocks of 800");
+}
+
+#[test]
+fn an_uplink_that_empties_its_memory_within_a_second_has_nobody_wait() {
+    let Uplink { mut rig, .. } = Uplink::new();
+    (0..40).for_each(|_| rig.ask(TAKERS.start, 8));
+    (0..100).for_each(|_| rig.give(Input::BlockLeft(rig.link_to(TAKERS.start).unwrap())));
+    rig.give(Input::ReadyLinks(TAKERS.len()));
+    TAKERS.for_each(|name| (0..4).for_each(|_| rig.ask(name, 8)));
+    assert!(!rig.sent.iter().any(|(_, it)| *it == Message::Wait));
 }
 
 #[test]

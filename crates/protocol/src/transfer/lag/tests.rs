@@ -24,6 +24,7 @@ fn at_the_same_rate_the_earliest_goes_first() {
 
 #[test]
 fn the_earlier_of_two_goes_first_sooner_if_they_stay() {
+    let at = |done| Progress { from_sources: 0.4, ..at(done) };
     let lead = |linger| at(0.85).expected_wait(32.0, linger) - at(0.62).expected_wait(30.0, linger);
     assert!(lead(0.0) < 0.0 && lead(f64::MAX) > 0.0);
 }

@@ -16,18 +16,16 @@ use crate::{LinkId, Time};
 /// The uplink is kept for a taker's request this long after its call. One that comes later is still served.
 const CALL_TIME: Duration = Duration::from_millis(200);
 
-/// Requests that cross the word to wait are served in the same turn, up to so many blocks in all.
+/// Requests that cross the word to wait are served in the same turn, until that has had so many blocks.
 pub(super) const TURN_MAX: u32 = 2 * BATCH_WANTED;
-
-/// A new link is served without waiting, so callers could keep the uplink too busy for anybody's turn. But each
-/// block that leaves pays off this much of the debts, and whoever has none left is called all the same.
-const PAID_PER_BLOCK: f64 = 0.5;
 
 #[derive(Default)]
 pub(super) struct Rota {
     waiting: BTreeMap<LinkId, Place>,
     /// Those that have been called and have not asked yet, and until when they are expected.
     called: BTreeMap<LinkId, Time>,
+    /// Blocks that have left since the last call, while somebody has waited.
+    left_since_call: u32,
 }
 
 #[derive(Default)]
@@ -52,9 +50,9 @@ impl Rota {
         self.called.len()
     }
 
-    /// How many more blocks may be mixed for this link before its next turn.
-    pub(super) fn room(&self, link: LinkId) -> u32 {
-        self.waiting.get(&link).map_or(u32::MAX, |place| TURN_MAX.saturating_sub(place.served))
+    /// Whether nothing more may be mixed for this link before its next turn.
+    pub(super) fn holds_back(&self, link: LinkId) -> bool {
+        self.waiting.get(&link).is_some_and(|place| place.served >= TURN_MAX)
     }
 
     pub(super) fn asked(&mut self, link: LinkId) {
@@ -79,34 +77,21 @@ impl Rota {
     ) -> Option<LinkId> {
         let times = self.waiting.iter().map(|(&link, place)| (link, place.debt / share(link)));
         let (next, time) = times.min_by(|a, b| a.1.total_cmp(&b.1))?;
-        self.pay(time, share);
-        self.call(cx, next);
+        self.waiting.remove(&next);
+        self.waiting.iter_mut().for_each(|(&link, place)| place.debt -= time * share(link));
+        self.called.insert(next, cx.now + CALL_TIME);
+        self.left_since_call = 0;
+        cx.send(next, Message::Turn);
         Some(next)
     }
 
-    /// Returns those whose turns this brings about.
-    pub(super) fn block_left(
-        &mut self,
-        cx: &mut Context,
-        share: impl Fn(LinkId) -> f64,
-    ) -> Vec<LinkId> {
-        let shares: f64 = self.waiting.keys().copied().map(&share).sum();
-        self.pay(PAID_PER_BLOCK / shares, share);
-        let paid_up = self.waiting.iter().filter(|(_, place)| place.debt <= 0.0);
-        let due = Vec::from_iter(paid_up.map(|(&link, _)| link));
-        due.iter().for_each(|&link| self.call(cx, link));
-        due
+    pub(super) fn block_left(&mut self) {
+        self.left_since_call = if self.is_empty() { 0 } else { self.left_since_call + 1 };
     }
 
-    /// Each pays off so many `blocks` times its share.
-    fn pay(&mut self, blocks: f64, share: impl Fn(LinkId) -> f64) {
-        self.waiting.iter_mut().for_each(|(&link, place)| place.debt -= blocks * share(link));
-    }
-
-    fn call(&mut self, cx: &mut Context, link: LinkId) {
-        self.waiting.remove(&link);
-        self.called.insert(link, cx.now + CALL_TIME);
-        cx.send(link, Message::Turn);
+    /// A new link is served without waiting, so callers could keep the uplink too busy for anybody's turn.
+    pub(super) fn is_overdue(&self) -> bool {
+        self.left_since_call >= TURN_MAX
     }
 
     pub(super) fn tick(&mut self, now: Time) {
