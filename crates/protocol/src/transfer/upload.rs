@@ -167,7 +167,6 @@ impl Upload {
             outlet.age(cx.now);
             self.stirred.extend(outlet.is_running_out(assured).then_some(link));
         }
-        self.rota.tick(cx.now);
         let holders = self.outlets.values().filter(|outlet| outlet.loaded() > 0).count();
         self.blocked = holders.saturating_sub(self.mixes + self.ready_links) as u32;
         self.shares.tick(cx, can_be_repaid(cx, inventory));
@@ -252,6 +251,7 @@ impl Upload {
 
     /// Gives the next taker its turn, if it is time for that.
     fn call_next(&mut self, cx: &mut Context) -> Option<LinkId> {
+        self.rota.age(cx.now);
         if self.rota.is_empty() || (self.is_backlogged(cx) && !self.rota.is_overdue()) {
             return None;
         }

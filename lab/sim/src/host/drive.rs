@@ -24,7 +24,7 @@ pub(super) struct Drive {
     state: Mutex<State>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct State {
     /// For each generation, whether it has been decoded and so has gone to the drive.
     is_written: Vec<bool>,
@@ -80,6 +80,14 @@ impl Drive {
         state.free_at = read_at + time(written);
         state.busy_time += time(read + written);
         if read == 0 { now } else { read_at }
+    }
+
+    /// Runs the simulator's own reads, which take no time and leave the cache as it was.
+    pub(super) fn unseen<T>(&self, reads: impl FnOnce() -> T) -> T {
+        let before = self.state().clone();
+        let result = reads();
+        *self.state() = before;
+        result
     }
 
     /// When a sync that begins `now` would end.

@@ -111,12 +111,16 @@ impl Workers {
         self.store = self.store.holding(catalogue, homes);
     }
 
-    /// Those of these generations that do not match the manifest right now.
+    /// Those of these generations that do not match the manifest right now. The save has paid for reading them.
     pub(super) fn damaged(&mut self, generations: impl Iterator<Item = u32>) -> Vec<u32> {
         let is_damaged = |&generation: &u32| {
             !self.store.is_intact(generation, &mut self.scratch).expect("memory does not fail")
         };
-        generations.filter(is_damaged).collect()
+        let find = move || generations.filter(is_damaged).collect();
+        match &self.drive {
+            Some(drive) => drive.unseen(find),
+            None => find(),
+        }
     }
 
     fn dispatch(&mut self, now: Nanos) {

@@ -94,7 +94,7 @@ impl Rota {
         self.left_since_call >= TURN_MAX
     }
 
-    pub(super) fn tick(&mut self, now: Time) {
+    pub(super) fn age(&mut self, now: Time) {
         self.called.retain(|_, until| now < *until);
     }
 
