@@ -65,7 +65,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Attackers that make a limited line seem full leave the player almost nothing](teasers-starve-a-limited-player.md) | new | partly mended |
 | S3 | [Attackers that really download can take much more than their share of the seeders' uplink](attackers-that-download-take-a-third.md) | K19 (j) | partly mended |
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | B94 | partly mended |
-| S3 | [Honest links are cut as stalled in a long launch](honest-links-are-cut-as-stalled-in-a-long-launch.md) | new | open |
 | S3 | [Jitter is taken for a full line](jitter-is-taken-for-a-full-line.md) | new | partly mended |
 | S3 | [Playing mode held a mirror to 4 Mbit/s](playing-mode-holds-a-mirror-to-4-mbit.md) | new | partly mended |
 | S3 | [Slow senders' own queues pass for the downlink's](slow-senders-queues-pass-for-the-downlinks.md) | new | open |
@@ -929,6 +928,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [For a half updated game, `status` named other parts than `update` then gave](status-names-other-parts-than-the-update-of-a-mix.md) | new | mended |
 | S3 | [Friends that a caller named as stranded passed for our own choice](friends-named-as-stranded-passed-for-our-choice.md) | new | mended |
 | S3 | [HTTPS to an IPv6 address fails through a proxy](an-ipv6-address-fails-through-a-proxy.md) | new | mended |
+| S3 | [Honest links were cut as stalled in a long simulated launch](honest-links-are-cut-as-stalled-in-a-long-launch.md) | new | mended |
 | S3 | [Honest neighbours' departures made a player ask in turn, which slowed it beside a slow origin](honest-misses-started-turns.md) | new | mended |
 | S3 | [Idle launchers held up the example account service](idle-launchers-hold-up-the-account-service.md) | new | mended |
 | S3 | [Idle liars could cut an honest player's share of a source to a thousandth of a liar's](idle-liars-set-the-median.md) | L8 | mended |

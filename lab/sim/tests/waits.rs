@@ -62,3 +62,19 @@ fn a_disk_that_is_slower_than_the_line_writes_the_patch_and_reads_it_again() {
     assert!((1.85 * one_pass..2.2 * one_pass).contains(&wait), "{wait} s");
     assert!(wait_with_disk("") < one_pass / 2.0);
 }
+
+#[test]
+fn a_player_that_has_saved_to_a_slow_disk_goes_on_serving() {
+    let report = launch(
+        r#"
+        patch_mib = 64
+        key_interval_s = 1.0
+        group = [
+            { name = "origin", role = "origin", count = 1, up_mbit = 200, down_mbit = 100 },
+            { name = "early", role = "player", count = 1, up_mbit = 10, down_mbit = 100, disk_mb_s = 1.5, linger_s = 100 },
+            { name = "late", role = "player", count = 2, up_mbit = 1, down_mbit = 5, arrive_s = [60, 61] },
+        ]"#,
+    );
+    // It serves for a third of their download, unless its drive stands still after the save.
+    assert!(report.players_share > 0.29, "{report}");
+}
