@@ -50,7 +50,7 @@ const SLACK: (f64, f64) = (0.95, 1.33);
 
 /// A short download spends much of that slack on its start. A long one gets at most this many times its solo
 /// wait, and so many seconds.
-const SLACK_WHEN_LONG: (f64, f64) = (1.22, 5.0);
+const SLACK_WHEN_LONG: (f64, f64) = (1.19, 5.0);
 
 /// Between those it follows this power of their part of the takers, so that half of them still lose nothing.
 const SLACK_POWER: i32 = 3;
