@@ -66,6 +66,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [The slowest player on uneven lines](uneven-lines.md)
 - [Prices or forecasts: a second chooser, and what else sets the slowest wait](prices-or-forecasts.md)
 - [Full lines in a long download](long-waits-on-uneven-lines.md)
+- [A forecast that counts on the sources](a-forecast-that-counts-on-the-sources.md)
 - [Who waits longest on home networks](who-waits-longest.md)
 - [One loop that dials](one-dial-loop.md)
 - [Waits and news of culprits, with too few places at the sources](places-at-sources.md)
@@ -104,6 +105,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [A packet loop without tasks](a-packet-loop-without-tasks.md): a measured skeleton, and the loop that followed it
 - [Giving a peer less to do](less-to-do.md): arrival times and a longer period, fewer packets, and deadlines in place of ticks
 - [The cost of a payload](the-cost-of-a-payload.md)
+- [Whole batches, in turns](whole-batches-in-turns.md)
 - [Packets beside QUIC](packets-beside-quic.md)
 - [Links without iroh](links-without-iroh.md), [an attack on them](attacking-the-handshake.md), and [the reports that we owe its maintainers](reports-for-noq-and-iroh.md)
 - [A 40 GB patch](a-40-gb-patch.md)

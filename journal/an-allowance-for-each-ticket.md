@@ -53,7 +53,8 @@ Launches with thousands of seeders and a leech that calls them all have not been
 
 Blocks that are on their way when a player stops are never vouched for. We had allowed 128 MiB and a 32nd for that, and an independent check showed that this is too little:
 at 900 Mbit/s over 150 ms, four crashes took a download of 2 GiB from 33 s to 73. Now the end of a link writes off up to a quarter of what was vouched for on it.
-The price is that an attacker which keeps calling anew can take a quarter more than it vouches for.
+The price was that an attacker which kept calling anew took a quarter more than it vouched for, or 1.5 patches. So a giver now writes off at most 128 MiB for one key, which is 0.3% of 40 GB.
+That cannot be nothing, since no giver can tell a crash from a pretence of one. Having the taker sign for what it never saw would let a hostile seeder spend its allowance.
 
 ## On fresh seeds, and what is left
 
@@ -81,7 +82,7 @@ The first and third are seconds, so they shrink as a launch grows longer. We tri
 Players then sent 0.7 points more in the first minute, but the bill fell by only 0.3, and 0.4 points more crossed oceans. More stock, or more links from the start, gained nothing further. So it went again.
 
 **Mixed, and never sent.** About 6% of the blocks that players mix never arrive. Slow uplinks mix 1.1 to 5 times what they can carry, while what arrives from them fills 95% of them or more.
-So those blocks are taken back before they leave, and cost processor time and next to no uplink. That is not mended.
+So those blocks are taken back before they leave, and cost processor time and next to no uplink. [Turns](whole-batches-in-turns.md) have since cut that by about two fifths.
 
 ## Real processes
 

@@ -70,10 +70,10 @@ allows. This rule, and not the coding, is where most of our lead over BitTorrent
 We first had senders offer their free capacity, which needed an estimate of every round trip and failed on long paths. Now each
 link has a credit that grows with what it delivers. A request also describes the blocks that the receiver has, so that the sender
 never mixes a useless one. Requests are large where they can be, because a mix reads a whole generation however few blocks it
-makes.
+makes. So a player with a full uplink has its takers wait for turns.
 
 [Standing credit](standing-credit.md), [Avoiding useless blocks](useless-blocks.md), [The cost of a
-payload](the-cost-of-a-payload.md)
+payload](the-cost-of-a-payload.md), [Whole batches, in turns](whole-batches-in-turns.md)
 
 ## 9. One pacer controls the whole uplink
 

@@ -82,9 +82,9 @@ Each is one run of seed 1, on a machine of the same size. Later mends of allowan
 ## What stands in the way
 
 - **The last save is within 1% of its limit.** The tail is the late arrivals' own lines, and no other machine can take that work over. Only smaller headers could lower the limit, by up to 4%.
-- **The typical wait is about 9% over its limit, and has not moved.** Uplinks carry 90% of payload where 92.8% is possible, and attackers take 3% of all blocks. The rest is probably the start and the end of the launch, when newcomers have nothing to send and those who leave take their uplinks with them.
+- **The typical wait is about 9% over its limit, and has not moved.** Uplinks carry 90% of payload where 92.8% is possible, and attackers take 3% of all blocks. [A later entry](a-forecast-that-counts-on-the-sources.md) found over a third of the gap in the order of service.
 - **Flooders still take 2.4 to 2.5 patches each,** down from 3.1. The allowance covers only what the studio sends.
-- **3,727 links to honest peers were cut as stalled in the long run.** We blamed the hashing before the save, and that guess was wrong: the hashing has gone and the count has risen. No launch of 900 s or less has shown it. It is untraced.
+- **3,727 links to honest peers were cut as stalled in the long run.** We blamed the hashing before the save, and that guess was wrong: the hashing has gone and the count has risen. It was [a fault of the simulator's](bugs/honest-links-are-cut-as-stalled-in-a-long-launch.md), which also idled each player's uplink for 80 s after its save.
 - **The worst slow player of the 25,000 waited 279 s,** where the median of its kind is 231. A launch of 240 players did not show it.
 - **Processor time on real machines is the next bottleneck for scale,** and these runs only charge it at a price. [The packet loop's skeleton](a-packet-loop-without-tasks.md) has the measurements.
 

@@ -2,7 +2,8 @@
 //!
 //! Everyone should wait equally long, except those whose own downlinks make them wait longer. Each
 //! player forecasts its wait, and senders give more to those who are furthest past a fair one.
-//! `journal/fair-waits.md` and `journal/long-waits-on-uneven-lines.md` have the measurements behind the figures.
+//! `journal/fair-waits.md`, `journal/long-waits-on-uneven-lines.md` and
+//! `journal/a-forecast-that-counts-on-the-sources.md` have the measurements behind the figures.
 
 /// The rest of a download is expected to come this much faster than its start, while nothing is here.
 const SPEED_UP_FIRST: f64 = 1.6;
