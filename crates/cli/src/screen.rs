@@ -17,6 +17,9 @@ use crate::failure::Failure;
 use crate::log;
 use crate::outlet::{EVENTS, REMARKS};
 
+const SLOWED: &str = "this key has already had the whole patch from the publisher's servers, so they \
+                      now send it slowly; other players serve it as before, and it will finish";
+
 /// Without a terminal, one progress report in this many is printed, so that logs stay short.
 const PLAIN_EVERY: u32 = 5;
 
@@ -237,11 +240,7 @@ impl Screen {
                 *by_ms as f64 / 1000.0,
             ),
             Report::Admitted => "the clock is accepted again".into(),
-            Report::Slowed => {
-                "this key has already had the whole patch from the publisher's servers, so they \
-                 now send it slowly; other players serve it as before, and it will finish"
-                    .into()
-            }
+            Report::Slowed => SLOWED.into(),
             Report::TurnedAway { expelled: true } => {
                 "this peer is expelled: an origin holds proof that its key signed a forged block, \
                  and nobody will serve it; ask the publisher for a ticket for a new identity"
