@@ -47,7 +47,14 @@ pub fn summarise_folder(
     let paths = (1..=plan.hotfixes.len()).map(|release| folder.manifest_of(release));
     let hotfixes: Vec<_> =
         paths.take_while(|it| it.exists()).map(manifest_at).collect::<Result<_, _>>()?;
-    local::summarise(plan, timeline, &Releases::new(manifest, &hotfixes), byte_scale, &files)
+    let mut ways_back = Vec::new();
+    for release in 0..=hotfixes.len() {
+        for file in fs::read_dir(folder.ways_back_to(release)).into_iter().flatten() {
+            ways_back.push((release, manifest_at(file?.path())?));
+        }
+    }
+    let releases = Releases::new(manifest, &hotfixes, &ways_back);
+    local::summarise(plan, timeline, &releases, byte_scale, &files)
 }
 
 /// A release cannot be computed from the seed alone, so its file is checked against the manifest.

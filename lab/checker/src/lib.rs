@@ -94,7 +94,7 @@ pub enum CheckError {
 /// objects follow the first release's, as further generations.
 pub fn check(run: &Run, patch: &[u8], records: &[impl Recorded]) -> Result<Report, CheckError> {
     let Run { plan, bound, timeline, manifest, hotfixes, byte_scale } = *run;
-    let releases = releases::Releases::new(manifest, hotfixes);
+    let releases = releases::Releases::new(manifest, hotfixes, &[]);
     let source = records::InMemory { patch, records };
     let summary = local::summarise(plan, timeline, &releases, byte_scale, &source)?;
     Ok(Report::merge(plan, bound, manifest, vec![summary]))

@@ -9,6 +9,8 @@ use patchswarm_trust::{Digest, Layout, Manifest, Object, PatchId, PeerId, Proof}
 /// follow, in the order in which it lists them.
 pub(crate) struct Releases<'a> {
     manifests: Vec<&'a Manifest>,
+    /// Further manifests of a release's build, which hold the delta back from a later one.
+    ways_back: &'a [(Release, Manifest)],
     layout: Layout,
     /// For each object after the first release's: the release that has brought it, and the object.
     later: Vec<(Release, Object)>,
@@ -17,16 +19,21 @@ pub(crate) struct Releases<'a> {
 }
 
 impl<'a> Releases<'a> {
-    pub(crate) fn new(first: &'a Manifest, hotfixes: &'a [Manifest]) -> Self {
+    pub(crate) fn new(
+        first: &'a Manifest,
+        hotfixes: &'a [Manifest],
+        ways_back: &'a [(Release, Manifest)],
+    ) -> Self {
         let manifests = Vec::from_iter([first].into_iter().chain(hotfixes));
         if hotfixes.is_empty() {
             let (later, numbers) = Default::default();
-            return Self { manifests, layout: first.layout().clone(), later, numbers };
+            return Self { manifests, ways_back, layout: first.layout().clone(), later, numbers };
         }
         let mut objects = Vec::from_iter(first.objects());
         let mut numbers = BTreeMap::from_iter(objects.iter().map(|it| it.hash).zip(0..));
         let mut later = Vec::new();
-        for (release, manifest) in (1..).zip(hotfixes) {
+        let others = || (1..).zip(hotfixes).chain(ways_back.iter().map(|(to, it)| (*to, it)));
+        for (release, manifest) in others() {
             for object in manifest.objects() {
                 numbers.entry(object.hash).or_insert_with(|| {
                     later.push((release, object));
@@ -35,10 +42,12 @@ impl<'a> Releases<'a> {
                 });
             }
         }
-        let block_len = manifests.iter().map(|it| it.layout().block_len()).max();
-        let layout = Layout::of_objects(&objects, block_len.expect("there is a first"));
+        let block_lens = others().map(|(_, it)| it.layout().block_len());
+        let layout =
+            Layout::of_objects(&objects, block_lens.fold(first.layout().block_len(), Ord::max));
         Self {
             manifests,
+            ways_back,
             layout: layout.expect("each object fits its own release"),
             later,
             numbers,
@@ -55,7 +64,7 @@ impl<'a> Releases<'a> {
     }
 
     pub(crate) fn with_id(&self, id: PatchId) -> Option<(Release, &'a Manifest)> {
-        self.manifests.iter().copied().enumerate().find(|(_, it)| it.id() == id)
+        self.all().find(|(_, it)| it.id() == id)
     }
 
     /// For an object that one of several releases lists.
@@ -94,8 +103,13 @@ impl<'a> Releases<'a> {
 
     /// Whom the proof convicts, for a stranger who has only the manifests.
     pub(crate) fn culprit(&self, proof: &Proof) -> Option<PeerId> {
-        let verified = self.manifests.iter().find_map(|it| proof.clone().verify(it).ok());
+        let verified = self.all().find_map(|(_, it)| proof.clone().verify(it).ok());
         verified.map(|conviction| conviction.culprit())
+    }
+
+    fn all(&self) -> impl Iterator<Item = (Release, &'a Manifest)> {
+        let ways_back = self.ways_back.iter().map(|(to, it)| (*to, it));
+        self.manifests.iter().copied().enumerate().chain(ways_back)
     }
 
     fn of_a_hotfix(&self, number: u32) -> Option<(Release, Object)> {

@@ -60,6 +60,11 @@ impl RunFolder {
         }
     }
 
+    /// The folder of the manifests that hold a delta from a later release back to this one.
+    pub fn ways_back_to(&self, release: Release) -> PathBuf {
+        self.root.join(format!("ways-back-to-{release}"))
+    }
+
     /// In a launch on a channel, the objects of all releases, each at `HH/HASH`.
     pub fn objects(&self) -> PathBuf {
         self.root.join("objects")

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use patchswarm_scenario::{PeerIndex, Plan, Release, RunFolder, Turn};
-use patchswarm_trust::{GameGrant, Identity, Manifest, PeerId, Terms, Ticket};
+use patchswarm_trust::{GameGrant, Identity, Ledger, Manifest, PatchId, PeerId, Terms, Ticket};
 
 use crate::install::{link_files, write_build};
 use crate::net::Network;
@@ -128,15 +128,23 @@ impl Studio {
         command
     }
 
-    /// Puts the manifest that a push has just written, and its objects, where the checker and the attackers look.
+    /// Puts the manifests that a push has just written, and their objects, where the checker and the attackers look.
     fn collect(&self, release: Release) -> Result<Manifest> {
         let store = Self::store(&self.folder);
+        let stored =
+            |id: PatchId| store.join(format!("releases/{:.16}/release.manifest", id.to_string()));
+        let ledger = Ledger::from_bytes(&fs::read(store.join("ledger"))?)?;
         let path = self.folder.manifest_of(release);
         if !path.exists() {
-            let ledger = patchswarm_trust::Ledger::from_bytes(&fs::read(store.join("ledger"))?)?;
             let entry = ledger.releases().find(|(_, it)| it.version == release.to_string());
-            let id = entry.context("the ledger lacks the release")?.0.to_string();
-            fs::copy(store.join("releases").join(&id[..16]).join("release.manifest"), &path)?;
+            fs::copy(stored(entry.context("the ledger lacks the release")?.0), &path)?;
+        }
+        for (_, entry) in ledger.releases() {
+            for way in &entry.ways_back {
+                let folder = self.folder.ways_back_to(entry.version.parse()?);
+                fs::create_dir_all(&folder)?;
+                fs::copy(stored(way.manifest), folder.join(way.manifest.to_string()))?;
+            }
         }
         for push in fs::read_dir(store.join("objects"))? {
             link_objects(&push?.path(), &self.folder.objects())?;

@@ -1,0 +1,72 @@
+//! Launches on a channel, with promotions, rollouts, betas and rollbacks: promise 9.
+
+use std::path::Path;
+
+use patchswarm_checker::Promise;
+use patchswarm_scenario::{RunFolder, Scenario};
+use patchswarm_sim::random::{self, Summary};
+use patchswarm_sim::{Options, simulate};
+use rayon::prelude::*;
+
+const LAUNCHES_PER_CORE: u64 = 4;
+const LAUNCHES_MAX: u64 = 64;
+
+fn load(path: &str) -> Scenario {
+    Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)).unwrap()
+}
+
+/// About one launch in a hundred misses one of these deadlines: journal/bugs/peers-with-no-common-release-stay-apart.md.
+const DEADLINES: [Promise; 3] =
+    [Promise::ExpelledInTime, Promise::CatchesUpInTime, Promise::WrongClockIsRefused];
+const LATE_LAUNCHES_MAX: usize = 3;
+
+/// If this fails, mend the system.
+#[test]
+fn random_launches_with_hotfixes_are_safe_and_seldom_late() {
+    let cores = std::thread::available_parallelism().unwrap().get() as u64;
+    let count = LAUNCHES_MAX.min(LAUNCHES_PER_CORE * cores);
+    let launch = |seed| {
+        let scenario = random::scenario_with_hotfixes(seed);
+        Summary::of(&scenario, simulate(&scenario, Options::stressed(seed)).unwrap())
+    };
+    let summary = (0..count).into_par_iter().map(launch).reduce(Summary::default, Summary::merge);
+    assert!(summary.totals["turns"] > count && summary.totals["followed_a_turn"] > 0);
+    let failures: Vec<_> = summary.failures.iter().map(ToString::to_string).collect();
+    let mut violations = summary.failures.iter().flat_map(|it| &it.violations);
+    let is_only_late = violations.all(|it| DEADLINES.contains(&it.promise));
+    assert!(is_only_late && failures.len() <= LATE_LAUNCHES_MAX, "{}", failures.join("\n"));
+}
+
+#[test]
+fn a_drawn_hotfix_survives_its_file() {
+    for drawn in (0..40).map(random::scenario_with_hotfixes) {
+        assert_eq!(toml::to_string(&drawn).unwrap().parse::<Scenario>().unwrap(), drawn);
+    }
+}
+
+#[test]
+fn a_small_hotfix_costs_little_more_than_its_own_bytes() {
+    let run = |scenario: Scenario| simulate(&scenario, Options::default()).unwrap();
+    let scenario = load("scenarios/hotfix-30.toml");
+    let (with, without) =
+        rayon::join(|| run(scenario.clone()), || run(scenario.clone().without_hotfixes()));
+    assert!(with.held() && without.held(), "{with}\n{without}");
+    assert!(with.wait_p99_s <= 1.03 * without.wait_p99_s, "{with}\n{without}");
+    assert!(with.studio_bill <= 1.03 * without.studio_bill, "{with}\n{without}");
+    assert!(with.channel.as_ref().unwrap().turns[0].lowest_rate_share >= 0.8, "{with}");
+}
+
+#[test]
+fn finished_players_follow_every_turn_and_a_kept_run_is_judged_the_same() {
+    let kept = tempfile::tempdir().unwrap();
+    let options = Options { keep: Some(kept.path().into()), ..Options::default() };
+    let report = simulate(&load("scripts/flaws/hotfixed.toml"), options).unwrap();
+    assert!(report.held(), "{report}");
+    let turns = &report.channel.as_ref().unwrap().turns;
+    assert!(turns.len() == 5 && turns[1..].iter().all(|it| it.followed > 0), "{report}");
+    assert!(turns[1].served_on_mb > 0.0, "{report}");
+
+    let again = patchswarm_checker::check_folder(&RunFolder::new(kept.path())).unwrap();
+    assert!(again.held(), "{again}");
+    assert_eq!(again.channel.unwrap().turns[4].wait_s, turns[4].wait_s);
+}
