@@ -26,7 +26,7 @@ use patchswarm_pacing::Lane;
 
 use self::{
     answers::{Answers, LATE_ACK_DELAY, WORTH_ANSWER},
-    arrivals::{ACK_DELAY, Arrivals},
+    arrivals::{ACK_DELAY, Arrivals, BULK_ACK_DELAY, LONG_FRAME},
     flight::{Flight, Load},
     inbox::Inbox,
     keys::{Key, PACKETS_MAX},
@@ -260,6 +260,10 @@ impl Channel {
         self.owes_ping = true;
     }
 
+    pub(crate) fn is_ack_due(&self, now: Instant) -> bool {
+        self.arrivals.ack_due().is_some_and(|due| due <= now)
+    }
+
     /// Puts off an acknowledgement of nothing but blocks, and their credit, unless it has been put off before.
     pub(crate) fn hold_ack(&mut self, until: Instant) {
         self.arrivals.hold(until);
@@ -293,7 +297,11 @@ impl Channel {
                         return Ok(false);
                     }
                     has_bulk |= piece.lane == Lane::Bulk;
-                    ack_delay.get_or_insert(ACK_DELAY);
+                    let is_long =
+                        |it: &_| matches!(it, Arrival::Frame(_, it) if it.len() >= LONG_FRAME);
+                    let can_wait =
+                        piece.lane == Lane::Bulk && !arrivals[first..].iter().any(is_long);
+                    ack_within(&mut ack_delay, if can_wait { BULK_ACK_DELAY } else { ACK_DELAY });
                 }
                 Part::Ack(ack) if ack.ranges[0].end > self.next_number => {
                     return Err(Misuse("an acknowledgement of what was never sent"));
@@ -313,7 +321,7 @@ impl Channel {
                         .iter_mut()
                         .zip(limits)
                         .for_each(|(it, limit)| it.set_credit(limit));
-                    ack_delay.get_or_insert(ACK_DELAY);
+                    ack_within(&mut ack_delay, ACK_DELAY);
                 }
                 Part::Note(note) => {
                     if let Marks::Wanted(is_wanted) = &mut self.marks {
@@ -421,6 +429,10 @@ impl Channel {
                     && !(lane == Lane::Bulk && self.arrivals.is_held())
             })
     }
+}
+
+fn ack_within(ack_delay: &mut Option<Duration>, most: Duration) {
+    *ack_delay = Some(ack_delay.map_or(most, |delay| delay.min(most)));
 }
 
 fn resend(load: Load, outboxes: &mut [Outbox; 3], owes_credit: &mut bool, now: Instant) {

@@ -2,18 +2,22 @@
 
 use std::time::{Duration, Instant};
 
-use patchswarm_pacing::{Baseline, Loss};
+use patchswarm_pacing::{Baseline, Bucket, Cap, Loss};
 
 use crate::wire::{Echo, Note};
 
 /// Chunks that follow each other more closely than this share a note.
 const NOTE_GAP: Duration = Duration::from_millis(8);
 /// An echo may cost the neighbour a packet on its scarce uplink, so we ask only after both this
-/// long and this many bytes.
-const ASK_AFTER: (Duration, usize) = (Duration::from_millis(40), 8_000);
-/// While a configured limit sets the rate, echoes only have to show when it no longer does, and to
-/// bring the neighbour's cap.
-const ASK_AFTER_AT_LIMIT: (Duration, usize) = (Duration::from_millis(100), 16_000);
+/// long and this many bytes. After the longer time, half of the bytes will do.
+const ASK_AFTER: (Duration, usize) = (Duration::from_millis(40), 16_000);
+const ASK_AFTER_LONG: Duration = Duration::from_millis(500);
+/// While a configured limit sets the rate, echoes only have to show when it no longer does.
+const ASK_AFTER_AT_LIMIT: Duration = Duration::from_millis(100);
+/// All links together ask so many times in this long: once for each reading of the uplink's queue.
+const ASKS: (u32, Duration) = (3, Duration::from_millis(75));
+/// A cap that has changed by this factor is worth a packet of its own, if the sender uses this share of it.
+const CAP_NEWS: (f64, f64) = (1.25, 0.5);
 /// We answer no more often than this, however often we are asked.
 const ANSWER_INTERVAL: Duration = Duration::from_millis(10);
 /// An echo tells of the fastest note of about this span, since noise only ever adds delay.
@@ -39,23 +43,34 @@ pub(crate) struct Feedback {
     answered_at: Option<Instant>,
     /// Whether a note must go out even if no frame does.
     owes_note: bool,
+    /// The rate of the cap in our last note.
+    told_rate: Option<f64>,
     /// Packets sent and lost, when `loss` was last brought up to date.
     counted: (u64, u64),
     loss: Loss,
 }
 
 impl Feedback {
-    /// The link's part of the note that goes with the next chunk, if one does.
-    pub(crate) fn note(&mut self, at_limit: bool, now: Instant) -> Option<Note> {
+    /// The link's part of the note that goes with the next chunk, if one does. All links share the `asks`.
+    pub(crate) fn note(
+        &mut self,
+        cap: Option<Cap>,
+        (at_limit, asks): (bool, &mut Bucket<Instant>),
+        now: Instant,
+    ) -> Option<Note> {
         if !std::mem::take(&mut self.owes_note)
             && self.noted_at.is_some_and(|at| now - at < NOTE_GAP)
         {
             return None;
         }
-        self.noted_at = Some(now);
-        let (interval, bytes) = if at_limit { ASK_AFTER_AT_LIMIT } else { ASK_AFTER };
-        let is_due =
-            self.asked_at.is_none_or(|at| now - at >= interval && self.sent_since_asking >= bytes);
+        (self.noted_at, self.told_rate) = (Some(now), cap.map(|cap| cap.rate));
+        let interval = if at_limit { ASK_AFTER_AT_LIMIT } else { ASK_AFTER.0 };
+        let is_due = self.asked_at.is_none_or(|at| {
+            let bytes = ASK_AFTER.1 / if now - at < ASK_AFTER_LONG { 1 } else { 2 };
+            now - at >= interval
+                && self.sent_since_asking >= bytes
+                && asks.take(now, ASKS.0, ASKS.1)
+        });
         let wants_echo = std::mem::take(&mut self.summoned) || is_due;
         if wants_echo {
             self.asked_at = Some(now);
@@ -63,7 +78,14 @@ impl Feedback {
             self.awaited = (self.awaited + 1).min(32);
         }
         let echo = self.echo.take().filter(|&(_, at)| now - at < ECHO_AGE_MAX);
-        Some(Note { wants_echo, echo: echo.map(|(echo, _)| echo), ..Note::default() })
+        Some(Note { cap, wants_echo, echo: echo.map(|(echo, _)| echo), ..Note::default() })
+    }
+
+    /// Whether a neighbour that sends at `rate` should hear of this cap before our next acknowledgement.
+    pub(crate) fn is_news(&self, cap: Cap, rate: f64) -> bool {
+        let told = self.told_rate.unwrap_or(f64::INFINITY);
+        let (lower, higher) = (told.min(cap.rate), told.max(cap.rate));
+        higher > CAP_NEWS.0 * lower && rate > CAP_NEWS.1 * lower
     }
 
     pub(crate) fn on_sent(&mut self, bytes: usize) {
@@ -154,7 +176,7 @@ mod tests {
         };
         let echo = |feedback: &mut Feedback| {
             feedback.probe(false);
-            feedback.note(false, now).unwrap().echo
+            feedback.note(None, (false, &mut Bucket::new(now)), now).unwrap().echo
         };
         arrive(&mut feedback, 0, 100);
         assert_eq!(echo(&mut feedback), None);
@@ -163,6 +185,39 @@ mod tests {
         }
         assert_eq!(echo(&mut feedback), Some(Echo { sent: 2, excess: 200 }));
         assert_eq!(echo(&mut feedback), None);
+    }
+
+    #[test]
+    fn many_busy_links_ask_for_no_more_echoes_than_two() {
+        let asked_in_ten_seconds = |links: usize| {
+            let (mut now, mut asked) = (Instant::now(), 0);
+            let (mut all, mut asks) =
+                (Vec::from_iter((0..links).map(|_| Feedback::default())), Bucket::new(now));
+            for _ in 0..400 {
+                now += Duration::from_millis(25);
+                for feedback in &mut all {
+                    asked += usize::from(
+                        feedback.note(None, (false, &mut asks), now).unwrap().wants_echo,
+                    );
+                    feedback.on_sent(20_000);
+                }
+            }
+            asked - links
+        };
+        assert!([2, 50].map(asked_in_ten_seconds).iter().all(|it| (390..410).contains(it)));
+    }
+
+    #[test]
+    fn a_cap_is_news_if_it_has_changed_much_and_holds_the_sender_back() {
+        let (mut feedback, now) = (Feedback::default(), Instant::now());
+        let cap = |rate| Cap { rate, burst: 3_000.0 };
+        assert!(feedback.is_news(cap(100.0), 90.0));
+        feedback.note(Some(cap(100.0)), (false, &mut Bucket::new(now)), now);
+        let cases = [(110.0, 90.0), (130.0, 90.0), (70.0, 90.0), (130.0, 10.0)];
+        assert_eq!(
+            cases.map(|(new, rate)| feedback.is_news(cap(new), rate)),
+            [false, true, true, false]
+        );
     }
 
     /// A sender starts at 2 Mbit/s, and on a line of 0.5 each of its links has a turn five times a second.
@@ -174,7 +229,8 @@ mod tests {
             let (mut feedback, now) = (Feedback::default(), Instant::now());
             feedback.on_note((0, 0), (0.0, Duration::ZERO), 0.0, now);
             feedback.on_note((1, 1 + delay_us), (0.0, Duration::ZERO), gap_s, now);
-            let echo = feedback.note(false, now).unwrap().echo.unwrap();
+            let echo =
+                feedback.note(None, (false, &mut Bucket::new(now)), now).unwrap().echo.unwrap();
             assert_eq!((echo.excess + 500) / 1000, echoed_ms);
         }
     }

@@ -17,7 +17,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use patchswarm_pacing::{Claim, Downlink, Lane, PERIOD_SHORT, Race, Scheduler};
+use patchswarm_pacing::{Bucket, Claim, Downlink, Lane, PERIOD_SHORT, Race, Scheduler};
 use tokio::sync::{Notify, oneshot, watch};
 
 use self::{
@@ -81,6 +81,8 @@ pub(crate) struct Pacer {
     farewells: Farewells,
     /// Probes go round the links; this one was the last.
     probed: u64,
+    /// What is left of the echoes that all links may ask for.
+    asks: Bucket<Instant>,
     shared: Shared,
 }
 
@@ -168,6 +170,7 @@ impl Pacer {
             written: Vec::new(),
             farewells: Farewells::default(),
             probed: 0,
+            asks: Bucket::new(now),
             shared,
         }
     }

@@ -208,6 +208,11 @@ impl Downlink {
         self.senders.links()
     }
 
+    /// What this link has lately brought.
+    pub fn rate_of(&self, link: u64) -> f64 {
+        self.senders.rate_of(link)
+    }
+
     /// What this link's sender is to be told.
     pub fn cap(&self, link: u64) -> Option<Cap> {
         let Division { each, even, per_rate, burst, .. } = self.division?;

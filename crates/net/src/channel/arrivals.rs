@@ -10,8 +10,12 @@ use crate::wire::Ack;
 
 /// How long an acknowledgement may wait for a packet that goes its way in any case.
 pub(super) const ACK_DELAY: Duration = Duration::from_millis(50);
-/// Or for so many packets. A slow uplink must acknowledge a downlink eight times as fast.
-const PACKETS_PER_ACK: u32 = 20;
+/// The same for blocks, whose later packets show a loss without any timer.
+pub(super) const BULK_ACK_DELAY: Duration = Duration::from_millis(100);
+/// But not for the end of a frame of this length, which its sender keeps in memory meanwhile.
+pub(super) const LONG_FRAME: usize = 64 << 10;
+/// Or for so many packets, which is less than a first window. A slow uplink must acknowledge a far faster downlink.
+const PACKETS_PER_ACK: u32 = 48;
 /// Or this long after a packet out of order, on a path that has reordered within the second figure.
 /// Such packets are then too common to get an acknowledgement each.
 const DISORDER_DELAY: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(10));
@@ -107,7 +111,7 @@ impl Arrivals {
         let Some(delay) = delay else { return };
         let (count, due) = self.owed.unwrap_or((0, now + delay));
         let delay = match delay {
-            _ if delay > ACK_DELAY => delay,
+            _ if delay > BULK_ACK_DELAY => delay,
             _ if count + 1 >= PACKETS_PER_ACK => Duration::ZERO,
             _ if is_in_order => delay,
             _ if self.reorders(now) => delay.min(DISORDER_DELAY.0),

@@ -8,7 +8,10 @@ use std::{
 
 use patchswarm_pacing::{Lane, PERIOD_MAX, PacketSize, Probe, Reordering, Shape, Window};
 
-use super::{arrivals::ACK_DELAY, outbox::Span};
+use super::{
+    arrivals::{ACK_DELAY, BULK_ACK_DELAY},
+    outbox::Span,
+};
 use crate::wire::{Ack, PACKET_HEADERS};
 
 /// Timers are no finer than this.
@@ -205,8 +208,10 @@ impl Flight {
         if oldest.number < self.acked_end {
             return Some(oldest.sent_at + self.reordering_time());
         }
+        let is_bulk = matches!(newest.load, Load::Piece(span) if span.lane == Lane::Bulk);
         // An acknowledgement that falls due waits for the other end's period, which is no part of the round trip.
-        let delay = ACK_DELAY + Duration::from_secs_f64(PERIOD_MAX);
+        let delay =
+            if is_bulk { BULK_ACK_DELAY } else { ACK_DELAY } + Duration::from_secs_f64(PERIOD_MAX);
         let timeout = self.round_trip + GRANULARITY.max(4 * self.deviation) + delay;
         let backed_off = timeout * (1 << self.probes.min(8));
         Some(newest.sent_at + backed_off.min(PROBE_GAP_MAX.max(2 * timeout)))

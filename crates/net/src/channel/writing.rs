@@ -76,7 +76,7 @@ impl Channel {
 
     /// A small packet with whatever can wait no longer for a frame to carry it.
     pub fn write_due(&mut self, now: Instant) -> Option<Batch> {
-        if !self.owes_packet() && self.arrivals.ack_due().is_none_or(|due| now < due) {
+        if !self.owes_packet() && !self.is_ack_due(now) {
             return None;
         }
         let mut batch = self.batch();

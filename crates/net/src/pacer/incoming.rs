@@ -251,6 +251,13 @@ impl Pacer {
         if self.downlink.advance(seconds, limit) {
             self.shared.reporter.report(Event::DownlinkFull);
         }
+        let has_news = |link: &u64| {
+            let both = self.links.get(link).zip(self.cap(*link));
+            both.is_some_and(|(it, cap)| it.feedback.is_news(cap, self.downlink.rate_of(*link)))
+        };
+        for link in self.downlink.senders().filter(has_news).collect::<Vec<_>>() {
+            self.probe_link(link, false);
+        }
     }
 }
 

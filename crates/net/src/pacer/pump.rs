@@ -52,6 +52,7 @@ impl Pacer {
         }
         drop(budget);
         self.probe_for_estimator();
+        self.note_with_acks(&due, now);
         let mut bytes = 0;
         let waits = loop {
             let waits = self.budget.waits(&mut self.scheduler, SLEEP_MIN, now);
@@ -78,6 +79,23 @@ impl Pacer {
             (bytes < PUMP_MAX).then(|| self.next_pump(waits, now)).filter(|&next| next > now);
         self.pump_at = next.or(Some(now));
         next
+    }
+
+    /// An acknowledgement of blocks takes a note along, so that the sender need not ask for its cap.
+    fn note_with_acks(&mut self, links: &[u64], now: Instant) {
+        // Such acknowledgements are being held back.
+        if links.is_empty() || self.budget.lock().limit_overrun().is_some() {
+            return;
+        }
+        for &link in links {
+            if self
+                .links
+                .get(&link)
+                .is_some_and(|it| it.room.is_in_use() && it.channel.is_ack_due(now))
+            {
+                self.probe_link(link, false);
+            }
+        }
     }
 
     fn next_pump(&self, waits: [Duration; 3], now: Instant) -> Instant {
@@ -154,9 +172,9 @@ impl Pacer {
         let (is_at_limit, own_queue, size) =
             (budget.is_at_limit(), budget.own_queue(), budget.chunk_size());
         drop(budget);
-        let note = feedback.note(is_at_limit, now).map(|note| {
+        let note = feedback.note(cap, (is_at_limit, &mut self.asks), now).map(|note| {
             let sent = self.budget.wire_time(now);
-            Note { sent, own_queue, cap, wants_marks: self.downlink.wants_marks(), ..note }
+            Note { sent, own_queue, wants_marks: self.downlink.wants_marks(), ..note }
         });
         let burst = if lane == Lane::Bulk { self.scheduler.burst(link) } else { usize::MAX };
         let packets = size.min(burst) / PACKET_PAYLOAD;
