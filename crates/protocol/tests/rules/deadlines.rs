@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use patchswarm_protocol::wire::Message;
-use patchswarm_protocol::{Input, Machine, Role, Time};
+use patchswarm_protocol::{Input, Machine, Output, Role, Time};
 
 use crate::audits::{false_audit, launch};
 use crate::pairs::claim_route;
-use crate::rig::{INTERVAL, Launch, Name, ORIGIN, OWN_ORIGIN, Rig};
+use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, OWN_ORIGIN, Rig};
+use crate::{HONEST, keyed_player};
 
 const NEIGHBOUR: Name = 10;
 
@@ -72,4 +73,16 @@ fn a_holder_awaits_the_outcome_of_a_review_but_not_of_a_mix() {
     assert!(rig.node.awaits_a_verdict());
     rig.finish_jobs();
     assert!(!rig.node.awaits_a_verdict());
+}
+
+#[test]
+fn a_keys_checks_start_before_the_rest_of_its_turn() {
+    let mut rig = keyed_player(8);
+    rig.link_holder(HONEST);
+    assert!(rig.upload(HONEST, 8, Flaw::None) > 0);
+    rig.stamp_for_an_interval(ORIGIN);
+    rig.serve_pages(ORIGIN);
+    let key = Input::Message(rig.link_to(ORIGIN).unwrap(), rig.disclose());
+    rig.node.handle_among_others(rig.now, key);
+    assert!(std::iter::from_fn(|| rig.node.poll()).any(|it| matches!(it, Output::Work(_))));
 }
