@@ -79,9 +79,9 @@ payload](the-cost-of-a-payload.md), [Whole batches, in turns](whole-batches-in-t
 
 A peer sends to each of its two dozen neighbours only now and then, so a congestion controller for each connection never learns
 the uplink's speed. One pacer finds it from one-way delays, keeps the queue short, and lets keys and evidence overtake blocks on
-all links. A QUIC library's own BBR did worse when we tried it.
+all links. A QUIC library's own BBR did worse when we tried it. A busy server has several pacers, but they spend one budget, in one order.
 
-[Congestion control](congestion-control.md), [One governor for both directions](one-governor.md), [A full downlink](a-full-downlink.md), [Queues that drop](queues-that-drop.md), [BBR under the
+[A seeder in shards](a-seeder-in-shards.md), [Congestion control](congestion-control.md), [One governor for both directions](one-governor.md), [A full downlink](a-full-downlink.md), [Queues that drop](queues-that-drop.md), [BBR under the
 pacer](bbr-under-the-pacer.md)
 
 ## 10. A TLS handshake opens a link, and our own packets carry its data
