@@ -37,6 +37,9 @@ A liar's claim thereby spreads through a stranded swarm, but once in about three
 
 **A silent origin is sent the block.** In `returning-attackers` the origin's answer to a sketch waited 0.7 to 1.6 s on its uplink, while witnesses sent their blocks to neighbours who held nothing. The first block now goes to the origin. The median fell from over 4.1 intervals to 3.4.
 
+**Gossip is tried again after a cut.** On real lines, a player of 7300024 used up the two dials that one introducer could pay for while its only way out was not yet up, and then sat out a partition. It was late under 3 salts of 20.
+The first link after having none now pays for one more dial to each such network, out of that neighbour's greeting, so the bound on amplification stands. No salt of 24 is then late.
+
 ## Tried, and not kept
 
 | change | launch | result |

@@ -171,7 +171,11 @@ impl Mesh {
             self.close(cx, id, CloseReason::Full);
             return None;
         }
+        let ends_solitude = self.admitted().next().is_none();
         let link = self.links.get_mut(&id)?;
+        if ends_solitude && self.book.try_gossip_again(peer) {
+            link.has_introduced = true;
+        }
         link.role = Some(role);
         cx.reaches.linked(
             id,

@@ -223,6 +223,24 @@ impl Book {
         }
     }
 
+    /// A link has opened after we had none, so a cut may have ended while gossip's dials were being used up.
+    /// That neighbour's greeting pays for one more to each network. Says whether any was needed.
+    pub(super) fn try_gossip_again(&mut self, payer: PeerId) -> bool {
+        if self.entries.values().all(|it| it.may_dial_directly(&self.introducers)) {
+            return false;
+        }
+        self.greeted_by(payer);
+        for entry in self.entries.values_mut() {
+            let spent = entry
+                .contact
+                .address
+                .direct
+                .filter(|_| !entry.may_dial_directly(&self.introducers));
+            entry.is_prepaid |= spent.is_some_and(|it| self.introducers.charge(&payer, it));
+        }
+        true
+    }
+
     /// A neighbour asks us to call a peer. It pays for that call, whoever gave us the address.
     pub(super) fn insert_stranded(&mut self, cx: &mut Context, contact: Contact, reporter: PeerId) {
         self.insert_unasked(cx, contact, reporter);

@@ -220,6 +220,20 @@ fn an_address_that_is_only_hearsay_is_tried_however_long_a_cut_lasts() {
 }
 
 #[test]
+fn hearsay_is_tried_once_more_when_a_first_link_shows_that_a_cut_has_ended() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.connect(HONEST, true);
+    rig.greet(HONEST);
+    rig.say(HONEST, Message::Peers(vec![contact(50)]));
+    rig.hang_up(HONEST);
+    rig.wait(INTERVAL * 7);
+    rig.dials.clear();
+    assert!(rig.link(TAKER) && rig.link(ATTACKER));
+    rig.wait(INTERVAL * 4);
+    assert_eq!(rig.dials.get(&id(50)), Some(&1));
+}
+
+#[test]
 fn an_isolated_neighbour_is_told_unasked_of_those_that_take_calls() {
     let mut rig = keyed_player(1);
     link_isolated(&mut rig, TAKER, false);
