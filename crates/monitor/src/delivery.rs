@@ -32,6 +32,13 @@ pub(crate) struct Verdict {
     pub(crate) players_slow: Option<String>,
 }
 
+/// One release of each swarm that is surveyed, since a game's releases share one. The main release comes first.
+pub(crate) fn one_of_each_swarm(launch: &Launch) -> impl Iterator<Item = &Board> {
+    let mut surveys = BTreeSet::new();
+    let boards = launch.board(None).into_iter().chain(launch.boards.values());
+    boards.filter(move |it| it.swarm.as_ref().is_some_and(|it| surveys.insert(it.at_ms)))
+}
+
 pub(crate) fn judge(launch: &Launch, board: &Board) -> Verdict {
     // A newcomer's first answer understates its rate, so two surveys in a row must agree.
     let Some((swarm, before)) = board.swarm.as_ref().zip(board.swarm_before.as_ref()) else {
@@ -70,7 +77,7 @@ pub(crate) fn judge(launch: &Launch, board: &Board) -> Verdict {
 /// Enough to send what the seeders and the mirrors send now, and what players lack of the least speed.
 pub(crate) fn seeders_wanted(launch: &Launch) -> u64 {
     let (target, fleet) = (least_speed(launch).unwrap_or(SLOW_BYTES_PER_S), fleet(launch));
-    let swarms = || launch.boards.values().filter_map(|it| it.swarm.as_ref());
+    let swarms = || one_of_each_swarm(launch).filter_map(|it| it.swarm.as_ref());
     let lack: f64 = swarms().map(|it| it.lack_below(target) + it.sources.mirrors as f64).sum();
     let sent = match launch.service {
         Some(_) => fleet.bytes_per_s as f64,
@@ -161,7 +168,11 @@ mod tests {
             let census = Census { at_ms: 0, one_in: 1, overflowed: false, answers };
             board.observe(&Report::Census(census), now);
         }
-        launch.service = service;
+        // An earlier release of the game gets the same surveys.
+        let mut earlier = Board::example(Role::Origin, now);
+        earlier.swarm.clone_from(&board.swarm);
+        launch.boards.insert(PatchId([0; 32]), earlier);
+        (launch.service, launch.main) = (service, Some(board.manifest.id()));
         launch.add(board);
         (judge(&launch, launch.board(None).unwrap()), seeders_wanted(&launch))
     }

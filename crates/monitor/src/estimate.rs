@@ -7,6 +7,9 @@ use serde::Serialize;
 /// Every count is of peers that are online, and rests on what they say of themselves.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub(crate) struct Estimate {
+    /// Names the survey, which is the same for all the releases of one swarm.
+    #[serde(skip)]
+    pub(crate) at_ms: u64,
     pub(crate) answers: usize,
     /// If 1, everyone was asked, and the counts have no sampling error.
     pub(crate) one_in: u32,
@@ -66,7 +69,7 @@ pub(crate) struct Count {
 
 impl Estimate {
     pub(crate) fn of(census: &Census, payloads: usize) -> Self {
-        let Census { one_in, overflowed, ref answers, .. } = *census;
+        let Census { at_ms, one_in, overflowed, ref answers } = *census;
         let count = |wanted: &dyn Fn(&Standing) -> bool| {
             Count::of(answers.iter().filter(|answer| wanted(answer)).count() as u64, one_in.into())
         };
@@ -89,6 +92,7 @@ impl Estimate {
         Self {
             downloading: count(&|it| !it.seeder && !it.finished).value,
             short_rates,
+            at_ms,
             stalled: count(&|it| !it.seeder && it.stalled),
             time_left: TimeLeft::of(&players),
             sources: Sources::of(&players, one_in.into()),

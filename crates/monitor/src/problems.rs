@@ -128,14 +128,16 @@ pub(crate) fn find(launch: &Launch, now: Instant) -> Vec<Problem> {
     for (&patch, board) in &launch.boards {
         if !board.withdrawn {
             found.extend([of_servers(launch, board, now), of_players(board, now)].concat());
-            let Verdict { players_slow, seeders_gone } = delivery::judge(launch, board);
-            found.extend(players_slow.map(|it| (Kind::PlayersSlow, it)));
-            found.extend(seeders_gone.map(|it| (Kind::SeedersGone, it)));
         } else if !launch.live_on(patch).is_empty() || launch.boards.values().all(|it| it.withdrawn)
         {
             let text = format!("{} is withdrawn, and nothing has taken its place.", board.title());
             found.push((Kind::LiveIsWithdrawn, text));
         }
+    }
+    for board in delivery::one_of_each_swarm(launch) {
+        let Verdict { players_slow, seeders_gone } = delivery::judge(launch, board);
+        found.extend(players_slow.map(|it| (Kind::PlayersSlow, it)));
+        found.extend(seeders_gone.map(|it| (Kind::SeedersGone, it)));
     }
     found.extend(of_live_releases(launch, now));
     found.sort();
