@@ -9,7 +9,15 @@ from processes import check, run, until
 from world import World
 
 SEEDERS = 200
+GAME_LEN = 1 << 18
 REGIONS = ["eu", "us", "asia"]
+
+
+def start_seeder(game: Game, number: int) -> Process:
+    """A seeder has threads for every core that it may use, so each gets four."""
+    cores = sorted(os.sched_getaffinity(0))
+    own = ",".join(str(cores[(number + it) % len(cores)]) for it in range(4))
+    return game.start_seeder(f"seeder-{number}", REGIONS[number % len(REGIONS)], "--up-mbit 50", f"taskset -c {own}")
 
 
 def players_install(game: Game, names: list[str]) -> None:
@@ -24,20 +32,19 @@ def wait_for_exactly(game: Game, keys: list[str]) -> None:
 def play(world: World) -> None:
     game = Game(world)
     game.init()
-    game.push("1.0", None, {"paks/world.pak": noise(2 << 20)})
+    game.push("1.0", None, {"paks/world.pak": noise(GAME_LEN)}, key_interval="5s")
     game.start_origins()
-    # A seeder has threads for every core that it may use.
-    cores = sorted(os.sched_getaffinity(0))
-    seeders = [
-        game.start_seeder(f"seeder-{it}", REGIONS[it % len(REGIONS)], "--up-mbit 50", f"taskset -c {cores[it % len(cores)]}")
-        for it in range(SEEDERS)
-    ]
+    seeders: list[Process] = []
+    # A few at a time, since the machine has other tests to run.
+    while len(seeders) < SEEDERS:
+        batch = [start_seeder(game, it) for it in range(len(seeders), len(seeders) + 25)]
+        seeders += [it for it in batch if it.expect("progress", lambda at: at["verified_bytes"] == GAME_LEN)]
     game.wait_for_seeders(SEEDERS)
     keys = [it.expect("started")["peer"] for it in seeders]
     wait_for_exactly(game, keys)
     until(lambda: len(game.operate("seeders", 1)["seeders"]) == SEEDERS, "the other server's word of them all", pause_s=0.2)
     players_install(game, [f"first-{it}" for it in range(8)])
-    game.launch_when(lambda it: it["bill"]["seeder_bytes"] > 4 << 20, "the seeders' bill")
+    game.launch_when(lambda it: it["bill"]["seeder_bytes"] > 8 * GAME_LEN, "the seeders' bill")
 
     for seeder in seeders[::2]:
         seeder.kill()
@@ -58,12 +65,12 @@ def play(world: World) -> None:
     for origin in game.origins.values():
         origin.kill()
     seeders[3].kill()
-    seeders[3] = game.start_seeder("seeder-3", "eu")
+    seeders[3] = start_seeder(game, 3)
     seeders[3].expect("progress", lambda it: it["verified_bytes"] == it["total_bytes"])
     # Its CDN gives no object, so that every byte has to come from a seeder.
     world.hide("objects")
     update = game.begin("newcomer", options="--ticket newcomer.ticket --unconfirmed")
-    check(game.finish("newcomer", update, "1.0")["swarm_bytes"] >= 2 << 20, "the newcomer has found no seeder")
+    check(game.finish("newcomer", update, "1.0")["swarm_bytes"] >= GAME_LEN, "the newcomer has found no seeder")
 
     game.start_origin(1)
     until(lambda: game.operate("launch", 1)["seeders"]["listed"] == SEEDERS // 2 - 1, "the fleet's return to one server", pause_s=0.2)

@@ -54,9 +54,9 @@ class Game:
         shutil.rmtree(runner)
         return json.loads(said)
 
-    def push(self, version: str, base: str | None, changes: dict[str, bytes], channel: str = "live") -> Event:
+    def push(self, version: str, base: str | None, changes: dict[str, bytes], channel: str = "live", key_interval: str = "1s") -> Event:
         self.build(version, base, changes)
-        return self.job(f"push ../game-{version} --to {channel} --version {version} --key-interval 1s")
+        return self.job(f"push ../game-{version} --to {channel} --version {version} --key-interval {key_interval}")
 
     def start_origin(self, number: int, options: str = "") -> Process:
         tls = f"--api 127.0.0.1:{7443 + number} --tls-cert fullchain.pem --tls-key privkey.pem"

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use patchswarm_runtime::files;
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{self, ServerConfig};
@@ -69,7 +69,10 @@ impl Certificate {
         let key = PrivateKeyDer::from_pem_slice(key.as_bytes());
         let key =
             key.map_err(|_| unfit(&self.key, "it holds no unencrypted private key in PEM form"))?;
-        let builder = ServerConfig::builder_with_provider(Arc::new(ring::default_provider()));
+        // Every client has one of these. P-384 would take more time than all else that a ticket needs.
+        let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+        let provider = CryptoProvider { kx_groups, ..ring::default_provider() };
+        let builder = ServerConfig::builder_with_provider(Arc::new(provider));
         let builder = builder.with_safe_default_protocol_versions().expect("ring has them all");
         let mut config = builder.with_no_client_auth().with_single_cert(chain, key).map_err(
             |error| match error {
