@@ -3,6 +3,8 @@
 use std::error::Error;
 use std::sync::Arc;
 
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::{self, kx_group};
 use rustls::pki_types::CertificateDer;
 use rustls::{CertificateError, ClientConfig, RootCertStore};
 use rustls_platform_verifier::Verifier;
@@ -19,7 +21,9 @@ pub(crate) struct Certificates {
 impl Certificates {
     #[allow(deprecated, reason = "the transport uses ring too, and nothing fetched is secret")]
     pub(crate) fn load() -> (ClientConfig, Self) {
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        // The first is the one that is offered. P-384 is slow, and costs a round trip at a server that lacks it.
+        let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+        let provider = Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() });
         let builder = ClientConfig::builder_with_provider(provider.clone());
         let builder = builder.with_safe_default_protocol_versions().expect("ring has them all");
         let named = named_by_variable();
