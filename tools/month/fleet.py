@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 from game import Game, noise
-from processes import check, run, until
+from processes import Process, check, run, until
 from world import World
 
 SEEDERS = 200
