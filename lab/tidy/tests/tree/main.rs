@@ -3,6 +3,7 @@
 mod circles;
 mod flaws;
 mod imports;
+mod launchers;
 mod removals;
 mod skips;
 #[cfg(target_os = "linux")]
