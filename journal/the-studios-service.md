@@ -46,3 +46,20 @@ It travels in the origins' surveys, which already reach every peer every two key
 With origins limited to 4 Mbit/s and no seeder, six players got 3.2 Mbit/s each on limits of 100. After `launch --least-mbit 50` all had their 60 MiB within 22 s, where the origins alone needed two minutes more (one run). It is off by default, since it spends the studio's money. The alarm is on, and says that none is set.
 
 A slow player alone is no alarm, since its line may be slow. So each answer to a survey now says whether the player would take more.
+
+## Tickets a second
+
+250,000 players in half an hour are 139 a second. `bench/tickets/run.py` ran on one core that the server, MinIO and the callers in Python all shared, with a development build and 4,000 new accounts:
+
+| | tickets a second | the server's time for each |
+| --- | --- | --- |
+| as first written | 94 | 2.69 ms |
+| with no P-384 | 166 | 1.20 ms |
+
+The guess was that the JWT library's RSA, which is plain Rust, would be the cost. It was under 5% of the profile. Over half was the TLS library's default key exchange, whose list begins with P-384. The web client had the same order, and now offers X25519 first.
+What is left is a handshake, two signed requests to the bucket and two signatures. The callers take 3.6 of the 6 ms that a ticket costs this core, so the figure is a floor. By its own time the server would give about 800 a second for each core, which was not measured.
+
+## What 200 seeders showed
+
+Started all at once with a key interval of 1 s, on a machine with a load of 500, they never settled. One had opened 1,327 links in 150 s and held 100, while an origin's own requests timed out. With time to run, 60 seeders on one core opened at most one link more than they held, and idled at 1.3% of a core each.
+The likely cause is that a seeder that gets no stamps goes through the whole list, and so takes more of the processor that the origins lack. It was not traced. The scene now starts them 25 at a time, with the default interval.

@@ -15,7 +15,9 @@ fn the_c_library_links_no_crate_of_the_servers() {
     let mut folders = vec!["bindings/c"];
     while let Some(folder) = folders.pop() {
         for name in table(folder)["dependencies"].as_table().unwrap().keys() {
-            let ours = workspace["workspace"]["dependencies"].get(name).and_then(|it| it.get("path")?.as_str());
+            let ours = workspace["workspace"]["dependencies"]
+                .get(name)
+                .and_then(|it| it.get("path")?.as_str());
             folders.extend(ours.filter(|it| linked.insert(*it)));
         }
     }
