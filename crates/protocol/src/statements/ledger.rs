@@ -60,6 +60,11 @@ impl Ledgers {
         self.keeper_is_sure.is_some()
     }
 
+        /// Whether the keeper is still syncing a later ledger.
+    pub(super) fn awaits_keeper(&self, now: Time) -> bool {
+        self.offered_at.is_some_and(|at| now - at <= KEEPERS_TIME)
+    }
+
     fn pass_over(&mut self, candidate: Candidate) {
         self.passed_over.retain(|it| it.ledger.mark() != candidate.ledger.mark());
         self.passed_over.push_front(candidate);
@@ -262,7 +267,7 @@ impl Shared {
         let is_served = !follows
             || channels().any(|(name, it)| it.serves(id) && !self.has_expired(name, now_ms));
         let is_sure = self.ledgers.keeper_is_sure != Some(false)
-            && self.ledgers.offered_at.is_none_or(|at| self.now - at > KEEPERS_TIME);
+            && !self.ledgers.awaits_keeper(self.now);
         let may_confirm = is_sure && self.manifest.stands() && is_served;
         Word {
             speaks_for: if may_confirm { speaks_for } else { 0 },

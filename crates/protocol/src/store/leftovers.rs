@@ -29,9 +29,10 @@ pub const LABEL_LEN: usize = 464;
 const HEAD_LEN: usize = 304;
 const TAIL_LEN: usize = LABEL_LEN - HEAD_LEN;
 
-/// The disk that a label takes in this patch's swarm. An open patch's tickets need no tails, which stay a hole.
+/// The disk that a label takes in this patch's swarm. An open patch needs no tails until a ledger dates its blocks, so they stay a hole.
 pub fn label_bytes(manifest: &Manifest) -> usize {
-    if manifest.terms().open && !manifest.has_game_swarm() { HEAD_LEN } else { LABEL_LEN }
+    let is_dated = manifest.has_game_swarm() && manifest.ledger().is_some();
+    if manifest.terms().open && !is_dated { HEAD_LEN } else { LABEL_LEN }
 }
 
 /// Who answers for a block. Nothing convicts an origin, so its blocks have none.
@@ -251,7 +252,7 @@ fn slot_number(generation: u32, slot: u8) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use patchswarm_trust::{GameGrant, GameId, Grant, Signature};
+    use patchswarm_trust::{Date, GameGrant, GameId, Grant, Signature};
 
     use super::*;
 
@@ -265,10 +266,11 @@ mod tests {
             account: vec![255; GameGrant::ACCOUNT_LEN_MAX],
             expires_ms: Some(u64::MAX),
         };
-        let latest = Some(patchswarm_trust::Date(u64::MAX));
-        for (grant, date, len) in
-            [(Grant::Seeder, None, HEAD_LEN), (Grant::Game(longest.into()), latest, LABEL_LEN)]
-        {
+        let latest = Some(Date(u64::MAX));
+        for (grant, date, len) in [
+            (Grant::Seeder, Some(Date(0)), HEAD_LEN),
+            (Grant::Game(longest.into()), latest, LABEL_LEN),
+        ] {
             let batch =
                 BatchSignature { of_root: signature, path: vec![Digest([255; 32]); 2], date };
             let word = Some((key, Ticket { issuer: key, grant, signature }, batch));

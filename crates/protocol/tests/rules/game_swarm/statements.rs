@@ -79,6 +79,22 @@ fn a_newcomer_from_a_stale_cache_hears_of_the_rollback_and_keeps_its_link() {
 }
 
 #[test]
+fn an_origin_turns_no_ticket_away_while_its_keeper_syncs_the_promotion() {
+    let (old, new) = (release(0..2), release(1..3));
+    let mut swarm = Swarm::new(&old, 2);
+    swarm.publish();
+    swarm.promote(LIVE, &new);
+    swarm.hold(ORIGIN, &new);
+    swarm.start(ANN, Role::Player, &new, |it| it.ticket = Some(ticket(ANN, Role::Player, &[LIVE])));
+    swarm.link(ANN, ORIGIN);
+    swarm.run_until(1, |it| it.link_between(ANN, ORIGIN).is_none());
+    assert_eq!(swarm.peers[&ANN].count(|it| matches!(it, Event::TurnedAway { .. })), 0);
+    swarm.publish();
+    swarm.link(ANN, ORIGIN);
+    assert!(swarm.run_until(9, |it| it.has_saved(ANN, &new)));
+}
+
+#[test]
 fn a_node_stops_once_all_is_withdrawn_and_no_successor_has_come() {
     let game = release(0..9);
     let mut swarm = Swarm::new(&game, 3);
