@@ -166,7 +166,7 @@ impl Node {
         }
         self.download.linked(&self.cx, link, neighbour);
         self.review_reach(link, false);
-        self.upload.linked(&mut self.cx, link, neighbour.peer, neighbour.rank);
+        self.upload.linked(&mut self.cx, link, neighbour);
         self.billing.linked(&mut self.cx, link, neighbour);
         self.routes.linked(link, neighbour);
         self.announcer.greet(&mut self.cx, link, &self.inventory);

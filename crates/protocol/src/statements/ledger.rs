@@ -60,7 +60,7 @@ impl Ledgers {
         self.keeper_is_sure.is_some()
     }
 
-        /// Whether the keeper is still syncing a later ledger.
+    /// Whether the keeper is still syncing a later ledger.
     pub(super) fn awaits_keeper(&self, now: Time) -> bool {
         self.offered_at.is_some_and(|at| now - at <= KEEPERS_TIME)
     }
@@ -266,8 +266,8 @@ impl Shared {
         let now_ms = self.better_time.map_or(self.wall_ms, carried);
         let is_served = !follows
             || channels().any(|(name, it)| it.serves(id) && !self.has_expired(name, now_ms));
-        let is_sure = self.ledgers.keeper_is_sure != Some(false)
-            && !self.ledgers.awaits_keeper(self.now);
+        let is_sure =
+            self.ledgers.keeper_is_sure != Some(false) && !self.ledgers.awaits_keeper(self.now);
         let may_confirm = is_sure && self.manifest.stands() && is_served;
         Word {
             speaks_for: if may_confirm { speaks_for } else { 0 },

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use patchswarm_coding::{Coefficients, Span};
 use patchswarm_pacing::SlimMap;
-use patchswarm_trust::{Numbering, PeerId};
+use patchswarm_trust::Numbering;
 
 use self::outlet::Outlet;
 use self::queue::Queue;
@@ -21,7 +21,7 @@ use super::shares::Shares;
 use super::warm::Warm;
 use super::{BATCH_WANTED, FULL, Inventory};
 use crate::context::Context;
-use crate::mesh::Rank;
+use crate::mesh::Neighbour;
 use crate::store::{Checked, Inputs, Mixed, Order, Task};
 use crate::wire::{Message, Request};
 use crate::{BlockId, Event, Fault, LinkId};
@@ -104,9 +104,9 @@ impl Upload {
         }
     }
 
-    pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId, peer: PeerId, rank: Rank) {
-        self.shares.linked(cx, link, peer, rank);
-        self.outlets.insert(link, Outlet::new(cx, link, peer));
+    pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId, neighbour: Neighbour) {
+        self.shares.linked(cx, link, neighbour);
+        self.outlets.insert(link, Outlet::new(cx, link, neighbour.peer));
         self.hint(cx, link);
     }
 
