@@ -492,6 +492,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A pre-load deleted a fetched hotfix](a-pre-load-deletes-a-fetched-hotfix.md) | new | mended |
 | S2 | [A pre-load left no room to install it](a-pre-load-leaves-no-room-to-install-it.md) | new | mended |
 | S2 | [A proof that came late was fetched by every player, from the same busy origin](one-late-proof-was-fetched-by-everyone.md) | new | mended |
+| S2 | [A proof that held under only one release got its messengers banned](an-unnamed-ticket-framed-messengers.md) | new | mended |
 | S2 | [A proof was asked of everyone but the neighbour that had told of it](a-proof-was-asked-of-all-but-the-informant.md) | B91 | mended |
 | S2 | [A public player's refusal kept a caller from a seeder's relay](a-players-refusal-outran-a-seeders-relay.md) | new | mended |
 | S2 | [A redirect lost the login for the proxy](a-redirect-lost-the-proxys-login.md) | new | mended |
@@ -756,6 +757,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A full line was taken for a firewall](a-full-line-is-taken-for-a-firewall.md) | new | mended |
 | S3 | [A game is called ready with the empty folders of an update that was cut short](finishing-first-calls-a-game-ready-with-stray-folders.md) | new | mended |
 | S3 | [A game that saved ended its own install](a-game-that-saves-ends-its-own-install.md) | new | mended |
+| S3 | [A good ticket was turned away just after a promotion or a rollback](a-good-ticket-was-turned-away-at-a-promotion.md) | new | mended |
 | S3 | [A half updated game could not finish once its URL gave an older release](a-rolled-back-url-left-a-game-half-updated.md) | new | mended |
 | S3 | [A handover to a key that lay apart stopped half way](a-handover-to-a-key-that-lies-apart-stops-half-way.md) | new | mended |
 | S3 | [A hotfix is refused for a sealed release's parts](a-hotfix-is-refused-for-a-later-releases-parts.md) | new | mended |

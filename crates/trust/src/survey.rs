@@ -114,7 +114,7 @@ impl Survey {
         let Answer { peer, ticket, standing, signature, .. } = answer;
         self.picks(peer)
             && peer.verify(&self.reply(manifest, *standing), signature).is_ok()
-            && ticket.verify(manifest, peer).is_ok()
+            && ticket.may_be_passed_on(manifest, peer)
     }
 
     fn reply(&self, manifest: &Manifest, standing: Standing) -> Message {

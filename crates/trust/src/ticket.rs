@@ -168,7 +168,7 @@ impl Ticket {
 
     /// The form in which a ticket for this manifest travels. In a game's swarm, it must name what it is for.
     pub fn naming(self, manifest: &Manifest) -> Self {
-        if !manifest.has_game_swarm() || !matches!(self.grant, Grant::Player | Grant::Seeder) {
+        if !self.lacks_a_name(manifest) {
             return self;
         }
         Self { grant: Grant::Release(Arc::new((manifest.id(), self.is_for_seeder()))), ..self }
@@ -243,7 +243,17 @@ impl Ticket {
 
     /// Whether `peer` can be accused under this ticket. An origin never can.
     pub fn makes_answerable(&self, manifest: &Manifest, peer: &PeerId) -> bool {
-        manifest.origin_index(peer).is_none() && self.verify(manifest, peer).is_ok()
+        manifest.origin_index(peer).is_none() && self.may_be_passed_on(manifest, peer)
+    }
+
+    /// Whether it [verifies](Self::verify) for everyone in the swarm, whichever release they hold. If it did only for
+    /// some, the others would take whoever passed it on for a forger.
+    pub fn may_be_passed_on(&self, manifest: &Manifest, peer: &PeerId) -> bool {
+        !self.lacks_a_name(manifest) && self.verify(manifest, peer).is_ok()
+    }
+
+    fn lacks_a_name(&self, manifest: &Manifest) -> bool {
+        manifest.has_game_swarm() && matches!(self.grant, Grant::Player | Grant::Seeder)
     }
 }
 

@@ -38,7 +38,7 @@ impl Node {
         let cx = &mut self.cx;
         if cx.role != Role::Origin
             || self.mesh.peer_of(link) != Some(failure.peer)
-            || failure.ticket.verify(&cx.manifest, &failure.peer).is_err()
+            || !failure.ticket.may_be_passed_on(&cx.manifest, &failure.peer)
         {
             return self.mesh.cut(cx, link, Fault::NoTicket);
         }

@@ -43,7 +43,7 @@ fn send(options: &Options, code: Code) -> Result<(), Error> {
     let kept = kept_ticket(&options.place(&options.state), &manifest, &peer);
     let tickets = [options.ticket.clone(), kept, Some(Ticket::issue(&manifest, &peer, &identity))];
     let ticket = tickets.into_iter().flatten().find(|it| it.verify(&manifest, &peer).is_ok());
-    let ticket = ticket.ok_or(Error::NoTicket(peer))?;
+    let ticket = ticket.ok_or(Error::NoTicket(peer))?.naming(&manifest);
     let message = Message::Failed(Box::new(Failure { peer, ticket, code: code as u8 }));
 
     let mut config = base_config(&manifest, identity.to_bytes());

@@ -104,6 +104,14 @@ fn a_proof_holds_in_every_release_of_its_game_and_in_no_other_game() {
 }
 
 #[test]
+fn a_proof_whose_ticket_only_one_release_could_check_holds_in_none() {
+    let (old, new) = (release(&[1]), release(&[2, 1]));
+    let ticket = Ticket::issue(&old, &identity(UPLOADER).id(), &identity(ADMISSION));
+    let proof = Proof { ticket, ..true_proof(&old, 1) };
+    assert_eq!([old, new].map(|it| proof.clone().verify(&it).err()), [Some(ProofError::Ticket); 2]);
+}
+
+#[test]
 fn no_later_release_turns_a_good_block_against_its_signer() {
     let (block, header) = signed(&release(&[1]), &bytes(1));
     let shorter = Object { len: 2047, ..object(1) };
