@@ -14,7 +14,9 @@ fn the_c_library_links_no_crate_of_the_servers() {
     let (workspace, mut linked) = (table("."), BTreeSet::new());
     let mut folders = vec!["bindings/c"];
     while let Some(folder) = folders.pop() {
-        for name in table(folder)["dependencies"].as_table().unwrap().keys() {
+        let manifest = table(folder);
+        for name in manifest.get("dependencies").iter().flat_map(|it| it.as_table().unwrap().keys())
+        {
             let ours = workspace["workspace"]["dependencies"]
                 .get(name)
                 .and_then(|it| it.get("path")?.as_str());
