@@ -40,6 +40,19 @@ Links that we dialled, or are downloading from, stay in the first shard with the
 - **More memory** ended the slow stamps in a mass conviction. We did not find why they were slow.
 - **Askers in a row** (f9c8d923, and taken back in b1c8163f) were to find their generation in the cache. We had taken the mix for bound by memory there. It fell only from 29 to 27% of the time, and a 40 GB patch would have had far fewer such askers.
 
+## A late log in the load test
+
+In all three final runs `load-seeder` said that it had missed, where 7b128498 met its target. Links, stamps, blocks and memory were in order, so the log of 12,500 culprits was late, or the phase of 8 s ended before it.
+On a crowded machine it is late already at the origin, and the seeder adds at most 0.3 s. We crossed the builds there, with 100 players and phases of 10 s, one run each:
+
+| seconds until the origin's links had the log | servers from before the packet loop | servers with the loop and shards |
+| --- | --- | --- |
+| the generator from before | 1.9 | 2.7 |
+| the generator with the loop | 8.0 | 5.5 |
+
+So the delay follows the generator, which now has a thread for each of its peers, and the origin's node waited for a core twice as much beside it. But cores of the origin's own did not mend it there (6.3 s against 2.7), and nor did a period of 1 ms for the forwarders.
+In the run of the old generator with the new servers, 60 players were counted twice, so they had probably lost their links; no other run showed that. **The cause is not established.** The next step is a run on a quiet machine, with phases of 20 s and the origin on its own cores.
+
 ## One fast player
 
 One link stopped near 1 GB/s, and [nobody had found why](no-wait-for-a-key.md#what-is-left). Every thread at both ends was half idle. The player had 16 MiB on request, which the source took as long to mix as to send, and the source mixed at most 12 MiB ahead.
