@@ -22,7 +22,7 @@ def start_seeder(game: Game, number: int) -> Process:
 
 def players_install(game: Game, names: list[str]) -> None:
     for name, update in [(it, game.begin(it)) for it in names]:
-        check(game.finish(name, update, "1.0")["swarm_bytes"] > 0, f"{name} got nothing from the swarm")
+        check(game.finish(name, update, "1.0")["swarm_bytes"] >= GAME_LEN, f"{name} did not get it all from the swarm")
 
 
 def wait_for_exactly(game: Game, keys: list[str]) -> None:
@@ -43,6 +43,8 @@ def play(world: World) -> None:
     keys = [it.expect("started")["peer"] for it in seeders]
     wait_for_exactly(game, keys)
     until(lambda: len(game.operate("seeders", 1)["seeders"]) == SEEDERS, "the other server's word of them all", pause_s=0.2)
+    # From now on the CDN gives no object. So small a game could otherwise come from there before a player's first link.
+    world.hide("objects")
     players_install(game, [f"first-{it}" for it in range(8)])
     game.launch_when(lambda it: it["bill"]["seeder_bytes"] > 8 * GAME_LEN, "the seeders' bill")
 
@@ -67,8 +69,6 @@ def play(world: World) -> None:
     seeders[3].kill()
     seeders[3] = start_seeder(game, 3)
     seeders[3].expect("progress", lambda it: it["verified_bytes"] == it["total_bytes"])
-    # Its CDN gives no object, so that every byte has to come from a seeder.
-    world.hide("objects")
     update = game.begin("newcomer", options="--ticket newcomer.ticket --unconfirmed")
     check(game.finish("newcomer", update, "1.0")["swarm_bytes"] >= GAME_LEN, "the newcomer has found no seeder")
 
