@@ -571,6 +571,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An added origin never starts after one failure](an-added-origin-never-starts-after-one-failure.md) | new | mended |
 | S2 | [An archive that was unreadable at the start was never read again](an-archive-that-was-unreadable-stays-partial.md) | new | mended |
 | S2 | [An earlier program's install cannot leave a large beta](an-earlier-programs-install-cannot-leave-a-large-beta.md) | new | mended |
+| S2 | [An earlier program's journal of proofs was cut off](an-earlier-programs-journal-of-proofs-was-cut-off.md) | new | mended |
 | S2 | [An earlier statement that could not be read stopped `withdraw`](an-unreadable-statement-stopped-a-withdrawal.md) | new | mended |
 | S2 | [An empty file on a mirror stopped an update whose neighbour was behind a NAT](a-mirror-stopped-an-update-behind-a-nat.md) | new | mended |
 | S2 | [An empty file on a mirror stops a later run of an update whose neighbour is behind a NAT](a-mirror-stops-a-later-run-behind-a-nat.md) | new | mended |

@@ -8,11 +8,11 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use patchswarm_protocol::Role;
-use patchswarm_trust::{Conviction, Manifest, PeerId, Proof};
+use patchswarm_trust::{Conviction, Manifest, PeerId};
 
 use super::chore::Chore;
 use crate::Error;
-use crate::state::{Evidence, Journal};
+use crate::state::{Evidence, Flooded, Journal};
 
 /// Proofs that an origin or a seeder also holds in memory, to hand out: a whole launch's, in 50 MB.
 const HELD_MAX: usize = 16_384;
@@ -30,7 +30,7 @@ type Batch = Vec<Arc<Conviction>>;
 pub(super) struct Proofs {
     evidence: Evidence,
     /// `None` for proofs that may be deleted, which a journal would bring back.
-    floods: Option<Journal<Proof>>,
+    floods: Option<Journal<Flooded>>,
     held: BTreeMap<PeerId, Arc<Conviction>>,
     held_max: usize,
     /// How many more may go to the disk.
@@ -67,7 +67,7 @@ type Synced = Result<Vec<PeerId>, (Error, Batch)>;
 impl Proofs {
     pub(super) fn new(
         evidence: Evidence,
-        floods: Journal<Proof>,
+        floods: Journal<Flooded>,
         role: Role,
         kept_before: &[PeerId],
     ) -> Self {
@@ -297,12 +297,13 @@ impl Proofs {
     }
 }
 
-fn sync(evidence: &Evidence, floods: Option<&Journal<Proof>>, batch: Batch) -> Synced {
+fn sync(evidence: &Evidence, floods: Option<&Journal<Flooded>>, batch: Batch) -> Synced {
     let culprits: Vec<_> = batch.iter().map(|it| it.culprit()).collect();
     let synced = match floods.filter(|_| batch.len() > FEW) {
         None => evidence.sync(&culprits),
         Some(floods) => {
-            let appended = floods.append(batch.iter().map(|it| it.proof()));
+            let entries = Vec::from_iter(batch.iter().map(|it| it.proof().clone().into()));
+            let appended = floods.append(&entries);
             appended.and_then(|()| floods.sync()).inspect_err(|_| floods.forget_unsynced())
         }
     };

@@ -4,6 +4,7 @@
 //! another patch, counts as absent.
 
 mod evidence;
+mod flooded;
 mod home;
 mod identity;
 mod journal;
@@ -32,6 +33,7 @@ use crate::files::{self, FileContext, Lock, Place, Readers};
 use crate::{Error, platform};
 use evidence::Journals;
 pub(crate) use evidence::{Evidence, Kept};
+pub(crate) use flooded::Flooded;
 pub(crate) use journal::Journal;
 pub use moving::{claim_state, move_records, retire_state};
 pub(crate) use noting::{Known, known_in};

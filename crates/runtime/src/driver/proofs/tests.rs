@@ -1,5 +1,7 @@
 use patchswarm_coding::Coefficients;
-use patchswarm_trust::{Block, Identity, Layout, Manifest, Terms, Ticket};
+use patchswarm_trust::{
+    Block, Date, Digest, Identity, Layout, Manifest, Object, Proof, Terms, Ticket,
+};
 use tempfile::TempDir;
 
 use super::*;
@@ -79,6 +81,29 @@ async fn a_flood_that_was_declared_survives_the_loss_of_its_files() {
     std::fs::remove_file(&*proofs.evidence.path(&culprits[1])).unwrap();
     proofs.evidence.recover().unwrap();
     assert_eq!(sorted(proofs.evidence.culprits().unwrap()), culprits);
+}
+
+#[tokio::test]
+async fn an_earlier_programs_flood_survives_too_and_a_games_keeps_its_object_and_date() {
+    let folder = TempDir::new().unwrap();
+    let (mut proofs, culprits) = origin_with(1, &folder);
+    proofs.finish().await.unwrap();
+    let (evidence, path) = (&proofs.evidence, proofs.evidence.path(&culprits[0]));
+    let file = std::fs::read(&*path).unwrap();
+    let entry = file.strip_prefix(b"patchswarm proof 1\n").unwrap();
+    let mut files = folder.path().read_dir().unwrap().map(|it| it.unwrap().path());
+    let journal = files.find(|it| it.file_stem().unwrap() == "proofs").unwrap();
+    let (len, check) = ((entry.len() as u32).to_le_bytes(), Digest::of(entry).0);
+    std::fs::write(journal, [&len, &check[..8], entry].concat()).unwrap();
+    std::fs::remove_file(&*path).unwrap();
+    let floods = evidence.recover().unwrap();
+    assert_eq!(evidence.culprits().unwrap(), culprits);
+
+    let mut of_a_game = Proof::from_bytes(&file).unwrap();
+    (of_a_game.object, of_a_game.signature.date) = (Some(Object::of(&PATCH)), Some(Date(7)));
+    floods.append(&[of_a_game.clone().into()]).unwrap();
+    evidence.recover().unwrap();
+    assert_eq!(std::fs::read(&*path).unwrap(), of_a_game.to_bytes());
 }
 
 #[tokio::test]
