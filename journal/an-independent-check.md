@@ -383,3 +383,29 @@ Not checked: the odds of a forgery (2f), the cap of 6b at 50 MB/s, a power cut d
 | `scripts/flaws` | `lapses-early` seemed to match nothing in the source, but it edits what `lapses-late` writes. A test now plants every flaw in order. |
 
 No seed, limit or workload changed in `lab/sim/tests`, `lab/cli/tests` or `scenarios/faults`.
+
+## After a game's swarm, the packet loop and `serve`, on `e6262456`
+
+An independent check read every test, checker rule and promise that changed since `f5d789a9`. It ran no launch.
+No existing seed, limit or workload changed in `lab/sim/tests`, `lab/cli/tests` or `scenarios/faults`, and the checker judges a plain patch as before.
+
+| change | verdict |
+| --- | --- |
+| A culprit is planted after a game's first promotion, in `server_memory.rs` and `long_run.rs` | **Weaker, along with the rule.** A proof from before a game's first ledger now lapses with that ledger, even for the same release. No test of a server covers that time any more. |
+| `random_launches_with_hotfixes_are_safe_and_seldom_late`, which is new | **Laxer than the other families.** Any three launches may break 4a, 4c or 5e, by any margin and for any cause, and that is three of four on one core. [Their bug](bugs/peers-with-no-common-release-stay-apart.md) has no test that is expected to fail. |
+| The checker's new excuses, in a launch on a channel | **Two are wider than stated.** No object of a delta back counts as served, so a bad block of one never makes a witness for 4a. And 8g ends at the first hotfix, even a beta that the player does not follow. |
+| The simulator's check of a save costs the drive nothing | Sound: the save has already paid for those reads. |
+| The simulator's naps | Stricter: inputs now wait as they do on real processes. |
+| `nap.rs`, `lending.rs`, `wide.rs` | Their tests went with their code. Those of `Rhythm` and of the shards take their place. |
+| A silent holder is a player, and a lagging launch has 40% from sources | The set-ups follow changed rules, and the assertions are the same. |
+| A fast taker's mixes | As strict: it counts exactly 768 blocks, in place of a least number of mixes. |
+| The gauges of memory and panics, the paused peer, the padding's tags, the kernels, the list of seeders | As strict or stricter. |
+| The scene `fleet` hides the CDN's objects from the start | Stricter in what it asserts. It no longer shows that its players use seeders while a CDN is there. |
+
+It also read a proof's date, lapse and amnesty, a link's reach and the names of objects, `prune` beside a push, the login's checks, and the serialised types that changed.
+**It found one loss of data**, since mended: [an earlier program's journal of proofs was cut off](bugs/an-earlier-programs-journal-of-proofs-was-cut-off.md).
+It found no way for a closed, sealed or withdrawn release's blocks to be served, or for `prune` to delete what a push needs. Three limits remain:
+
+- A proof's age is that of its signer's ledger. So the first change to a ledger that has stood for 90 days voids even yesterday's proofs.
+- An amnesty goes by the same date, and misses a framed player whose ledger was older than the last change before its start.
+- A login's key set with no usable key counts as a failed read. So emptying it, with no new key, retires none.
