@@ -86,11 +86,11 @@ impl<'a> Releases<'a> {
         self.of_a_hotfix(number).map_or(0, |(release, _)| release)
     }
 
-    /// The releases that list the object.
+    /// The releases that list the object, themselves or in a delta back to them.
     pub(crate) fn listing(&self, number: u32) -> impl Iterator<Item = Release> {
         let object = self.object(number);
-        (0..self.manifests.len())
-            .filter(move |&it| self.manifests[it].objects().any(|own| Some(own) == object))
+        let lists = move |manifest: &Manifest| manifest.objects().any(|own| Some(own) == object);
+        self.all().filter_map(move |(release, manifest)| lists(manifest).then_some(release))
     }
 
     /// Whether `bytes`, with their padding, are the object's.

@@ -51,6 +51,10 @@ impl<T> Agenda<T> {
         self.entries.pop().map(|Entry(Reverse((at, _)), item)| (at, item))
     }
 
+    pub(crate) fn retain(&mut self, keep: impl Fn(&T) -> bool) {
+        self.entries.retain(|Entry(_, item)| keep(item));
+    }
+
     /// Gives back the room that a burst took.
     pub(crate) fn shrink(&mut self) {
         self.entries.shrink_to(2 * self.entries.len());

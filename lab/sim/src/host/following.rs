@@ -257,6 +257,7 @@ impl Host {
     fn change_downloads(&mut self, process: &mut Process, lead: Release) {
         (process.statements.question, process.exit_at) = (None, NEVER);
         process.saving.call_off();
+        process.statements.agenda.retain(|it| !matches!(it, Due::Unpacked));
         self.state.is_superseded = false;
         self.state.saved = self.state.installed.as_ref().is_some_and(|it| it.release == lead);
         if self.state.saved {
