@@ -60,11 +60,6 @@ impl Ledgers {
         self.keeper_is_sure.is_some()
     }
 
-    /// Whether the keeper is still syncing a later ledger.
-    pub(super) fn awaits_keeper(&self, now: Time) -> bool {
-        self.offered_at.is_some_and(|at| now - at <= KEEPERS_TIME)
-    }
-
     fn pass_over(&mut self, candidate: Candidate) {
         self.passed_over.retain(|it| it.ledger.mark() != candidate.ledger.mark());
         self.passed_over.push_front(candidate);
@@ -157,6 +152,16 @@ impl Shared {
 
     pub(super) fn head(&self) -> Option<LedgerHead> {
         self.manifest.ledger().map(Ledger::head)
+    }
+
+    /// Whether we have checked a later ledger that we do not hold, as while the keeper syncs it or is unsure.
+    pub(super) fn is_behind(&self) -> bool {
+        self.manifest.memory().is_some_and(|ours| {
+            self.ledgers
+                .passed_over
+                .iter()
+                .any(|it| ours.relation_of(&it.ledger) == Relation::Later)
+        })
     }
 
     /// What a stamp must name in order to confirm our ledger.
@@ -266,8 +271,8 @@ impl Shared {
         let now_ms = self.better_time.map_or(self.wall_ms, carried);
         let is_served = !follows
             || channels().any(|(name, it)| it.serves(id) && !self.has_expired(name, now_ms));
-        let is_sure =
-            self.ledgers.keeper_is_sure != Some(false) && !self.ledgers.awaits_keeper(self.now);
+        let is_sure = self.ledgers.keeper_is_sure != Some(false)
+            && self.ledgers.offered_at.is_none_or(|at| self.now - at > KEEPERS_TIME);
         let may_confirm = is_sure && self.manifest.stands() && is_served;
         Word {
             speaks_for: if may_confirm { speaks_for } else { 0 },

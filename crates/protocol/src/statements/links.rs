@@ -245,9 +245,9 @@ impl Statements {
         }
     }
 
-    /// Whether this link has announced a ledger that we have yet to fetch, or our keeper is about to give us a later one.
+    /// Whether this link has announced a ledger that we have yet to fetch, or we have seen a later one than ours.
     pub(crate) fn awaits_ledger_from(&self, id: LinkId) -> bool {
-        self.links.spread.wants_from(id) || self.cx.ledgers.awaits_keeper(self.cx.now)
+        self.links.spread.wants_from(id) || self.cx.is_behind()
     }
 
     /// Whether to answer a seal from one who has shown no ticket.

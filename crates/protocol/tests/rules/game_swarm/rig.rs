@@ -63,6 +63,8 @@ pub(super) struct Peer {
     pub(super) heard: Vec<Message>,
     pub(super) proofs: BTreeMap<PeerId, Proof>,
     pub(super) saves: u32,
+    /// Of its uplink.
+    pub(super) shares: BTreeMap<LinkId, f64>,
     pub(super) objects: Objects,
     settings: Settings,
     homes: Vec<Home>,
@@ -165,7 +167,7 @@ impl Swarm {
         let store =
             Store::new(settings.manifest.clone(), identity(name), home.disk.clone(), &mut self.rng);
         let store = Arc::new(store.with_labels(labels[&first.id()].clone()));
-        let (events, orders, heard, saves, jobs, is_bad) = Default::default();
+        let (events, orders, heard, saves, shares, jobs, is_bad) = Default::default();
         let (node, homes) = (Node::new(settings.clone(), self.now), vec![home]);
         let peer = Peer {
             node,
@@ -174,6 +176,7 @@ impl Swarm {
             heard,
             proofs,
             saves,
+            shares,
             objects,
             settings,
             homes,
@@ -439,6 +442,7 @@ impl Peer {
         let first = self.settings.manifest.id();
         match output {
             Output::Work(job) => self.jobs.push((self.store.clone(), job)),
+            Output::Share(link, share) => _ = self.shares.insert(link, share),
             Output::Remember(memo) => self.settings.memos.push(memo),
             Output::Dial(peer, _) => return Some(Input::DialFailed(peer)),
             Output::Recall(link) => return Some(Input::Recalled(link, 0)),

@@ -82,9 +82,11 @@ fn a_newcomer_from_a_stale_cache_hears_of_the_rollback_and_keeps_its_link() {
 fn an_origin_turns_no_ticket_away_while_its_keeper_syncs_the_promotion() {
     let (old, new) = (release(0..2), release(1..3));
     let mut swarm = Swarm::new(&old, 2);
+    let memory = patchswarm_trust::Memory::of(&swarm.ledger);
     swarm.publish();
     swarm.promote(LIVE, &new);
     swarm.hold(ORIGIN, &new);
+    swarm.give(ORIGIN, Input::StatementsOf(new.id(), Heard::Keeper { memory, is_sure: false }));
     swarm.start(ANN, Role::Player, &new, |it| it.ticket = Some(ticket(ANN, Role::Player, &[LIVE])));
     swarm.link(ANN, ORIGIN);
     swarm.run_until(1, |it| it.link_between(ANN, ORIGIN).is_none());

@@ -122,3 +122,15 @@ fn an_origin_that_lacks_our_lead_is_left_so_that_it_can_be_called_again() {
     swarm.hold(ANN, &new);
     assert!(swarm.run_until(2, |it| it.link_between(ANN, ORIGIN).is_none()));
 }
+
+#[test]
+fn an_origin_gives_a_hotfix_to_seeders_first() {
+    let mut swarm = Swarm::new(&release(0..2), 1);
+    swarm.start(SEEDER, Role::Seeder, &release(0..2), |_| {});
+    swarm.link(SEEDER, ORIGIN);
+    swarm.player(ANN, &release(0..2), &[ORIGIN]);
+    swarm.hold(ORIGIN, &release(1..3));
+    swarm.run(1);
+    let share = |name| swarm.peers[&ORIGIN].shares[&swarm.link_between(ORIGIN, name).unwrap()];
+    assert!(share(SEEDER) >= 16.0 * share(ANN));
+}
