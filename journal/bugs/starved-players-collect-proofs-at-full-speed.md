@@ -13,11 +13,11 @@ Without processor time no line is ever full, so collecting took the little that 
 In the simulator, starved players also read each message up to 11 s late, and banned its sender for the silence.
 
 **Fix.** A peer counts as starved when a timer is late, or when most neighbours' statuses are seconds old as it reads them. It then collects [only eagerly](../proofs-on-a-busy-line.md).
-That time does not count as a sender's silence, unless no block at all has come for a minute. Forty simulated players that were starved for 90 s had cut 264 honest links. In two runs with the fix they cut one and five, and all finished.
+That time does not count as a sender's silence, unless no block at all has come for a minute. Forty simulated players that were starved for 90 s had cut 264 honest links. In two runs with the fix they cut one and five, and all finished. Since [the node has deadlines](../less-to-do.md), they cut none under 16 salts; we did not trace which change did that.
 
-**Test.** `culprits_without_end_take_little_of_a_starved_processor`, `silence_is_excused_for_a_minute_while_our_own_timers_are_late` and `starved_players_keep_nearly_all_their_honest_links_and_finish`.
+**Test.** `culprits_without_end_take_little_of_a_starved_processor`, `silence_is_excused_for_a_minute_while_our_own_timers_are_late` and `starved_players_keep_all_their_honest_links_and_finish`.
 
 **Cost.** A staller keeps its link for longer beside a starved player, or one whose neighbours mostly collude. Its requests are still cancelled after 5 s.
 
-**Still open.** While most players lack processor time, expulsions and proofs are late by many key intervals, and a few honest links are still cut. The run of 50,000 real players that collapsed in this way has not been repeated.
-The expected failure is `starved_players_cut_no_honest_link`.
+**Still open.** While most players lack processor time, expulsions and proofs are late by many key intervals. The run of 50,000 real players that collapsed in this way has not been repeated.
+The expected failure is `starved_players_expel_in_time`.

@@ -67,26 +67,27 @@ const STARVED_CROWD: &str = r#"
     fault = [{ at_s = 5, for_s = 90, kind = "starve", group = "home", cores = 0.004 }]
 "#;
 
-fn honest_links_cut(salt: u8) -> u64 {
+fn starved_crowd(salt: u8) -> Report {
     let options = Options { salt, ..Options::default() };
     let report = simulate(&STARVED_CROWD.parse().unwrap(), options).unwrap();
     assert!(report.charged["home"].behind_max_s > 60.0, "{report}");
     assert_eq!(report.players_saved, report.players_scored, "{report}");
-    report.link_faults.values().map(|it| it.honest).sum()
+    report
 }
 
 /// They once cut over 250.
 #[test]
-fn starved_players_keep_nearly_all_their_honest_links_and_finish() {
-    assert!(honest_links_cut(0) < 25);
+fn starved_players_keep_all_their_honest_links_and_finish() {
+    let report = starved_crowd(0);
+    assert!(report.link_faults.values().all(|it| it.honest == 0), "{report}");
 }
 
 /// See journal/bugs/starved-players-collect-proofs-at-full-speed.md.
 #[test]
-#[should_panic(expected = "known issue: a starved player cut an honest link")]
-fn starved_players_cut_no_honest_link() {
-    let cuts_none = !some_salt(|salt| honest_links_cut(salt) > 0);
-    assert!(cuts_none, "known issue: a starved player cut an honest link");
+#[should_panic(expected = "known issue: starved players expelled late")]
+fn starved_players_expel_in_time() {
+    let is_late = some_salt(|salt| starved_crowd(salt).expel_max_intervals > 2.0);
+    assert!(!is_late, "known issue: starved players expelled late");
 }
 
 /// Whether the launch holds with the `faults`, and then breaks the `promise` under some salt once the `starved` ones are added.
