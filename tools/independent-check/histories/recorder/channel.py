@@ -62,7 +62,7 @@ class Releases(Patch):
         self.new[name] = self.new[name][:at] + rng.randbytes(rng.randrange(1, 50_000)) + self.new[name][at:]
         self.new.update({"run.sh": b"fix %d" % number, f"more/fix-{number}.pak": rng.randbytes(250_000)})
         self.new.pop(f"more/fix-{number - 1}.pak", None)
-        await self.release(number, "--base", self.out(number - 1) / "public", "--keys", self.keys)
+        await self.release(number, "--drop", "more/fix-*.pak", "--base", self.out(number - 1) / "public", "--keys", self.keys)
 
     async def sign(self, verb: str, number: int, *options: object) -> int:
         manifest = self.www / f"v{number}/release.manifest"
