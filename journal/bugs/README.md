@@ -431,6 +431,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A full downlink fetched each proof many times](a-full-downlink-fetched-each-proof-many-times.md) | new | mended |
 | S2 | [A full or read-only folder kept `withdraw` from telling anybody](a-full-disk-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A game that was started while its update was paused was updated all the same](a-game-started-during-a-pause-was-not-seen.md) | new | mended |
+| S2 | [A game's first ledger pardoned every culprit](a-first-ledger-pardoned-everyone.md) | new | mended |
 | S2 | [A gap in a peer's copy of a log hides the later culprits from its neighbours](a-gap-in-a-log-hides-later-culprits.md) | new | mended |
 | S2 | [A generation was refetched while a mirror's copy of it was being written](refetch-during-an-import.md) | J6, L7 | mended |
 | S2 | [A go-between whose copy had changed was taken for a liar](a-rotten-go-between-was-taken-for-a-liar.md) | new | mended |

@@ -91,8 +91,8 @@ impl Run {
             promotions: 0,
         };
         let first = run.release();
-        run.promote(first, "");
         convict_in_release(&run.launch, "r1", "origin-0/state");
+        run.promote(first, "");
         (0..NAMES.len()).for_each(|it| run.start(it));
         run.assert_all_is_well();
         run.expect_the_culprit();

@@ -61,8 +61,8 @@ fn an_origin_that_begins_to_follow_keeps_its_withdrawals() {
 #[test]
 fn a_culprit_outlasts_the_change_to_following_and_the_dropping_of_its_release() {
     let launch = studio("");
-    promote(&launch, 1, "");
     convict_in_release(&launch, "r1", "state");
+    promote(&launch, 1, "");
     let mut origin = following(&launch, 1, "--state state");
     assert_eq!(origin.expect("progress")["expelled"], 1);
     promote(&launch, 2, "--earlier 0");

@@ -164,6 +164,15 @@ fn a_date_is_signed_and_the_ledger_judges_it() {
 }
 
 #[test]
+fn a_proof_from_before_the_first_ledger_stands_until_an_amnesty() {
+    let (game, now) = (release(&[1]), 1000 * DAY_MS);
+    let verdict = |amnesty| true_proof(&game, 1).verify(&dated(&game, now, amnesty)).map(drop);
+    assert_eq!(verdict(None), Ok(()));
+    assert_eq!(verdict(Some(Amnesty { from_ms: 0, until_ms: now })), Err(ProofError::Void));
+    assert!(!dated(&game, now, None).takes_block(game.date(), now));
+}
+
+#[test]
 fn every_block_that_is_taken_leads_to_a_proof_that_is() {
     let now = 1000 * DAY_MS;
     let endless = Amnesty { from_ms: now - 5 * DAY_MS, until_ms: u64::MAX };

@@ -18,10 +18,12 @@ impl Manifest {
         self.has_game_swarm().then(|| Date(self.ledger_ms()))
     }
 
-    /// Whether a proof with this date has lapsed, or falls under an amnesty.
+    /// Whether a proof with this date has lapsed, or falls under an amnesty. One from before any ledger never lapses,
+    /// or a game's first `amend` would pardon everyone.
     pub fn voids_proof(&self, date: Option<Date>) -> bool {
         date.is_some_and(|Date(ms)| {
-            self.is_behind(ms, BEHIND_DAYS.0) || self.amnesties().any(|span| span.contains(&ms))
+            (ms > 0 && self.is_behind(ms, BEHIND_DAYS.0))
+                || self.amnesties().any(|span| span.contains(&ms))
         })
     }
 
