@@ -236,11 +236,11 @@ fn a_seeder_fetches_a_hotfix_over_its_links_and_lets_go_of_the_release_that_it_b
         "seed --follow {channel} --store seeder --ticket seeder.ticket --publisher {pin} --record seeder.record"
     ));
     seeder.expect("matched");
-    let second = game.json("promote 2 --to live --earlier 0")["patch"].take();
+    let second = game.json("promote 2 --to live")["patch"].take();
+    seeder.wait_until(|it| it["event"] == "matched" && it["patch"] == second).unwrap();
+    game.succeed("promote 2 --to live --earlier 0");
     origin.expect("dropped");
     seeder.expect("dropped");
-    let is_whole = |it: &Value| it["event"] == "matched" && it["patch"] == second;
-    assert!(seeder.seen.iter().any(is_whole) || seeder.wait_until(is_whole).is_some());
 
     let mut player = update(&game, "game", &format!("{} --down-mbit 40", seeder.contact()));
     expect_version(&game, &mut player, "game", "2");
