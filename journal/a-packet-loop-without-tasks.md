@@ -1,19 +1,79 @@
 # A packet loop without tasks
 
-The loop is built. The skeleton that came first, and the trials named below, are in `bench/loop` of commit f5d789a9.
+**The problem.** A player cost about what libtorrent does, and its profile was flat, so [three rounds of tuning](cpu-per-gigabyte.md) found little. A seeder stopped near 20 Gbit/s on any number of
+cores. We proposed to rewrite the loop with no tasks, its links in one array and no allocation, and expected it to fall to a third or a half. That would have replaced the pacer, with every mend in it.
+So we first built [a skeleton](#the-skeleton) around the real handshake, cipher, channel, pacer, controllers, node and jobs, and ran it among real peers.
 
-**The problem.** A player costs about what libtorrent does, and its profile is flat, so [three rounds of tuning](cpu-per-gigabyte.md) found little. A seeder stops near 20 Gbit/s on any number of
-cores. We proposed to rewrite the loop with no tasks, its links in one array and no allocation, and expected it to fall to a third or a half. That would replace the pacer, with every mend in it.
-So we first built a skeleton around the real handshake, cipher, channel, pacer, controllers, node and jobs, and ran it among real peers.
+The skeleton showed that arrays and reused buffers gain 1%, so the pacer and the channel stayed. We built the loop, [a longer period and fewer packets](less-to-do.md), and [a seeder's shards](a-seeder-in-shards.md).
 
-**What it showed.**
+## The result
 
-- Without tasks the loop costs 0.76 to 0.80 of today's. With a period of 25 ms as well, it costs 0.58 to 0.63.
-- Arrays, reused buffers and running the node once a wake-up gain 0.01 more. **So the pacer and the channel stay as they are.**
-- A whole player falls to 0.65 at 4 Mbit/s, 0.76 at 50 and 0.96 at 300. The loop alone cannot halve a player's cost.
-- Shards carry about 1.5 times as much on eight cores, and use every core.
+**A player is not halved.** With all of those, and [whole batches](../docs/protocol/policy.md), a player at 50 Mbit/s costs 0.79 to 0.97 of what it did at 7b128498, and one at 300 Mbit/s the same as before.
+[Performance](../docs/performance.md#processor-time) has each run. The steps below were measured against f5d789a9 and later builds, and promise more than that. We have not measured what the changes between those two commits cost.
 
-## A player
+## The design
+
+One thread, **the loop**, owns a port's UDP sockets and runs its pacers. Whatever happens seldom stays a task, on **the side thread**, and shares the pacer through its mutex. Each wake-up does this:
+
+1. Read every socket that is ready, until it is empty. Cookies and a handshake's last step are done here, since a link's first packets come straight behind. Other handshakes and signals go to the side thread.
+2. Poll each **owner** that has been woken, or whose alarm is due.
+3. Pump, seal and send.
+4. Nap until the period ends. If nothing is due even then, wait for a packet, a bell or the next deadline. A loop that has moved no packet skips the nap, so an idle peer sleeps once and answers at once.
+
+| question | what we chose | what lost, and why |
+| --- | --- | --- |
+| What is an owner? | Any future, with an `Alarm` that needs no other thread. The driver is unchanged, and so is the order of record, memo and message. | A trait with a turn and a deadline: the driver awaits the disk in mid-turn, so it would have wrapped a future anyway. tokio's timer: it would wake the side thread for every deadline. |
+| Who starts the loop? | `Network::bind`, always. So every test, tool and attacker runs the code that players run. | A port that the caller runs: twenty callers would each have needed a thread. |
+| What ends a nap early? | Only the wake-up of an owner that is in mid-turn, or that awaits a verdict. | Nothing: a proof is written before it is passed on, so each hop would take a further period. Every job: a player would wake for each block. |
+| Where does a server's node run? | On its own thread, reading the same queue of events. | An owner that forwards: it would have added nothing. |
+| How is a tunnel's packet dated? | When the side thread reads it. That naps for at most 3 ms. | |
+| Windows | The same loop, on `mio` and noq-udp. It has no arrival times that we know we can rely on, so its period stays at 10 ms. | Most players are there, so try `SIO_TIMESTAMPING` on a real machine. |
+
+Two helpers of the transport's tests counted memory and panics by thread. Left so, they would have passed whatever the loop did, so they now count a peer's loop with its test's thread.
+
+## What each step gained
+
+Both kinds ran in one launch of `bench/loop/run.py`, on four cores of a busy Xeon, in `quick` builds. Each figure is one run's processor time over its control's. Equal programs may differ by about 0.02.
+
+| step | 4 Mbit/s | 50 Mbit/s | |
+| --- | --- | --- | --- |
+| **The loop, at the old period of 10 ms** | **0.95**, and 0.93 for its thread | | The skeleton had promised 0.80 and 0.76. |
+| **A worker that is awake takes up to eight arriving blocks,** and wakes no other | | **0.97** | All threads wake 99 times a second, and not 158. |
+| mimalloc | 0.94, 0.98 | 0.95, 0.99 | Not kept: 61 to 69 MiB, against 28 to 36. |
+| mimalloc without huge pages | 1.03 | 1.03 | So its gain is the pages, and so is its memory. |
+| mimalloc only up to 2 KiB | 0.99 | 0.99 | 41 and 46 MiB. |
+| glibc's heap on huge pages | 1.02 | 1.02 | |
+
+**We were wrong to credit all of the skeleton's gain to the tasks.** Futures and tokio are now 2% of a slow player, and the driver 3%. But the skeleton also had no driver, no NAT traversal, no reports and no files of state, and the product keeps those.
+The loop's worth is rather that a period is one line of it, and that [a shard](a-seeder-in-shards.md) is just another loop.
+
+**A longer period for a seeder** was not kept. At 200 Mbit/s, in five launches at the same time, two seeders used 6.5 CPU-s at 1 ms, 6.0 at 5, 5.5 at 10, 5.6 at 25, and 5.1 at 25 with the node in the loop.
+That is 1 to 2% of a launch. A busy seeder's period is 1 ms anyway, and every key would wait at its first hop.
+
+## What stands in the way
+
+The profile is as flat as before. These are per cent of a player's samples, by `perf`, with the loop and the 25 ms period, and before the later changes to mixing and acknowledging.
+
+| | 4 Mbit/s | 50 Mbit/s |
+| --- | --- | --- |
+| the kernel, for the loop: sockets, sleeping and the lab's routers | 16 | 16 |
+| the kernel, for the workers: mostly copies from and to the page cache | 10 | 23 |
+| cipher, hashes and coding | 6 | 19 |
+| signatures | 8 | 5 |
+| the protocol | 13 | 7 |
+| channel, pacer and controllers | 14 | 9 |
+| the standard library's iterators, maps, copies and clocks | 12 | 8 |
+| the allocator | 6 | 4 |
+| the driver, futures and tokio | 6 | 3 |
+| the rest | 9 | 6 |
+
+At 50 Mbit/s the first four rows are 63%, and no loop changes them. So even with the rest free, that player would cost 0.63 of what it does. Counted with what they call, the dearest parts of a slow player's node and driver are each under 3%:
+polling the driver's idle sources, verifying tag pages, choosing whom to ask, and the downlink's controller.
+
+What is left to try is to read a block from the page cache less often, which needs memory that a player does not have, or a mapping that nothing can rewrite between a check and its use. Profile-guided builds should help such cold code, but we did not try them:
+the profile would have to be made for each build, and on Windows too.
+
+## The skeleton
 
 All kinds ran in one launch of `bench/loop/run.py`, on three or four cores of a busy Xeon, in `quick` builds of a79cdff0. Each figure is one run's processor time over the product's in that run.
 At 4 Mbit/s there were 32 players, and every promise held in every run but those of waiting players, who cannot finish. No launch had attackers, NATs or delay, and we did not measure pings.
@@ -30,7 +90,7 @@ At 4 Mbit/s there were 32 players, and every promise held in every run but those
 | all, and 50 ms | 0.41, 0.42 | 0.51, 0.51 | | | | |
 
 At 4 Mbit/s the kinds' median waits were within 0.4 s of each other. At 50 the skeleton's were 0.3 to 1.4 s longer, of 44, which must be watched.
-The skeleton in the tree uses the pacer unchanged, so it takes 25 ms only on slow lines. After the mends for real lines it still cost 0.80 and 0.89 at 50 Mbit/s, in one run.
+With the pacer unchanged, and after the mends for real lines, it cost 0.80 and 0.89 at 50 Mbit/s, in one run.
 
 | an idle player, one run each | the product | 25 ms | 100 ms |
 | --- | --- | --- | --- |
@@ -54,7 +114,7 @@ The skeleton in the tree uses the pacer unchanged, so it takes 25 ms only on slo
 | the lab's routers | 0.12 | 0.11 | 0.10 |
 
 So the async machinery is a quarter of today's loop. Running cold is at most another sixth: the same code costs that much less in 40 wake-ups than in 100, and also makes a quarter fewer sends. The rest is work for each packet, block and tick, spread over everything.
-**That is what stands in the way.** Only fewer packets and messages, and a node that does not scan its links twenty times a second, will lower it. At 300 Mbit/s the workers are 70% of a player, and reading the page cache is about a third of them.
+Only fewer packets and messages, and a node that does not scan its links twenty times a second, will lower it. At 300 Mbit/s the workers are 70% of a player, and reading the page cache is about a third of them.
 
 **A long period starves the uplink, unless the pacer knows.** At 25 ms a player uploaded 3.8 Mbit/s of its 20, since a capped link may make up for only 12 ms. At 50 ms a slow one lost 30%, to the bucket's depth of 25 ms.
 With both following the period, they uploaded 19.4, and 1.56 of 1.59. But a period's bytes then leave at once, and stand in the home's queue for that long. So 50 ms is not for a line that somebody else is using.
@@ -76,61 +136,6 @@ In the bracketed run the host kept the machine's cores waiting for 654 s, agains
 We did not trace the runs of 15.5 and 11.2; the estimate of the uplink may still have been rising. The shards had no origin, so they passed on no stamps or pages, which flatters them a little. They took 1.2 GiB on eight cores against 0.4, since each had a whole pacer's budget.
 They cost 1.7 to 2.4 CPU-s/GB up to eight cores, so twice today's rate also needs cheaper mixing and sending.
 
-## The design
-
-One thread, **the loop**, owns a port's UDP sockets and runs its pacers and its nodes. Whatever happens seldom stays as the tasks that it is today, on one **side thread**. The pacer keeps its mutex, which the loop takes once to read and once to send,
-so those tasks need no rewriting. Each wake-up does this:
-
-1. Read every socket until it is empty. Give each run to `Pacer::receive` with its arrival time, never earlier than the last. Send handshakes' and signals' datagrams to the side thread.
-2. Give each owner a turn: its events, finished jobs and timers go to the node, and its frames to the pacer.
-3. Pump, seal and send.
-4. Sleep until the period ends. No packet or job ends it early. If nothing is due even then, wait for a packet, the waker or the next deadline.
-
-```rust
-// crates/net
-pub struct Port { sockets: Sockets, lines: Arc<Lines>, rhythm: Rhythm, side: Handle }
-pub trait Owner {
-    /// `Ready` once it has ended. The waker is for the side thread's and the disk's news.
-    fn turn(&mut self, events: &mut VecDeque<Event>, cx: &mut Context) -> Poll<()>;
-    fn wake_at(&self) -> Instant;
-    fn awaits_jobs(&self) -> bool;
-}
-impl Port { pub fn run(self, owners: Receiver<(usize, Box<dyn Owner>)>); }
-impl Pacer { fn pump(&mut self, now: Instant, period: Duration, out: &mut Vec<Outgoing>) -> Option<Instant>; }
-impl Rhythm { fn period(&self, is_playing: bool, has_arrival_times: bool) -> Duration; }
-```
-
-- **The driver** keeps `turn` as one future, which its `Owner` polls by hand. While it awaits the disk, packets go on and events wait, as now, so the order of record, memo and message is unchanged. The ten sources of `wait` are polled only after the waker has rung,
-  which takes one flag. The skeleton has no such future, so measure this step against it. Events and receipts become plain queues. Workers ring the waker only when the loop is past its period, or for a verdict.
-- **The period** is 25 ms, or the time that 400 KB take if that is less, and at least 1 ms. It is at most 10 ms in playing mode and without arrival times, and 1 ms for the first 300 ms and at an origin. A key waits half a period at each hop, so it is also at most a fortieth of the key interval.
-  The bucket's depth and the scheduler's `LATENESS` become the period plus 15 and 2 ms. An acknowledgement that would fall due before the next wake-up goes now, or the sender probes for nothing.
-- **Arrival times** come from `SO_TIMESTAMPNS`, which noq-udp already decodes. They are on the wall clock, so take each as an age, and keep it within the time since the last read. noq-udp has 96 bytes for control messages, and by our count a joined run with its time needs 112 over IPv4,
-  so the ECN mark would be cut off: mend that first. `nap::own_delay` then remains only where there are no arrival times.
-- **Handshakes** stay in `link/`, on the side thread, except the last step. `Door::on_finish` must run in the loop, because a link's first packets come straight behind the last flight. Cookies are answered there too, so that a flood wakes nobody else. The queue to the side thread is bounded, and drops.
-- **NAT traversal, port mapping, repairs and probes** stay tasks, and send through the shared sockets as now. The sockets of a scan join the loop's `mio::Poll`, and only those that are ready are read. Rebinding a broken socket becomes a timer of the loop.
-- **Relays and tunnels** stay tasks too. They hand datagrams to the pacer through `Inlet`, under its mutex, dated when they are read, and ring the waker. A relay's forwarding never touches the loop.
-- **Several patches on one port** are several owners, found by the swarm's number in a link's. A player's run in the loop. An origin's or a server's release keeps its own thread for its node, behind an `Owner` that only forwards, so that no slow release or crowd holds up a stamp.
-- **Windows** runs the same loop on `mio` and noq-udp. It has no arrival times that we know we can rely on, so it stays at 10 ms, and should gain only the first fifth. Most players are there, so try `SIO_TIMESTAMPING` on a real machine.
-- **Shards** are one `Port` for each core, bound with `SO_REUSEPORT`, on Linux only. Each has its links, pacer and uploads, and mixes what it sends. One node still does admission, stamps, keys, pages and proofs, since origins must see one peer, and a ban must reach every shard.
-  So `transfer::Upload` must become a machine of its own, told only which links may take and what is whole. That node's thread was 0.3 of a core at 20 Gbit/s with the uploads in it.
-  The kernel deals callers out by address, so a link that moves, and the answer to a dial, reach the wrong shard: pass such packets on by a shared table of link ids. Shards share the bucket, and one estimator, which each tells its totals once a period. They divide the budgets of memory.
-  We did not test a shared estimator or fair shares across shards. Until then, a seeder whose uplink is the limit keeps one shard.
-
-| who | files | job |
-| --- | --- | --- |
-| 1 | `net/port.rs` and `net/rhythm.rs` (new), `socket.rs`, `lines.rs`, `bell.rs`, `event.rs`; deletes `nap.rs`, `sending.rs`, `socket/watched.rs` | the loop, the waker and Windows |
-| 2 | `runtime/driver/{mod,turns,links}.rs`, `workers.rs`, `peer.rs`, `host.rs` | the driver as an `Owner`, the side thread, several patches; then the allocator |
-| 3 | `net/{budget,feedback}.rs`, `pacer/pump.rs`, `channel/arrivals.rs`, `pacing/scheduler`, the simulator's naps | arrival times and the period; then fewer acknowledgements and echoes, and deadlines in place of the node's tick |
-| 4 | `protocol/transfer/upload*`, `net/shards.rs` (new), `pacer/memory.rs`; deletes `pacer/lending.rs` | uploads as a machine, then shards |
-
-**The order of landing.** Each step stands alone, and must keep `real-homes` and the fault tests passing.
-
-1. `Owner`, as an adapter on today's runtime, so that the four can start. (1)
-2. Arrival times at today's period, and then the longer period. This needs no new loop. Check pings with `bench/paths/manners.py`, and expulsions. (3) Beside it: uploads as a machine, in the simulator too. (4)
-3. `Port` for players, with the driver polled by hand. Expect the loop at 0.6 of today's, against the skeleton in one launch. (1, 2)
-4. `Port` for servers, with one shard, and the old sending tasks go. One thread sends less than today's several, so this lands together with the shards. (1, 2, 4)
-5. The allocator, if a player stays within 64 MiB. Then delete the skeleton. (2)
-
 ## Tried in the product, and not kept
 
 **Longer naps for a starved peer.** The period became 20 times the lateness of wake-ups beyond 3 ms, up to 100 ms, and the pacer saved up for it. With 64 peers on one core, about twice what it carries, the median wait fell from 69 s to 62, and players' share of the blocks rose from 25% to 43%.
@@ -145,4 +150,4 @@ or 1.46 if only players with a route slowed down. The node needs real deadlines 
 
 **Decoding, hashing and tagging each strip in one pass.** At 300 Mbit/s the workers took 13.4 and 14.7% of a core, against 13.6 and 13.7. We did not try a bounded mapping: making one costs as much as a copy, and a player has memory for one or two generations.
 
-The trials are in `bench/loop/trials`, as rough patches. `time-the-lock`, `save-up-and-advance-once`, `arrays` and `allocator` are against a79cdff0 with an early skeleton, `starved-naps` and `one-pass` against 54177526, and `waiting-tick` against bba0702a.
+The skeleton and these last four trials are in `bench/loop` of commit f5d789a9, the trials as rough patches. `time-the-lock`, `save-up-and-advance-once`, `arrays` and `allocator` are against a79cdff0 with an early skeleton, `starved-naps` and `one-pass` against 54177526, and `waiting-tick` against bba0702a.

@@ -1,5 +1,7 @@
 # One loop, a few workers, one heap
 
+[A packet loop without tasks](a-packet-loop-without-tasks.md) has replaced the tokio runtime that ran the network and the node here. The workers and the heap stand.
+
 ## The problem
 
 A player should stay under 64 MiB and 16 CPU-seconds a GB, and a thousand of them must fit on one test machine. The
