@@ -384,16 +384,19 @@ Not checked: the odds of a forgery (2f), the cap of 6b at 50 MB/s, a power cut d
 
 No seed, limit or workload changed in `lab/sim/tests`, `lab/cli/tests` or `scenarios/faults`.
 
-## After a game's swarm, the packet loop and `serve`, on `e6262456`
+## After a game's swarm, the packet loop and `serve`, on `19dabec0`
 
 An independent check read every test, checker rule and promise that changed since `f5d789a9`. It ran no launch.
-No existing seed, limit or workload changed in `lab/sim/tests`, `lab/cli/tests` or `scenarios/faults`, and the checker judges a plain patch as before.
+No existing seed or workload changed, and no limit was loosened, in `lab/sim/tests`, `lab/cli/tests` or `scenarios/faults`, and the checker judges a plain patch as before.
 
 | change | verdict |
 | --- | --- |
-| A culprit is planted after a game's first promotion, in `server_memory.rs` and `long_run.rs` | **Weaker, along with the rule.** A proof from before a game's first ledger now lapses with that ledger, even for the same release. No test of a server covers that time any more. |
+| A culprit is planted after a game's first promotion, in `server_memory.rs` and `long_run.rs` | **It was weaker, along with the rule:** a first ledger pardoned everyone. `0de7d334` mended that, and restored both tests. |
 | `random_launches_with_hotfixes_are_safe_and_seldom_late`, which is new | **Laxer than the other families.** Any three launches may break 4a, 4c or 5e, by any margin and for any cause, and that is three of four on one core. [Their bug](bugs/peers-with-no-common-release-stay-apart.md) has no test that is expected to fail. |
-| The checker's new excuses, in a launch on a channel | **Two are wider than stated.** No object of a delta back counts as served, so a bad block of one never makes a witness for 4a. And 8g ends at the first hotfix, even a beta that the player does not follow. |
+| The checker's new excuses, in a launch on a channel | **Two were wider than stated.** A bad block of a delta back never made a witness for 4a, which `644252b0` mended. 8g still ends at the first hotfix, even a beta that the player does not follow, and the checker's README now says so. |
+| `a_seeder_fetches_a_hotfix_over_its_links...`, which is new | **Weaker: a failing test was narrowed.** With `--earlier 0` at once, a server's node restarted in one run of five. The test now promotes first and drops later. The system is not mended, and no test shows the gap. |
+| The scene `fleet`, which is new, starts its seeders 25 at a time | **Weaker: a failing test was lightened.** 200 at once did not settle on an overloaded machine, for a cause that was not traced. The game is now an eighth of the size, and keys come a fifth as often. |
+| Starved players' links | Stricter: none may be cut, where 24 could. The lateness that remains is the expected failure. |
 | The simulator's check of a save costs the drive nothing | Sound: the save has already paid for those reads. |
 | The simulator's naps | Stricter: inputs now wait as they do on real processes. |
 | `nap.rs`, `lending.rs`, `wide.rs` | Their tests went with their code. Those of `Rhythm` and of the shards take their place. |
