@@ -109,3 +109,12 @@ def play(world: World) -> None:
     for server in range(2):
         until(lambda: game.operate("bans", server)["total"] == 0, "the end of the ban", pause_s=0.2)
     game.update("eve", "1.0")
+
+    # An amnesty lets in whom a proof has banned, and not whom the operator has.
+    forge(game, "framed")
+    wait_for_the_ban(game, "framed")
+    run("ban eve")
+    game.job("amnesty --since 1h")
+    for server in range(2):
+        until(lambda: [it["account"] for it in game.operate("bans", server)["bans"]] == ["eve"], "the amnesty", pause_s=0.2)
+        check(not is_banned(game, "framed", server), f"server {server} refuses a pardoned account")

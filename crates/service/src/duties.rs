@@ -22,7 +22,7 @@ const PROOF_RETRY: Duration = Duration::from_secs(60);
 /// The records' folder of the servers' views.
 const VIEWS: &str = "servers";
 
-/// Turns the origin's proofs into bans. The proofs are on its disk, so none is lost while the records are down.
+/// Turns the origin's proofs into bans, and ends those that an amnesty voids. The proofs are on its disk, so none is lost while the records are down.
 #[derive(Default)]
 struct Bans {
     /// The rules that `acted_on` comes from.
@@ -104,6 +104,11 @@ impl Bans {
         let Some((rules, ledger)) = service.records.rules().zip(service.game.ledger()) else {
             return Ok(());
         };
+        if rules.has_proofs(|it| ledger.pardons(it)) {
+            service.records.change_rules(|rules| rules.forget_proofs(|it| ledger.pardons(it)))?;
+            tracing::info!("an amnesty has voided proofs, and the bans that rested on them");
+            return Ok(());
+        }
         if self.rules.replace(rules.clone()).is_none_or(|it| !Arc::ptr_eq(&it, &rules)) {
             self.acted_on = rules.culprits();
         }
@@ -112,10 +117,13 @@ impl Bans {
             |it: &PeerId| !self.acted_on.contains(it) && !self.passed_over.contains_key(it);
         let mut found = Vec::new();
         for (culprit, proof) in service.monitor.proofs(is_new) {
+            // The origin may hear of an amnesty later than the service.
+            let proof = proof.filter(|it| !ledger.pardons(it.signature.date));
+            let date = proof.as_ref().and_then(|it| it.signature.date);
             let retry_at = proof.is_none().then(|| Instant::now() + PROOF_RETRY);
             let grant = proof.and_then(|it| service.grant_in(&it.ticket, &culprit, &ledger));
             match grant.filter(|it| !it.account.is_empty()) {
-                Some(grant) => found.push((AccountId(grant.account), culprit)),
+                Some(grant) => found.push((AccountId(grant.account), (culprit, date))),
                 // An open game's culprits have no end, and their proofs come and go.
                 None if self.passed_over.len() >= SeederList::BARRED_MAX * 4 => {
                     self.passed_over.clear()
@@ -125,7 +133,7 @@ impl Bans {
         }
         if !found.is_empty() {
             let ban_all = |rules: &mut Rules| {
-                found.iter().for_each(|(id, key)| rules.ban(id, Some(*key), unix_ms()))
+                found.iter().for_each(|(id, culprit)| rules.ban(id, Some(*culprit), unix_ms()))
             };
             service.records.change_rules(ban_all)?;
             tracing::info!(proofs = found.len(), "accounts are banned for forged blocks");

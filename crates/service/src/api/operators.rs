@@ -103,7 +103,7 @@ impl Api {
             let (all, mut rows) = (rules.bans(), Vec::new());
             for (id, ban) in all.chunks(BANS_PER_PAGE).nth(page).unwrap_or_default() {
                 let account = service.records.name_of(id)?;
-                rows.push(json!({ "account": account, "id": id, "at_ms": ban.at_ms, "culprits": ban.culprits }));
+                rows.push(json!({ "account": account, "id": id, "at_ms": ban.at_ms, "culprits": Vec::from_iter(ban.culprits()) }));
             }
             Ok(json!({ "total": all.len(), "pages": all.len().div_ceil(BANS_PER_PAGE), "bans": rows }))
         })

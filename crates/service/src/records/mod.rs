@@ -30,7 +30,7 @@ const RULES_LIFE: Duration = Duration::from_secs(5);
 /// One of all who race for a file wins each round.
 const SWAPS_MAX: u32 = 32;
 
-/// Under what a store will read back: about 400,000 bans.
+/// Under what a store will read back: about 300,000 bans.
 const RECORD_LEN_MAX: usize = 60 << 20;
 
 pub(crate) struct Records {
@@ -200,7 +200,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let first = server(folder.path(), "a");
         let id = first.rules().unwrap().id_of("ann");
-        first.change_rules(|it| it.ban(&id, Some(PeerId([1; 32])), 5)).unwrap();
+        first.change_rules(|it| it.ban(&id, Some((PeerId([1; 32]), None)), 5)).unwrap();
         assert!(server(folder.path(), "b").fresh_rules().unwrap().is_banned(&id));
 
         let lose_them = || std::fs::remove_file(folder.path().join("records/rules")).unwrap();

@@ -21,15 +21,14 @@ impl Manifest {
     /// Whether a proof with this date has lapsed, or falls under an amnesty. One from before any ledger never lapses,
     /// or a game's first `amend` would pardon everyone.
     pub fn voids_proof(&self, date: Option<Date>) -> bool {
-        date.is_some_and(|Date(ms)| {
-            (ms > 0 && self.is_behind(ms, BEHIND_DAYS.0))
-                || self.amnesties().any(|span| span.contains(&ms))
-        })
+        date.is_some_and(|Date(ms)| ms > 0 && self.is_behind(ms, BEHIND_DAYS.0))
+            || self.ledger().is_some_and(|it| it.pardons(date))
     }
 
     /// The same for a log that was begun at this date. Its entries have no dates, so any later amnesty voids them all.
     pub fn voids_log(&self, begun: Option<Date>) -> bool {
-        let is_pardoned = |Date(ms)| self.amnesties().any(|span| ms < span.end);
+        let is_pardoned =
+            |Date(ms)| self.ledger().into_iter().flat_map(Ledger::amnesties).any(|it| ms < it.end);
         begun.is_some_and(is_pardoned) || self.voids_proof(begun)
     }
 
@@ -61,10 +60,16 @@ impl Manifest {
     fn ledger_ms(&self) -> u64 {
         self.ledger().map_or(0, Ledger::signed_ms)
     }
+}
+
+impl Ledger {
+    /// Whether a proof with this date falls under an amnesty.
+    pub fn pardons(&self, date: Option<Date>) -> bool {
+        date.is_some_and(|Date(ms)| self.amnesties().any(|span| span.contains(&ms)))
+    }
 
     /// None reaches the ledger's own date, which all who hold that ledger sign.
     fn amnesties(&self) -> impl Iterator<Item = std::ops::Range<u64>> {
-        let amnesties = self.ledger().into_iter().flat_map(|it| &it.keys().amnesties);
-        amnesties.map(|it| it.from_ms..it.until_ms.min(self.ledger_ms()))
+        self.keys().amnesties.iter().map(|it| it.from_ms..it.until_ms.min(self.signed_ms()))
     }
 }
