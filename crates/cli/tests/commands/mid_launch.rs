@@ -143,6 +143,16 @@ fn a_player_that_is_killed_between_a_hotfix_and_its_rollback_keeps_what_it_has()
 }
 
 #[test]
+fn a_game_that_is_up_to_date_at_the_start_is_kept_current() {
+    let (game, _origin) = launched();
+    update(&game, "game", "").expect_success();
+    let mut player = update(&game, "game", "--linger 1h --keep-current");
+    expect_version(&game, &mut player, "game", "1");
+    game.succeed("promote 2 --to live");
+    expect_version(&game, &mut player, "game", "2");
+}
+
+#[test]
 fn a_finished_player_fetches_a_hotfix_installs_it_when_told_and_serves_the_whole_game() {
     let (game, _origin) = launched();
     let (orders, mut order) = std::io::pipe().unwrap();

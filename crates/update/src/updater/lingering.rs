@@ -35,14 +35,14 @@ pub(crate) fn serve(disk: &Disk, swarm: &mut Swarm, options: &Options, pace: &Pa
         return swarm.testify().map(|()| None);
     }
     let lasts = || !session.linger_left().is_zero() && !pace.controls.is_stopped();
-    let mut served = serve_once(disk, swarm, pace, &lasts);
+    let mut served = serve_once(disk, swarm, options, pace, &lasts);
     for pause in RESTART_PAUSES_S.map(Duration::from_secs) {
         if served.as_ref().is_err_and(|it| it.code() != Code::Withdrawn) {
             let failed_at = Instant::now();
             while lasts() && failed_at.elapsed() < pause {
                 thread::sleep(POLL);
             }
-            served = if lasts() { serve_once(disk, swarm, pace, &lasts) } else { served };
+            served = if lasts() { serve_once(disk, swarm, options, pace, &lasts) } else { served };
         }
     }
     let may_go_back = options.keep_current || session.is_in_the_background();
@@ -52,9 +52,19 @@ pub(crate) fn serve(disk: &Disk, swarm: &mut Swarm, options: &Options, pace: &Pa
     }
 }
 
-fn serve_once(disk: &Disk, swarm: &mut Swarm, pace: &Pace, lasts: &dyn Fn() -> bool) -> Served {
+fn serve_once(
+    disk: &Disk,
+    swarm: &mut Swarm,
+    options: &Options,
+    pace: &Pace,
+    lasts: &dyn Fn() -> bool,
+) -> Served {
     if !swarm.is_running() {
-        let Some(download) = Download::leftover(disk, &swarm.heard())? else {
+        let heard = swarm.heard();
+        // Only a peer hears of the next release.
+        let listens = options.keep_current && heard.followed().is_some();
+        let leftover = Download::leftover(disk, &heard)?;
+        let Some(download) = leftover.or_else(|| listens.then(|| Download::empty(&heard))) else {
             (pace.tell)(Report::NothingToShare);
             return swarm.testify().map(|()| None);
         };
