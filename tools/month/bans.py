@@ -110,6 +110,14 @@ def play(world: World) -> None:
         until(lambda: game.operate("bans", server)["total"] == 0, "the end of the ban", pause_s=0.2)
     game.update("eve", "1.0")
 
+    # The origins have started during her ban, and so with a list that bars her.
+    def is_let_in() -> bool:
+        Path("eve/paks/world.pak").unlink()
+        update = game.begin("eve")
+        return game.finish("eve", update, "1.0")["swarm_bytes"] > 100_000 and not update.said("turned_away")
+
+    until(is_let_in, "her return to the swarm", pause_s=1)
+
     # An amnesty lets in whom a proof has banned, and not whom the operator has.
     forge(game, "framed")
     wait_for_the_ban(game, "framed")

@@ -126,7 +126,7 @@ impl Reaches {
         ticket: Option<&Ticket>,
         theirs: &[Listed],
     ) -> Option<bool> {
-        // Only the lead's manifest has the latest list of barred accounts.
+        // A barred account is refused even if it shares no release with us.
         let by_lead = ticket.map_or(Ok(()), |it| it.covers(lead));
         if self.is_plain() || by_lead == Err(VerifyError::TicketBarred) {
             return Some(by_lead.is_ok());

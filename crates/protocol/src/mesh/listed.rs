@@ -151,6 +151,9 @@ impl Mesh {
             return;
         };
         cx.manifest = Arc::new(manifest);
+        for own in &mut cx.reaches.own {
+            own.manifest = own.manifest.with_seeders_of(&cx.manifest);
+        }
         let is_barred =
             |it: &Arc<Ticket>| it.covers(&cx.manifest) == Err(VerifyError::TicketBarred);
         let barred =

@@ -190,7 +190,7 @@ impl Node {
                 cx.reaches.catalogue.numbering(it.id()).filter(|_| it.has_game_swarm())?.clone();
             Some(Own {
                 numbering,
-                manifest: it.clone(),
+                manifest: it.with_seeders_of(&cx.manifest),
                 ticket: self.holdings.tickets.get(&it.id()).cloned(),
             })
         };
