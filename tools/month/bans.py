@@ -5,7 +5,7 @@ from pathlib import Path
 
 from game import CDN, Game, noise
 from processes import Process, check, run, until
-from world import World
+from world import World, ask
 
 
 def forge(game: Game, account: str) -> None:
@@ -126,3 +126,4 @@ def play(world: World) -> None:
     for server in range(2):
         until(lambda: [it["account"] for it in game.operate("bans", server)["bans"]] == ["eve"], "the amnesty", pause_s=0.2)
         check(not is_banned(game, "framed", server), f"server {server} refuses a pardoned account")
+        until(lambda: ask(f"http://127.0.0.1:{7480 + server}/api/expulsions")[1]["total"] == 0, "an empty dashboard", pause_s=0.2)

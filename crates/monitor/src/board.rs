@@ -146,6 +146,10 @@ impl Board {
                 if status.totals.keys_disclosed > before {
                     self.disclosed_at = Some(now);
                 }
+                // An amnesty or a lapse has deleted proofs.
+                if self.status.is_some_and(|it| status.detail.expelled < it.0.detail.expelled) {
+                    self.expulsions.retain(|_, it| it.proof.exists());
+                }
                 let most = self.lacking.filter(|it| it.0 >= status.done_bytes);
                 let is_lacking = status.detail.verified_bytes < status.total_bytes;
                 self.lacking = is_lacking.then_some(most.unwrap_or((status.done_bytes, now)));

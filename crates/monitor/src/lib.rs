@@ -166,6 +166,7 @@ impl Monitor {
         }
         files
             .into_iter()
+            .filter(|(_, path, _)| path.exists())
             .map(|(id, path, manifest)| (id, board::read_proof(&path, &manifest)))
             .collect()
     }

@@ -117,9 +117,11 @@ impl Bans {
             |it: &PeerId| !self.acted_on.contains(it) && !self.passed_over.contains_key(it);
         let mut found = Vec::new();
         for (culprit, proof) in service.monitor.proofs(is_new) {
-            // The origin may hear of an amnesty later than the service.
-            let proof = proof.filter(|it| !ledger.pardons(it.signature.date));
             let date = proof.as_ref().and_then(|it| it.signature.date);
+            // The origin may hear of an amnesty later than the service.
+            if ledger.pardons(date) {
+                continue;
+            }
             let retry_at = proof.is_none().then(|| Instant::now() + PROOF_RETRY);
             let grant = proof.and_then(|it| service.grant_in(&it.ticket, &culprit, &ledger));
             match grant.filter(|it| !it.account.is_empty()) {
