@@ -239,7 +239,8 @@ impl Publishing {
         let is_of_use = list.count() > 0 || list.bars_any() || service.controls.seeders().is_some();
         let list =
             service.controls.seeders().filter(|it| **it == list).unwrap_or_else(|| Arc::new(list));
-        if is_of_use {
+        // The origin has started with the published list, which may bar accounts that are free by now.
+        if is_of_use || earlier.is_some_and(|it| it.signer() == list.signer()) {
             service.controls.set_seeders(list.clone());
         }
         // A studio with no seeders and no bans need not let its servers write to the store.
