@@ -193,6 +193,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Checking objects, tripwires and channels on real processes](checking-objects-and-tripwires.md)
 - [Checking pre-loads, lists of seeders and deadlines on real processes](checking-pre-loads-and-lists.md)
 - [Checking paced scans and graded shares on real processes](checking-scans-and-shares.md)
+- [Checking the features together](checking-the-features-together.md): one swarm, rollouts, `serve` and `prune` under faults
 - [Settling the promises](settling-the-promises.md)
 - [Tests that were made strict again](tests-made-strict-again.md)
 - [Failing each call, and cutting the power at each step](each-call.md)

@@ -233,6 +233,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [An add-on that brings the program along replaces a game of few files](an-add-on-with-the-program-replaces-a-small-game.md) | new | mended |
 | S1 | [An add-on that was made with a base deletes the game](an-add-on-with-a-base-deletes-the-game.md) | new | mended |
 | S1 | [An added origin's key comes back with the same build](a-leaked-added-origins-key-comes-back-with-the-same-build.md) | new | mended |
+| S1 | [An amnesty left the bans that its proofs had caused](an-amnesty-left-the-bans.md) | new | mended |
 | S1 | [An edit that came while a repair was setting the old bytes aside was lost](an-edit-during-a-copy-was-lost.md) | new | mended |
 | S1 | [An edit that kept the file's time was overwritten unasked](an-edit-that-kept-the-time-was-lost.md) | K3 | mended |
 | S1 | [An editor's release that has a base deletes the game](an-editor-with-a-base-deletes-the-game.md) | new | mended |
@@ -301,6 +302,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [Running `withdraw` again, as advised, withdraws the good release](withdraw-run-again-withdraws-the-good-release.md) | new | mended |
 | S1 | [Saves stayed behind if a folder was there under both spellings](saves-stay-behind-if-both-spellings-are-there.md) | B77 | mended |
 | S1 | [Secret keys could end up in what is published](secret-keys-were-published.md) | O9 | mended |
+| S1 | [Servers went on refusing an account after its `unban`](an-unbanned-account-stayed-out.md) | new | mended |
 | S1 | [Settings that are a link in the build are not kept](a-kept-link-is-set-aside.md) | new | mended |
 | S1 | [Strangers' forged statements hid a withdrawal from players](strangers-hid-a-withdrawal.md) | new | mended |
 | S1 | [The dashboard is fine while the origin is on the wrong port](the-dashboard-is-fine-while-the-origin-is-on-the-wrong-port.md) | new | mended |
@@ -1038,6 +1040,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [With `--state`, `status` and `verify` miss a withdrawal that `update` has met](status-forgets-a-withdrawal-under-another-state.md) | new | mended |
 | S3 | [With a long key interval, a player that waited for a key was told that nobody sent blocks](a-far-key-was-blamed-on-the-neighbours.md) | new | mended |
 | S3 | [With the origins down, audits took the seeders from their uploads](audits-took-the-seeders.md) | new | mended |
+| S3 | [`--keep-current` ended at once if the game was up to date](keep-current-ended-at-once.md) | new | mended |
 | S3 | [`--max-disk` counted the whole game against a part](max-disk-counts-the-whole-game-against-a-part.md) | new | mended |
 | S3 | [`--up-mbit 0.01` sent nearly three times that](the-lowest-limits-were-not-kept.md) | O16 | mended |
 | S3 | [`/health` said nothing of a release under `--also` that had ended](an-ended-release-left-health-silent.md) | new | mended |
