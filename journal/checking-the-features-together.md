@@ -23,12 +23,12 @@ against MinIO behind nginx, on four cores of a crowded machine. The scripts buil
 
 | scene | what happened in it | runs |
 | --- | --- | --- |
-| Random faults | Eight players, two origins and two enrolled seeders, with a 29 MiB game. Hotfixes, rollouts and rollbacks followed each other, while some process was killed or paused every few seconds. The second and third run added prunes, a frozen store and origins' old disks. | Three passed, with 132 finished updates, 20 killed ones and 11 rollbacks. One lingering update exited with 11, as documented. A fourth run got no processor time, and was stopped before it began. |
+| Random faults | Eight players, two origins and two enrolled seeders, with a 29 MiB game. Hotfixes, rollouts and rollbacks followed each other, while some process was killed or paused every few seconds. The second and third run added prunes, a frozen store and origins' old disks. | Three passed, with 132 finished updates, 20 killed ones and 11 rollbacks. One lingering update exited with 11, as documented. A fourth got no processor time, and was stopped before it began. A fifth, after the last fix, passed with 28 updates. |
 | Racing jobs | Each push, promotion and rollback raced two prunes, half of them all were killed, and each was run again. A slow player, a newcomer and a new seeder followed. | One. Every install was right. One prune exited with 7 in the origins' first seconds, and a later one succeeded. |
 | Secrets | A private beta, two sealed releases of which one was rolled back, a player paused across a rollback, and a withdrawal. Disks were searched for a piece of each secret. | Two. The first ended on the script's own mistake, a dropped file without `--drop`. The second passed. |
 | Bans | A forger, then a hotfix, old disks, a rollback, an amnesty, disks with the void proof, and the same key forging again. | Three. The first showed 8 and 9, the second only 9, and the third passed. |
 | The dashboard | An amnesty, and a new forgery with no restart. | Two. The second ban took 53 s in the first, and the whole scene took 20 s after the fix. |
-| `test-service bans` | With the new steps. | Four. The first two failed on 9, before its fix and with half of it. The third passed with that half, so the other half is a race. The fourth passed with both. |
+| `test-service bans` | With the new steps. | Five. The first two failed on 9, before its fix and with half of it. The third passed with that half, so the other half is a race. The last two passed, and the last certainly had both. |
 | Outages | Every server came back with a disk from before a rollback while the store was frozen. The store also froze in mid-download, and a rollback met no origin. | One, which passed. |
 | An upgrade | Whole, half-fetched and fetched installs, an origin and a seeder from 7b128498, then a hotfix, `init`, a rollback and a prune. | Two. The first left out `repair`, was told to run it, and showed 10. The second passed. |
 | One busy origin | Ten players at once and 200 MiB, with a hotfix in mid-download, killed players, and a paused or killed origin. | Two. All 30 installs of the first were right. The second only looked for the slow players below, and was stopped once it had one. Its 19 installs were right. |
