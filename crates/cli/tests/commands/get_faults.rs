@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
 use std::time::{Duration, Instant};
 
-use patchswarm_trust::{Digest, Proof};
+use patchswarm_trust::Digest;
 
 use crate::evidence::convict;
 use crate::folders::{folder_launch, tree};
@@ -229,7 +229,7 @@ fn a_journal_of_proofs_that_one_run_cannot_read_is_there_for_the_next() {
     }
     let launch = Launch::new(MIB, "");
     let (_, path) = convict(&launch);
-    let entry = postcard::to_stdvec(&Proof::from_bytes(&launch.read(&path)).unwrap()).unwrap();
+    let entry = launch.read(&path).strip_prefix(b"patchswarm proof 1\n").unwrap().to_vec();
     let ticket = launch.admit("out");
     launch.write("out.state/ticket", launch.read("out.ticket"));
     launch.write("out", &launch.bytes);
