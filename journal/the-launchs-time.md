@@ -79,13 +79,39 @@ Each is one run of seed 1, on a machine of the same size. Later mends of allowan
 | the studio's bill | 52.9%, from 53.4% | 52.6% |
 | violations | none | none |
 
+## After the packet loop, turns and the new forecast
+
+The long run again, at `de2fce4d`: one run of seed 1, in 36 minutes and 34 GB. The wide run was not repeated. The simulator's prices for processor time are still those from before the packet loop.
+
+| | length, at `6df408dc` | at `de2fce4d` |
+| --- | --- | --- |
+| **last save; over the limit** | 6,389; 1.009 | **6,411; 1.012** |
+| arrived: half, 90%, last | 538, 1,201, 1,800 | the same |
+| first block | 539, 1,202, 1,801 | the same |
+| last block | 4,982, 5,502, 6,383 | 4,868, 5,538, 6,404 |
+| saved | 4,988, 5,518, 6,389 | 4,874, 5,542, 6,411 |
+| the long tail, from 90% to the last | 871 | 869 |
+| **a wait: typical, and over its limit;** slowest 1% | 4,380, 1.095; 4,615 | **4,275, 1.069;** 4,614 |
+| the first 90%'s wait: receiving at the line's rate | 38.2% | 40.1% |
+| waiting for senders, and headers | 60.9% | 59.0% |
+| waiting for the disk; crashed | 0.2%; 0.6% | 0.2%; 0.6% |
+| uplinks filled with payload until 90% had saved: players; servers | 89.9%; 90.8% | 91.9%; 90.8% |
+| the same after that | 34.6%; 9.8% | 51.4%; 11.9% |
+| players' blocks that never arrived | | 0.9% |
+| a player's processor; its disk | | 13.6 s for each GB; 285 s in all |
+| the last 1% | ten on slow lines, who came at 1,569 | nine on slow lines and one on cable, who came at 1,598 |
+| honest links cut | 3,727 | 0 |
+| the studio's bill | 52.9% | 53.3% |
+| violations | none | none |
+
+The typical wait fell by 2.4%, and the last save came 22 s later. The stalled links were the simulator's own bug: it charged its check of a save to the player's drive.
+
 ## What stands in the way
 
-- **The last save is within 1% of its limit.** The tail is the late arrivals' own lines, and no other machine can take that work over. Only smaller headers could lower the limit, by up to 4%.
-- **The typical wait is about 9% over its limit, and has not moved.** Uplinks carry 90% of payload where 92.8% is possible, and attackers take 3% of all blocks. [A later entry](a-forecast-that-counts-on-the-sources.md) found over a third of the gap in the order of service.
-- **Flooders still take 2.4 to 2.5 patches each,** down from 3.1. The allowance covers only what the studio sends.
-- **3,727 links to honest peers were cut as stalled in the long run.** We blamed the hashing before the save, and that guess was wrong: the hashing has gone and the count has risen. It was [a fault of the simulator's](bugs/honest-links-are-cut-as-stalled-in-a-long-launch.md), which also idled each player's uplink for 80 s after its save.
+- **The last save is 1.2% over its limit.** The tail is the late arrivals' own lines, and no other machine can take that work over. Only smaller headers could lower the limit, by up to 4%.
+- **The typical wait is about 7% over its limit.** Players' uplinks carry 91.9% of payload where 92.8% is possible, and servers' 90.8%. Attackers take some of that. The rest is probably the start and the end of the launch, when newcomers have nothing to send and those who leave take their uplinks with them.
+- **Flooders took 2.4 to 2.5 patches each** in the runs before, down from 3.1. The allowance covers only what the studio sends.
 - **The worst slow player of the 25,000 waited 279 s,** where the median of its kind is 231. A launch of 240 players did not show it.
-- **Processor time on real machines is the next bottleneck for scale,** and these runs only charge it at a price. [The packet loop's skeleton](a-packet-loop-without-tasks.md) has the measurements.
+- **Processor time on real machines is the next bottleneck for scale,** and these runs only charge it at a price. [The packet loop](a-packet-loop-without-tasks.md) has the measurements.
 
-The four runs used 74 core-hours of borrowed machines.
+The five runs used 94 core-hours of borrowed machines.
