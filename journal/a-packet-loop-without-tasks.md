@@ -8,7 +8,7 @@ The skeleton showed that arrays and reused buffers gain 1%, so the pacer and the
 
 ## The result
 
-**A player is not halved.** With all of those, and [whole batches](../docs/protocol/policy.md), a player at 50 Mbit/s costs 0.79 to 0.97 of what it did at 7b128498, and one at 300 Mbit/s the same as before.
+**A player is not halved.** With all of those, and [whole batches](../docs/protocol/policy.md), a player at 50 Mbit/s costs 0.79 to 0.97 of what it did at 7b128498, and one at 300 Mbit/s the same as before. `launch-100` costs 0.78 to 0.85, and `kestrel-1k` still overloads 32 cores.
 [Performance](../docs/performance.md#processor-time) has each run. The steps below were measured against f5d789a9 and later builds, and promise more than that. We have not measured what the changes between those two commits cost.
 
 ## The design
@@ -49,6 +49,7 @@ The loop's worth is rather that a period is one line of it, and that [a shard](a
 
 **A longer period for a seeder** was not kept. At 200 Mbit/s, in five launches at the same time, two seeders used 6.5 CPU-s at 1 ms, 6.0 at 5, 5.5 at 10, 5.6 at 25, and 5.1 at 25 with the node in the loop.
 That is 1 to 2% of a launch. A busy seeder's period is 1 ms anyway, and every key would wait at its first hop.
+That may have been the wrong launch to judge by: in an overloaded `kestrel-1k` the 32 slow seeders used 2,100 to 2,200 CPU-s, a quarter of all honest peers' time. We did not profile them. Start there.
 
 ## What stands in the way
 
